@@ -12,7 +12,7 @@ use executor::{Execution, complete_row};
 use parser::{ast, refuse, required, strings};
 use planner::bind::{self, Binder, check_distinct};
 use planner::expression::Expr;
-use planner::optimize;
+
 use planner::plan::{Plan, Program};
 use transaction::Transaction;
 use types::{Error, Value};
@@ -55,13 +55,12 @@ pub async fn run(
             (program, names)
         }
         None => {
-            let layout = Binder::new(context, &context.catalog())
-                .table_for(Privileges::SELECT, required(&copy.relation)?)?;
+            let catalog = context.catalog();
+            let binder = Binder::new(context, &catalog);
+            let layout = binder.table_for(Privileges::SELECT, required(&copy.relation)?)?;
             table = layout.table.oid;
             let (places, columns) = (places(&layout.table, copy)?, &layout.table.columns);
-            let outputs = places.iter().map(|&place| Expr::slot(place, columns[place].ty)).collect();
-            let mut program = Program::internal(Plan::scan(layout.clone(), 0), outputs, layout.width());
-            optimize::program(&mut program);
+            let program = binder.copy_out(&layout, &places)?;
             (program, places.iter().map(|&place| columns[place].name.as_str().into()).collect())
         }
     };
@@ -154,6 +153,7 @@ async fn copy_in(
     let binder = Binder::new(context, &catalog);
     let layout = binder.table_for(Privileges::INSERT, required(&copy.relation)?)?;
     let (table, places) = (&layout.table, places(&layout.table, copy)?);
+    binder.require_for_copy_in(table, &places)?;
     format.set_columns(&Vec::from_iter(places.iter().map(|&place| table.columns[place].name.as_str())))?;
     let default = |(place, column)| {
         if places.contains(&place) {

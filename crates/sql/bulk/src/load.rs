@@ -393,7 +393,7 @@ pub async fn insert_rows_of_query(
     let mut load = Load::new(&execution, write.layout.clone(), writing);
     let (mut cursor, mut count) = (execution.open(&program.plan.inputs[0]), 0);
     while load.alongside(cursor.next()).await? {
-        let row = load.alongside(execution.proposed_row(&write.layout, None, values)).await?;
+        let row = load.alongside(execution.proposed_row(write, None, values)).await?;
         load.push(row.expect("only a trigger skips a row")).await?;
         count += 1;
     }

@@ -5,6 +5,7 @@
 mod adapters;
 mod index_encoding;
 mod options;
+mod policy;
 mod publication;
 mod role;
 mod routine;
@@ -21,6 +22,7 @@ use types::{Collation, Type};
 use self::adapters::*;
 pub use self::index_encoding::*;
 pub use self::options::*;
+pub use self::policy::*;
 pub use self::publication::*;
 pub use self::role::*;
 pub use self::routine::*;
@@ -137,6 +139,8 @@ pub struct Table {
     pub comment: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub options: Options,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub row_security: RowSecurity,
 }
 
 /// What a table will be once it has been rewritten. Until then, writers keep the rows in both forms.
@@ -366,6 +370,8 @@ pub struct View {
     pub columns: Vec<Column>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub security: ViewSecurity,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -433,6 +439,9 @@ impl Object {
     pub fn named_roles(&self) -> Vec<Oid> {
         match self {
             Object::Schema(schema) => schema.search_configurations.iter().map(|it| it.owner).collect(),
+            Object::Table(table) => {
+                table.row_security.policies.iter().flat_map(|it| it.roles.clone()).collect()
+            }
             _ => Vec::new(),
         }
     }

@@ -22,11 +22,14 @@ impl Object {
 }
 
 impl Catalog {
-    /// For each role but the superusers: the weight of the role itself, and of what it owns in all databases.
+    /// For each role but the superusers: the weight of the role itself, of those that it administers, and of what it owns
+    /// in all databases.
     pub fn weights_by_role(&self) -> BTreeMap<Oid, usize> {
         let weight =
             |oid: &Oid| self.get(*oid).map(Object::weight_bytes).or_else(|| self.elsewhere.get(oid).copied());
-        let of_role = |role: &Role| (role.oid, role.owns.iter().chain([&role.oid]).filter_map(weight).sum());
+        let of_role = |role: &Role| {
+            (role.oid, role.owns.iter().chain([&role.oid]).chain(&role.administers).filter_map(weight).sum())
+        };
         self.roles().filter(|role| !role.superuser).map(of_role).collect()
     }
 

@@ -109,6 +109,10 @@ impl BindContext for Context {
         Context::require_unnamed(self, catalog, wanted, object)
     }
 
+    fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
+        self.rights.reduction()
+    }
+
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>> {
         self.services.samples.get(layout)
     }

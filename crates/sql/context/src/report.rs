@@ -1,6 +1,6 @@
 //! Errors as a client gets them, with no value that its role may not read.
 
-use catalog::{Privileges, Table};
+use catalog::Table;
 use types::{Error, code};
 
 use crate::context::Context;
@@ -60,7 +60,7 @@ impl Failure {
         if let Cause::LockNotAvailable(_) = cause {
             error.message = format!("{cause} in relation \"{}\"", table.name);
         }
-        let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
+        let detail = match key.filter(|_| context.may_read_all_of(table.oid)) {
             Some(key) => format!("Key {key} of table \"{}\".", table.name),
             None => format!("A row of table \"{}\".", table.name),
         };
@@ -70,5 +70,5 @@ impl Failure {
 
 /// Gives an error a detail that shows values of a table, unless the session may not read that table.
 pub fn with_values(error: Error, table: &Table, context: &Context, detail: impl FnOnce() -> String) -> Error {
-    if context.may(Privileges::SELECT, table.oid) { error.with_detail(detail()) } else { error }
+    if context.may_read_all_of(table.oid) { error.with_detail(detail()) } else { error }
 }

@@ -490,8 +490,9 @@ impl Settings {
         }
         self.values.insert(name, value);
         self.for_plans = format!(
-            "{}\0{}\0{:?}\0{}",
+            "{}\0{}\0{}\0{:?}\0{}",
             self.current_user(),
+            self.get("row_security")?,
             self.get("timezone")?,
             self.styles,
             self.search_path.join("\0")

@@ -1,20 +1,18 @@
-//! Roles, GRANT and REVOKE, and who may change what.
+//! Owners, GRANT and REVOKE, and who may change what.
 //!
 //! Invariant: no edit of the catalog is published without passing [`Editor::authorize`]. It judges the
 //! difference and not the statement, so no kind of statement can forget to ask.
 
 use std::collections::BTreeMap;
 
-use catalog::Verifier;
 use catalog::{
-    Catalog, EVERYONE, EVERYWHERE, FOUNDER, Index, IndexKind, NO_PASSWORD, NOBODY, Object, Oid, Privileges,
-    Role, Table, denied, undefined_relation,
+    Catalog, EVERYONE, FOUNDER, Index, IndexKind, NOBODY, Object, Oid, Privileges, Role, Table, denied,
+    undefined_relation,
 };
-use context::failure::Outcome;
-use parser::{Name, Syntax, ast, boolean_option, literal_text, refuse, required, unpack};
-use types::{Environment, Error, Result, code};
 
-use super::database::parse_connection_limit;
+use parser::{Name, Syntax, ast, refuse, required, unpack};
+use types::{Error, Result, code};
+
 use super::drop::{missing, object_name};
 use super::routine::{alter_tag, is_of_kind, is_routine_kind};
 use super::{EDIT_COST, Editor};
@@ -87,9 +85,19 @@ impl Editor<'_> {
                         .foreign_keys
                         .iter()
                         .filter(|key| before.references_to(key.parent).all(|it| it.1.oid != key.oid));
-                    added
-                        .into_iter()
-                        .try_for_each(|key| before.require(actor, Privileges::REFERENCES, key.parent))?;
+                    for key in added {
+                        let may_refer = |&place: &usize| {
+                            before
+                                .column_privileges(actor, key.parent, Some(place))
+                                .contains(Privileges::REFERENCES)
+                        };
+                        let wanted = if key.parent_columns.iter().all(may_refer) {
+                            Privileges::NONE
+                        } else {
+                            Privileges::REFERENCES
+                        };
+                        before.require(actor, wanted, key.parent)?;
+                    }
                 }
                 Object::Sequence(sequence)
                     if let Some(table) = sequence.owned_by.and_then(|it| before.get(it.0)) =>
@@ -153,7 +161,7 @@ impl Editor<'_> {
         }
     }
 
-    fn role_named(&self, name: &str) -> Result<Oid> {
+    pub(super) fn role_named(&self, name: &str) -> Result<Oid> {
         let role = self.catalog.role_named(name).map(|role| role.oid).filter(|&oid| oid != EVERYONE);
         refuse([(role.is_none() && name.starts_with("pg_"), "this predefined role")])?;
         role.ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
@@ -169,7 +177,7 @@ impl Editor<'_> {
         let owner = self
             .role_oid(spec)
             .or_else(|error| if self.context.gave_password { Err(error) } else { Ok(FOUNDER) })?;
-        if owner == EVERYONE || !before.acts_as(actor, owner) {
+        if owner == EVERYONE || !before.may_become(actor, owner) {
             return Err(denied(format!("must be member of role \"{}\"", spec.rolename)));
         }
         Ok(owner)
@@ -180,7 +188,7 @@ impl Editor<'_> {
         self.change_owner(object.ok_or_else(|| undefined_relation(name))?.clone(), spec)
     }
 
-    fn change_owner(&mut self, object: Object, spec: &ast::RoleSpec) -> Result<()> {
+    pub(super) fn change_owner(&mut self, object: Object, spec: &ast::RoleSpec) -> Result<()> {
         let ((actor, before), owner) = (self.actor(), self.new_owner(spec)?);
         self.require_own(object.oid())?;
         if !before.is_superuser(actor) {
@@ -212,141 +220,6 @@ impl Editor<'_> {
         Ok(if alter.object_type() == ast::ObjectType::ObjectSchema { "ALTER SCHEMA" } else { "ALTER TYPE" })
     }
 
-    pub(super) async fn create_role(&mut self, create: &ast::CreateRoleStmt) -> Outcome<&'static str> {
-        self.require_superuser("create a role")?;
-        check_not_reserved(&create.role)?;
-        if self.catalog.role_named(&create.role).is_some() {
-            return Err(Error::new(
-                code::DUPLICATE_OBJECT,
-                format!("role \"{}\" already exists", create.role),
-            )
-            .into());
-        }
-        let login = create.stmt_type() == ast::RoleStmtType::RolestmtUser;
-        let role = Role {
-            oid: self.allocate_role_oid().await?,
-            name: create.role.clone(),
-            login,
-            ..Role::default()
-        };
-        self.configure_role(role, &create.options)?;
-        Ok("CREATE ROLE")
-    }
-
-    pub(super) fn alter_role(&mut self, alter: &ast::AlterRoleStmt) -> Result<&'static str> {
-        let oid = self.role_oid(required(&alter.role)?)?;
-        let is_password =
-            |option: &ast::Node| unpack!(option, DefElem).is_ok_and(|option| option.defname == "password");
-        if oid != self.actor().0 || !alter.options.iter().all(is_password) {
-            self.require_superuser("alter a role")?;
-        }
-        let role = self.catalog.role(oid).filter(|role| role.oid != EVERYONE);
-        self.configure_role(
-            role.cloned().ok_or_else(|| denied("PUBLIC cannot be altered"))?,
-            &alter.options,
-        )?;
-        Ok("ALTER ROLE")
-    }
-
-    fn configure_role(&mut self, mut role: Role, options: &[ast::Node]) -> Result<()> {
-        check_not_reserved(&role.name)?;
-        for option in options {
-            let option = unpack!(option, DefElem)?;
-            match (option.defname.as_str(), &option.arg) {
-                ("superuser", _) => role.superuser = boolean_option(option)?,
-                ("createdb", _) => role.creates_databases = boolean_option(option)?,
-                ("isreplication", _) => role.replication = boolean_option(option)?,
-                ("canlogin", _) => role.login = boolean_option(option)?,
-                ("connectionlimit", _) => role.connection_limit = parse_connection_limit(option)?,
-                ("password", password) => {
-                    let password = password.as_deref().map(literal_text).transpose()?.unwrap_or_default();
-                    let removed = (role.oid == FOUNDER).then(|| NO_PASSWORD.into());
-                    role.verifier = self.verifier(&password)?.or(removed);
-                }
-                ("addroleto", Some(groups)) if self.catalog.get(role.oid).is_none() => {
-                    role.member_of.extend(self.role_oids(&unpack!(groups, List)?.items)?);
-                }
-                ("inherit", _) if boolean_option(option)? => {}
-                ("createrole" | "bypassrls", _) if !boolean_option(option)? => {}
-                (name, _) => return Err(Error::unsupported(format_args!("the role option {name}"))),
-            }
-        }
-        if role.oid == FOUNDER && !(role.superuser && role.login) {
-            return Err(denied("the first superuser must stay one, and able to log in"));
-        }
-        self.catalog.put(role);
-        Ok(())
-    }
-
-    fn verifier(&self, password: &str) -> Result<Option<String>> {
-        refuse([(password.len() == 35 && password.starts_with("md5"), "an MD5 password")])?;
-        let salt = || [(); 2].map(|()| self.context.random().to_be_bytes()).concat();
-        let verifier = || Verifier::parse(password).unwrap_or_else(|| Verifier::new(password, salt()));
-        Ok((!password.is_empty()).then(|| verifier().to_string()))
-    }
-
-    pub(super) fn drop_roles(&mut self, drop: &ast::DropRoleStmt) -> Result<&'static str> {
-        self.require_superuser("drop a role")?;
-        for spec in &drop.roles {
-            let name = &unpack!(spec, RoleSpec)?.rolename;
-            if drop.missing_ok && self.catalog.role_named(name).is_none() {
-                self.context.notice(format!("role \"{name}\" does not exist, skipping"));
-                continue;
-            }
-            let oid = self.role_named(name)?;
-            let is_in_use = oid == self.actor().0 || oid == self.context.login;
-            if oid == FOUNDER || check_not_reserved(name).is_err() || is_in_use || self.is_depended_on(oid) {
-                let message = format!("role \"{name}\" cannot be dropped because some objects depend on it");
-                return Err(Error::new(code::DEPENDENT_OBJECTS_STILL_EXIST, message));
-            }
-            self.catalog.remove(oid);
-            let members: Vec<_> = self.catalog.roles().map(|role| role.oid).collect();
-            members
-                .into_iter()
-                .for_each(|member| self.edit_role(member, |role| _ = role.member_of.remove(&oid)));
-        }
-        Ok("DROP ROLE")
-    }
-
-    /// Whether a role owns anything, or is named in any privilege.
-    fn is_depended_on(&self, oid: Oid) -> bool {
-        let catalog = &self.catalog;
-        let mut held =
-            catalog.role(oid).into_iter().flat_map(|role| role.owns.iter().chain(role.grants.keys()));
-        let mut defaults =
-            catalog.roles().flat_map(|role| role.default_grants.keys().map(|it| (role.oid, it)));
-        held.any(|&object| catalog.exists(object))
-            || catalog.names_role(oid)
-            || defaults.any(|(creator, grant)| {
-                let place = if grant.schema == EVERYWHERE { grant.database } else { grant.schema };
-                [creator, grant.grantee].contains(&oid) && catalog.exists(place)
-            })
-    }
-
-    pub(super) fn grant_roles(&mut self, grant: &ast::GrantRoleStmt) -> Result<&'static str> {
-        self.require_superuser("grant or revoke a role")?;
-        refuse([(!grant.opt.is_empty() || grant.grantor.is_some(), "an option of a membership")])?;
-        for group in &grant.granted_roles {
-            let group = self.role_named(&unpack!(group, AccessPriv)?.priv_name)?;
-            for member in self.role_oids(&grant.grantee_roles)? {
-                if grant.is_grant && self.catalog.memberships(group).contains(&member) {
-                    return Err(Error::new(
-                        code::INVALID_GRANT_OPERATION,
-                        "a role cannot be a member of itself",
-                    ));
-                }
-                self.edit_role(member, |role| {
-                    _ = if grant.is_grant {
-                        role.member_of.insert(group)
-                    } else {
-                        role.member_of.remove(&group)
-                    }
-                });
-            }
-        }
-        Ok(if grant.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
-    }
-
     pub(super) fn grant(&mut self, grant: &ast::GrantStmt) -> Result<&'static str> {
         let (actor, before) = self.actor();
         for object in self.grant_targets(grant)? {
@@ -355,6 +228,7 @@ impl Editor<'_> {
             for grantee in self.role_oids(&grant.grantees)? {
                 self.check_owner_keeps_all(grant, before.owner(object.oid()), grantee)?;
                 self.edit_role(grantee, |role| apply(grant, privileges, &mut role.grants, object.oid()));
+                self.grant_on_columns(grant, &object, privileges, grantee)?;
             }
         }
         Ok(if grant.is_grant { "GRANT" } else { "REVOKE" })
@@ -421,8 +295,9 @@ pub fn named_privileges(grant: &ast::GrantStmt, all: Privileges, kind: &str) -> 
     let mut named = if grant.privileges.is_empty() { all } else { Privileges::NONE };
     for privilege in &grant.privileges {
         let privilege = unpack!(privilege, AccessPriv)?;
-        refuse([(!privilege.cols.is_empty(), "a privilege on a column")])?;
-        named = named | Privileges::named(&privilege.priv_name)?;
+        if privilege.cols.is_empty() {
+            named = named | Privileges::named(&privilege.priv_name)?;
+        }
     }
     let invalid = || Error::new(code::INVALID_GRANT_OPERATION, format!("invalid privilege type for {kind}"));
     all.contains(named).then_some(named).ok_or_else(invalid)
@@ -433,11 +308,6 @@ pub fn apply<K: Ord>(grant: &ast::GrantStmt, named: Privileges, held: &mut BTree
     let entry = held.entry(key).or_default();
     *entry = if grant.is_grant { *entry | named } else { entry.without(named) };
     held.retain(|_, privileges| *privileges != Privileges::NONE);
-}
-
-fn check_not_reserved(role: &str) -> Result<()> {
-    let reserved = || Error::new(code::RESERVED_NAME, format!("role name \"{role}\" is reserved"));
-    if role.starts_with("pg_") { Err(reserved()) } else { Ok(()) }
 }
 
 /// Whether all that differs is where the rows are kept, as after TRUNCATE.

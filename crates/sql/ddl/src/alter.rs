@@ -62,7 +62,7 @@ impl Editor<'_> {
             .collect::<Result<Vec<_>>>()?;
         commands.sort_by_key(|command| turn(command));
         let (changes, owners) = commands.split_at(commands.partition_point(|it| it.newowner.is_none()));
-        if !changes.is_empty() {
+        if !changes.is_empty() && !self.alter_view_options(Name::of(relation), changes)? {
             refuse([
                 (alter.objtype() == ast::ObjectType::ObjectType, "changing the attributes of a type"),
                 (
@@ -225,6 +225,12 @@ impl Editor<'_> {
                 table.place_of(&command.name)?;
             }
             AtDropOids => {}
+            AtEnableRowSecurity | AtDisableRowSecurity => {
+                table.row_security.is_enabled = command.subtype() == AtEnableRowSecurity
+            }
+            AtForceRowSecurity | AtNoForceRowSecurity => {
+                table.row_security.is_forced = command.subtype() == AtForceRowSecurity
+            }
             AtSetLogged | AtSetUnLogged if self.catalog.is_temporary(table.schema) => {
                 let message = format!(
                     "cannot change logged status of table \"{}\" because it is temporary",
@@ -383,6 +389,13 @@ impl Editor<'_> {
             table.triggers.iter().any(|it| it.names_column(place)),
             "altering the type of a column that a trigger names",
         )])?;
+        let is_in_policy = table.row_security.policies.iter().any(|it| it.names_column(table.oid, place))
+            || self
+                .catalog
+                .tables()
+                .flat_map(|it| it.sql())
+                .any(|(_, sql)| sql.selects_column(table.oid, place));
+        refuse([(is_in_policy, "altering the type of a column that a policy names")])?;
         let is_generated = |place: usize| table.columns[place].generated == Generated::Stored;
         let mut generated = alteration.old.generated.iter().filter(|(own, _)| is_generated(*own));
         refuse([

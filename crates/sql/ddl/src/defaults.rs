@@ -25,7 +25,7 @@ impl Editor<'_> {
         }
         let oid = alter.role.as_ref().map_or(Ok(EVERYONE), |role| self.role_oid(role))?;
         if oid != self.actor().0 {
-            self.require_superuser("alter the settings of another role")?;
+            self.require_to_manage(oid, "alter the settings of")?;
         }
         if set.name.eq_ignore_ascii_case(READ_COMMITTED) && set.kind() != ast::VariableSetKind::VarReset {
             return Err(settings::only_for_a_database());
@@ -133,6 +133,12 @@ impl Editor<'_> {
             }
         };
         let privileges = named_privileges(grant, class.privileges(), "this kind of object")?;
+        if grant.privileges.iter().any(|it| unpack!(it, AccessPriv).is_ok_and(|it| !it.cols.is_empty())) {
+            return Err(Error::new(
+                code::INVALID_GRANT_OPERATION,
+                "default privileges cannot be set for columns",
+            ));
+        }
         let grantees = self.role_oids(&grant.grantees)?;
         for creator in creators {
             if creator == EVERYONE || !before.acts_as(actor, creator) {

@@ -10,18 +10,18 @@ use catalog::{
 use parser::{Name, Syntax, ast, required, strings, unpack, unsupported};
 use types::{Error, Result, Type, code};
 
+use super::policy::drop_dependent_policies;
 use super::routine::is_routine_kind;
 use super::trigger::drop_dependent_triggers;
 use super::{Editor, wrong_kind};
 
 /// Kinds of object that nobody can create here, and of which PostgreSQL has none built in. Each with the tag of its DROP.
-const NEVER_THERE: [(ast::ObjectType, &str); 9] = [
+const NEVER_THERE: [(ast::ObjectType, &str); 8] = [
     (ast::ObjectType::ObjectEventTrigger, "DROP EVENT TRIGGER"),
     (ast::ObjectType::ObjectFdw, "DROP FOREIGN DATA WRAPPER"),
     (ast::ObjectType::ObjectForeignServer, "DROP SERVER"),
     (ast::ObjectType::ObjectForeignTable, "DROP FOREIGN TABLE"),
     (ast::ObjectType::ObjectMatview, "DROP MATERIALIZED VIEW"),
-    (ast::ObjectType::ObjectPolicy, "DROP POLICY"),
     (ast::ObjectType::ObjectPublication, "DROP PUBLICATION"),
     (ast::ObjectType::ObjectRule, "DROP RULE"),
     (ast::ObjectType::ObjectStatisticExt, "DROP STATISTICS"),
@@ -99,6 +99,7 @@ impl Editor<'_> {
         let tag = match kind {
             _ if is_routine_kind(kind) => return self.drop_routines(drop),
             ObjectTrigger => return self.drop_triggers(drop),
+            ObjectPolicy => return self.drop_policies(drop),
             ObjectPublication => return self.drop_publications(drop),
             ObjectTable => "DROP TABLE",
             ObjectIndex => "DROP INDEX",
@@ -288,6 +289,7 @@ impl Editor<'_> {
                 self.drop_part(&mut table, oid, cascade)?;
             }
             Holder::Trigger(oid) => drop_dependent_triggers(&mut table, what, cascade, |it| it.oid == oid)?,
+            Holder::Policy(oid) => drop_dependent_policies(&mut table, what, cascade, |it| it.oid == oid)?,
             Holder::Query => unreachable!("only a view has a query"),
         }
         self.cascade_to(table);
@@ -416,6 +418,10 @@ impl Editor<'_> {
         self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
         let names_it = |sql: &Sql| sql.names_column(place);
         drop_dependent_triggers(table, &what, cascade, |it| it.names_column(place))?;
+        let oid = table.oid;
+        drop_dependent_policies(table, &what, cascade, |it| it.names_column(oid, place))?;
+        self.drop_uses(&what, &|sql| sql.selects_column(oid, place), cascade, &[oid])?;
+        self.forget_column_grants(oid, place);
         while let Some(generated) =
             table.columns.iter().position(|column| column.default.iter().any(names_it))
         {

@@ -8,6 +8,7 @@
 pub mod abandoned;
 mod access;
 mod alter;
+mod column_grants;
 mod conclusion;
 mod constraint;
 mod database;
@@ -17,10 +18,12 @@ mod extension;
 mod like;
 mod object;
 mod options;
+mod policy;
 mod publication;
 mod reindex;
 mod rename;
 mod rewrite;
+mod role;
 mod routine;
 mod sequence;
 mod share;
@@ -174,6 +177,8 @@ pub async fn run(
         Syntax::CreateFunctionStmt(create) => editor.create_routine(create)?,
         Syntax::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
         Syntax::CreateTrigStmt(create) => editor.create_trigger(create)?,
+        Syntax::CreatePolicyStmt(create) => editor.create_policy(create)?,
+        Syntax::AlterPolicyStmt(alter) => editor.alter_policy(alter)?,
         Syntax::CreatePublicationStmt(create) => editor.create_publication(create)?,
         Syntax::AlterPublicationStmt(alter) => editor.alter_publication(alter)?,
         Syntax::CommentStmt(comment) => editor.comment(comment)?,
@@ -198,6 +203,8 @@ pub async fn run(
         Syntax::AlterDatabaseStmt(alter) => editor.alter_database(alter)?,
         Syntax::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter)?,
         Syntax::DropRoleStmt(drop) => editor.drop_roles(drop)?,
+        Syntax::DropOwnedStmt(drop) => editor.drop_owned(drop)?,
+        Syntax::ReassignOwnedStmt(reassign) => editor.reassign_owned(reassign)?,
         Syntax::GrantRoleStmt(grant) => editor.grant_roles(grant)?,
         Syntax::GrantStmt(grant) => editor.grant(grant)?,
         Syntax::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Definition, Object, Routine, Schema, Sql, UserType, View};
+use catalog::{CheckOption, Definition, Object, Routine, Schema, Sql, UserType, View, ViewSecurity};
 use parser::{Name, ast, refuse, required, statement_text, strings, syntax_error};
 use types::{Error, Result, code};
 
@@ -16,8 +16,13 @@ const RANK_GAP: i64 = 1 << 32;
 
 impl Editor<'_> {
     pub(super) fn create_view(&mut self, create: &ast::ViewStmt) -> Result<&'static str> {
-        let has_check = create.with_check_option() > ast::ViewCheckOption::NoCheckOption;
-        refuse([(has_check || !create.options.is_empty(), "a view with options")])?;
+        let check = match create.with_check_option() {
+            ast::ViewCheckOption::LocalCheckOption => Some(CheckOption::Local),
+            ast::ViewCheckOption::CascadedCheckOption => Some(CheckOption::Cascaded),
+            _ => None,
+        };
+        let mut security = ViewSecurity { check, ..ViewSecurity::default() };
+        super::policy::change_view_options(&mut security, &create.options, false)?;
         let (relation, query) = (required(&create.view)?, required(&required(&create.query)?.node)?);
         let mut columns = self.binder().describe_view(query)?;
         let aliases = strings(&create.aliases)?;
@@ -34,7 +39,8 @@ impl Editor<'_> {
             ));
         }
         let (name, query) = (relation.relname.clone(), Sql::draft(&statement_text(query)?));
-        let mut view = Object::from(View { oid: 0, schema: 0, name, query, columns, comment: None });
+        let mut view =
+            Object::from(View { oid: 0, schema: 0, name, query, columns, comment: None, security });
         self.resolver()?.object(&mut view)?;
         let Object::View(view) = view else { unreachable!("it was made as a view") };
         let (mut view, mut relation) = (Rc::unwrap_or_clone(view), relation.clone());
@@ -75,8 +81,7 @@ impl Editor<'_> {
             }
             _ => self.place_for(&relation, false).map(|_| self.catalog.allocate_oid())?,
         };
-        self.catalog.put(View { oid, schema, ..view });
-        Ok("CREATE VIEW")
+        self.put_view(View { oid, schema, ..view }).map(|()| "CREATE VIEW")
     }
 
     fn reads_view(&self, relation: u32, view: u32) -> bool {
@@ -147,6 +152,8 @@ impl Editor<'_> {
             (required(&statement.object)?, Some(statement.comment.clone()).filter(|it| !it.is_empty()));
         if statement.objtype() == ast::ObjectType::ObjectTrigger {
             return self.comment_on_trigger(subject, text).map(|()| "COMMENT");
+        } else if statement.objtype() == ast::ObjectType::ObjectPolicy {
+            return self.comment_on_policy(subject, text).map(|()| "COMMENT");
         } else if is_routine_kind(statement.objtype()) {
             self.catalog.put(Routine { comment: text, ..self.own_routine(statement.objtype(), subject)? });
             return Ok("COMMENT");

@@ -132,7 +132,7 @@ pub fn change_parameters(
 ) -> Result<()> {
     let invalid = |message| Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
     for parameter in written {
-        let ast::DefElem { defnamespace, defname, arg, .. } = &**unpack!(parameter, DefElem)?;
+        let parameter @ ast::DefElem { defnamespace, defname, .. } = &**unpack!(parameter, DefElem)?;
         let values = Values::of(defname, method);
         if values.is_none() && defname != "fillfactor" && !defname.starts_with("autovacuum_") {
             return Err(Error::unsupported(format_args!("the option {defname}")));
@@ -141,13 +141,10 @@ pub fn change_parameters(
         }
         governor::work(options.parameters.len());
         options.parameters.retain(|(name, _)| name != defname);
-        let value = match arg.as_deref() {
-            _ if is_reset => continue,
-            None => "true".into(),
-            // The grammar takes a bare word, such as `off`, for the name of a type.
-            Some(ast::Node { node: Some(Syntax::TypeName(word)) }) => strings(&word.names)?.join("."),
-            Some(value) => literal_text(value)?,
-        };
+        if is_reset {
+            continue;
+        }
+        let value = parameter_value(parameter)?;
         let Some(values) = values else { return invalid(format!("unrecognized parameter \"{defname}\"")) };
         if value.len() > LONGEST_VALUE || !values.include(&value) {
             return invalid(format!("invalid value for option \"{defname}\""));
@@ -155,6 +152,15 @@ pub fn change_parameters(
         options.parameters.push((defname.clone(), value));
     }
     Ok(())
+}
+
+pub fn parameter_value(parameter: &ast::DefElem) -> Result<String> {
+    match parameter.arg.as_deref() {
+        None => Ok("true".into()),
+        // The grammar takes a bare word, such as `off`, for the name of a type.
+        Some(ast::Node { node: Some(Syntax::TypeName(word)) }) => Ok(strings(&word.names)?.join(".")),
+        Some(value) => literal_text(value),
+    }
 }
 
 /// `None` is `SET WITHOUT CLUSTER`.

@@ -43,6 +43,8 @@ impl Editor<'_> {
         let (kind, new) = (rename.rename_type(), &rename.newname);
         if kind == ast::ObjectType::ObjectTrigger {
             return self.rename_trigger(rename);
+        } else if kind == ast::ObjectType::ObjectPolicy {
+            return self.rename_policy(rename);
         } else if kind == ast::ObjectType::ObjectPublication {
             return self.rename_publication(rename);
         } else if is_routine_kind(kind) {

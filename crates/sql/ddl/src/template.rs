@@ -83,6 +83,9 @@ impl Editor<'_> {
                 role.owns.extend(original.owns.iter().filter_map(copy_of));
                 role.grants
                     .extend(original.grants.iter().filter_map(|(oid, held)| Some((copy_of(oid)?, *held))));
+                let columns = original.column_grants.iter();
+                role.column_grants
+                    .extend(columns.filter_map(|(oid, held)| Some((copy_of(oid)?, held.clone()))));
                 role.default_grants.extend(defaults);
             });
         }
@@ -220,6 +223,7 @@ impl Renumbering<'_> {
         self.columns(&mut table.columns);
         self.oids(table.indexes.iter_mut().flat_map(|index| [&mut index.oid, &mut index.storage]));
         self.oids(table.checks.iter_mut().map(|check| &mut check.oid));
+        self.oids(table.row_security.policies.iter_mut().map(|policy| &mut policy.oid));
         self.oids(
             table
                 .foreign_keys

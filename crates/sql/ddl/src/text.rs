@@ -264,7 +264,7 @@ fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
             (Object::Table(table), Holder::Default(place)) => {
                 table.columns[place].generated == catalog::Generated::Stored
             }
-            (_, holder) => !matches!(holder, Holder::Query | Holder::Default(_)),
+            (_, holder) => !matches!(holder, Holder::Query | Holder::Policy(_) | Holder::Default(_)),
         };
         let is_rivalled = |oid: Oid| after.routine(oid).is_some_and(|it| routine_names.contains(&it.name));
         if object

@@ -65,37 +65,46 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// A copy of the table in `trigger ON table`, and the trigger's place in it.
-    fn table_and_trigger(&self, written: &ast::Node) -> Result<(Table, usize)> {
+    /// A copy of the table in `name ON table`, and the name, which is a trigger's or a policy's.
+    pub(super) fn table_of_part<'n>(&self, written: &'n ast::Node) -> Result<(Table, &'n str)> {
         let mut parts = object_name(written)?;
-        let trigger = parts.pop().unwrap_or_default();
+        let part = parts.pop().unwrap_or_default();
         let name = Name::from_parts(&parts)?;
         let relation = ast::RangeVar {
             schemaname: name.schema.unwrap_or_default().into(),
             relname: name.name.into(),
             ..Default::default()
         };
-        let table = self.own_table(&relation)?;
-        place_of_trigger(&table, trigger).map(|place| (table, place))
+        Ok((self.own_table(&relation)?, part))
     }
 
     pub(super) fn drop_triggers(&mut self, drop: &ast::DropStmt) -> Result<&'static str> {
+        let remove = |table: &mut Table, name: &str| {
+            place_of_trigger(table, name).map(|place| _ = table.triggers.remove(place))
+        };
+        self.drop_named_parts(drop, remove).map(|()| "DROP TRIGGER")
+    }
+
+    pub(super) fn drop_named_parts(
+        &mut self,
+        drop: &ast::DropStmt,
+        remove: impl Fn(&mut Table, &str) -> Result<()>,
+    ) -> Result<()> {
         for written in &drop.objects {
-            match self.table_and_trigger(written) {
+            match self
+                .table_of_part(written)
+                .and_then(|(mut table, name)| remove(&mut table, name).map(|()| table))
+            {
                 Err(error)
                     if drop.missing_ok
                         && [code::UNDEFINED_OBJECT, code::UNDEFINED_TABLE].contains(&error.code.as_str()) =>
                 {
                     self.context.notice(format!("{}, skipping", error.message));
                 }
-                found => {
-                    let (mut table, place) = found?;
-                    table.triggers.remove(place);
-                    self.catalog.put(table);
-                }
+                table => self.catalog.put(table?),
             }
         }
-        Ok("DROP TRIGGER")
+        Ok(())
     }
 
     pub(super) fn rename_trigger(&mut self, rename: &ast::RenameStmt) -> Result<&'static str> {
@@ -105,7 +114,8 @@ impl Editor<'_> {
     }
 
     pub(super) fn comment_on_trigger(&mut self, written: &ast::Node, comment: Option<String>) -> Result<()> {
-        let (mut table, place) = self.table_and_trigger(written)?;
+        let (mut table, name) = self.table_of_part(written)?;
+        let place = place_of_trigger(&table, name)?;
         table.triggers[place].comment = comment;
         self.catalog.put(table);
         Ok(())

@@ -130,7 +130,11 @@ impl<'a> Printer<'a> {
                 self.profile.scans.get(&std::ptr::from_ref(scan)).filter(|_| self.options.analyzes)
         {
             item.actual = Some((measures.read - measures.removed, measures.loops));
-            item.counts = vec![("Rows Read", measures.read), ("Rows Removed by Filter", measures.removed)];
+            // These would tell how many hidden rows an index has found.
+            if !scan.hides_rows {
+                item.counts =
+                    vec![("Rows Read", measures.read), ("Rows Removed by Filter", measures.removed)];
+            }
         }
         if let Some(measures) = self.profile.operators.get(&std::ptr::from_ref(plan)) {
             item.actual = Some((measures.rows, measures.loops));

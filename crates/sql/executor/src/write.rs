@@ -3,6 +3,7 @@
 pub(crate) mod apply;
 mod beside_draw;
 pub mod change_list;
+mod checks;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
@@ -92,18 +93,26 @@ impl Execution<'_> {
     /// `None` if a trigger skips it.
     pub async fn proposed_row(
         &self,
-        layout: &Layout,
+        write: &Write,
         operation: Watched<'_>,
         values: &[Expr],
     ) -> Outcome<Option<Vec<Value>>> {
-        let mut row = Vec::new();
+        let (layout, mut row) = (&*write.layout, Vec::new());
         self.evaluate_all(values, &mut row).await?;
         let is_in_domain = |column: usize| values[column].has_domain_of(&layout.table.columns[column]);
-        let Some(operation) = operation else {
-            complete_row(layout, &mut row, self.context, is_in_domain)?;
-            return Ok(Some(row));
+        let change = match operation.map(Rc::as_ref) {
+            operation if write.checks.is_some() => {
+                Box::pin(self.checked_change(write, operation, None, row, &is_in_domain)).await?
+            }
+            Some(operation) => {
+                Box::pin(self.before_row(operation, None, Some(row), &is_in_domain, None)).await?
+            }
+            None => {
+                complete_row(layout, &mut row, self.context, is_in_domain)?;
+                return Ok(Some(row));
+            }
         };
-        Ok(match Box::pin(self.before_row(operation, None, Some(row), &is_in_domain)).await? {
+        Ok(match change {
             Some(Change::Row { new, .. }) => new,
             _ => None,
         })
@@ -133,7 +142,7 @@ impl Execution<'_> {
         let (mut cursor, mut memory) = (self.open(input), self.reservation());
         let guesses = self.start_beside_draw(write, values, input).await?;
         while cursor.next().await? {
-            let Some(row) = self.proposed_row(&write.layout, operation.as_ref(), values).await? else {
+            let Some(row) = self.proposed_row(write, operation.as_ref(), values).await? else {
                 continue;
             };
             self.forget_wrong_guesses(&guesses, &write.layout, &row);
@@ -256,7 +265,7 @@ impl Execution<'_> {
     /// `None` if a trigger keeps the row.
     pub(super) async fn deleted(&self, operation: Watched<'_>, old: Vec<Value>) -> Outcome<Option<Change>> {
         match operation {
-            Some(operation) => Box::pin(self.before_row(operation, Some(old), None, &|_| false)).await,
+            Some(operation) => Box::pin(self.before_row(operation, Some(old), None, &|_| false, None)).await,
             None => Ok(Some(Change::Row { old: Some(old), new: None })),
         }
     }
@@ -280,15 +289,24 @@ impl Execution<'_> {
             for (place, value) in &update.assignments {
                 new[*place] = self.evaluate(value).await?;
             }
-            if operation.is_none() {
+            if operation.is_none() && write.checks.is_none() {
                 let is_assigned = |place| update.assignments.iter().any(|assignment| assignment.0 == place);
                 complete_update(&write.layout, &mut new, self.context, is_assigned, is_in_domain)?;
             }
             Ok::<_, Failure>(Some(new))
         };
         let new = match (new.await, update.counters.is_empty()) {
+            (Ok(Some(new)), is_plain) if write.checks.is_some() => {
+                let (operation, old) = (operation.map(Rc::as_ref), Some(old.clone()));
+                match Box::pin(self.checked_change(write, operation, old, new, &is_in_domain)).await {
+                    change if is_plain => return change,
+                    Ok(Some(Change::Row { new: Some(new), .. })) => new,
+                    Ok(_) | Err(Failure::Sql(_)) => return Err(Failure::CounterMatters),
+                    Err(other) => return Err(other),
+                }
+            }
             (Ok(new @ Some(_)), _) if let Some(operation) = operation => {
-                return Box::pin(self.before_row(operation, Some(old), new, &is_in_domain)).await;
+                return Box::pin(self.before_row(operation, Some(old), new, &is_in_domain, None)).await;
             }
             (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
             (Ok(Some(new)), false) => new,
@@ -384,7 +402,7 @@ impl Execution<'_> {
         loop {
             let mut proposals = Vec::new();
             while proposals.len() < batch && cursor.next().await? {
-                let Some(row) = self.proposed_row(layout, inserting.as_ref(), values).await? else {
+                let Some(row) = self.proposed_row(write, inserting.as_ref(), values).await? else {
                     continue;
                 };
                 memory.add_row(&row)?;

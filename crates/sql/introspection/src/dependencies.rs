@@ -65,6 +65,7 @@ impl CatalogView<'_> {
                     }
                     (_, Holder::Index(oid)) => Some((PG_CLASS, oid)),
                     (_, Holder::Trigger(oid)) => Some((PG_TRIGGER, oid)),
+                    (_, Holder::Policy(oid)) => Some((super::policies::PG_POLICY, oid)),
                     (_, Holder::Query) => Some((PG_REWRITE, object.oid())),
                     _ => self.address(object.oid()),
                 };

@@ -43,7 +43,7 @@ impl CatalogView<'_> {
 
     /// Whether the role has any right to an object, other than `these`.
     fn may_use(&self, object: Oid, these: Privileges) -> bool {
-        !these.contains(self.catalog.privileges(self.context.role(), object))
+        !these.contains(self.catalog.column_privileges(self.context.role(), object, None))
             && !self.catalog.get(object).is_some_and(|it| self.is_hidden(it.identity().1))
     }
 
@@ -111,18 +111,48 @@ impl CatalogView<'_> {
                 row!(rows + view_definition: self.owns(oid).then(|| self.view_definition(view)));
                 let is_writable = yes(self.writable_columns(relation).is_some_and(|it| it.contains(&true)));
                 row!(rows + is_updatable: is_writable, is_insertable_into: is_writable);
+                if let Some(check) = view.security.check {
+                    row!(rows + check_option: check.word().to_uppercase());
+                }
             }
             ("columns", _) => {
                 let writable = self.writable_columns(relation).unwrap_or_default();
                 for (number, column) in
                     self.attributes(relation).iter().filter(|it| it.1.state == ColumnState::Visible)
                 {
+                    let place = self.place_of_column(oid, &column.name);
+                    if self.catalog.column_privileges(self.context.role(), oid, place) == Privileges::NONE {
+                        continue;
+                    }
                     start(rows, "table");
                     row!(rows + column_name: column.name.as_str(), ordinal_position: *number, dtd_identifier: number.to_string());
                     if let Relation::View(_) = relation {
                         row!(rows + is_updatable: yes(writable.get(*number as usize - 1) == Some(&true)));
                     }
                     self.describe_column(relation, column, rows);
+                }
+            }
+            ("column_privileges", Relation::Table(_) | Relation::View(_)) => {
+                let (owner, actor) = (self.owner(oid), self.context.role());
+                for (_, column) in
+                    self.attributes(relation).iter().filter(|it| it.1.state == ColumnState::Visible)
+                {
+                    let mut held =
+                        std::collections::BTreeMap::from_iter(self.column_grants(oid, &column.name));
+                    let granted =
+                        self.catalog.roles().filter_map(|role| Some((role.oid, *role.grants.get(&oid)?)));
+                    for (role, on_all) in granted.chain([(owner, Privileges::ON_COLUMNS)]) {
+                        let own = held.entry(role).or_default();
+                        *own = *own | (on_all & Privileges::ON_COLUMNS);
+                    }
+                    held.retain(|&role, _| self.owns(oid) || self.catalog.acts_as(actor, role));
+                    for (role, (_, privilege)) in
+                        held.into_iter().flat_map(|it| std::iter::repeat(it.0).zip(it.1.each()))
+                    {
+                        start(rows, "table");
+                        row!(rows + grantor: self.role_name(owner), privilege_type: privilege, column_name: column.name.as_str(),
+                            is_grantable: yes(role == owner), grantee: if role == EVERYONE { Some("PUBLIC".into()) } else { self.role_name(role) });
+                    }
                 }
             }
             ("table_privileges", _) => {

@@ -44,6 +44,12 @@ impl CatalogView<'_> {
                 .collect(),
             "pg_my_temp_schema" => self.catalog.temporary_schema.unwrap_or(0).into(),
             "pg_is_other_temp_schema" => self.is_hidden(oid()).into(),
+            "row_security_active" => match self.catalog.get(self.oid_of(Type::REGCLASS, &arguments[0])?) {
+                Some(Object::Table(table)) => {
+                    self.catalog.policies_for(self.context.role(), table).is_some().into()
+                }
+                _ => false.into(),
+            },
             "pg_backend_pid" => self.context.process_id.into(),
             "pg_listening_channels" => {
                 let channels = self.context.committed_channels.borrow();

@@ -12,6 +12,7 @@ mod names;
 mod operator_classes;
 mod outline;
 mod pg_catalog;
+mod policies;
 mod privileges;
 mod replication;
 mod roles;

@@ -9,6 +9,7 @@ use types::{Category, Collation, Extension, Type, Value};
 
 use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
+use super::policies::{PG_POLICY, view_options};
 use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
 use super::text_search::PG_TS_CONFIG;
 use super::{CatalogView, PG_CATALOG, Rows, row};
@@ -100,7 +101,7 @@ impl CatalogView<'_> {
                     row!(rows; rngtypid: range, rngsubtype: subtype, rngmultitypid: multirange);
                 }
             }
-            "pg_language" => pg_language(rows),
+            "pg_language" => pg_language(rows), "pg_policy" | "pg_policies" => self.pg_policy(rows),
             "pg_proc" => {
                 self.fixtures(rows);
                 self.catalog.routines().for_each(|routine| self.pg_proc(routine, rows));
@@ -206,13 +207,14 @@ impl CatalogView<'_> {
                 row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().count() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
                     relhastriggers: in_foreign_key || !table.triggers.is_empty(),
+                    relrowsecurity: table.row_security.is_enabled, relforcerowsecurity: table.row_security.is_forced,
                     relreplident: if table.has_full_identity { "f" } else { "d" }, reloptions: parameters(&table.options));
             }
             Relation::Index(table, index) => {
                 row!(rows + relam: index.method.oid(), relfilenode: index.storage, relowner: self.owner(table.oid),
                     reloptions: parameters(&index.options));
             }
-            Relation::View(_) => row!(rows + relhasrules: true),
+            Relation::View(view) => row!(rows + relhasrules: true, reloptions: view_options(view.security)),
             Relation::Sequence(_) | Relation::Composite(_) | Relation::System(_) => {}
         }
         if self.catalog.get(oid).is_some_and(|object| object.fields().is_some()) {
@@ -245,6 +247,7 @@ impl CatalogView<'_> {
             row!(rows + attname: column.name.as_str(), atttypid: column.ty.oid(), atttypmod: column.modifier,
                 attndims: i64::from(column.ty.element().is_some()), attnotnull: column.not_null,
                 atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty, column.collation));
+            row!(rows + attacl: self.column_access_list(relation.oid(), &column.name));
             if let Some(domain) = column.domain {
                 row!(rows + atttypid: domain, atttypmod: types::NO_MODIFIER);
             }
@@ -358,6 +361,7 @@ impl CatalogView<'_> {
                 Some((PG_CONSTRAINT, it.oid, 0, it.table.constraint_comments.get(&it.oid)?))
             }),
         );
+        all.extend(self.policies().map(|(_, policy)| (PG_POLICY, policy.oid, 0, &policy.comment)));
         all.extend(self.triggers().map(|(_, trigger)| (PG_TRIGGER, trigger.oid, 0, &trigger.comment)));
         all.extend(self.relations().map(|relation| (PG_CLASS, relation.oid(), 0, relation.comment())));
         all.into_iter()
@@ -432,7 +436,7 @@ impl CatalogView<'_> {
         let (schema, owner) = (self.schema_name(schema), self.role_name(self.owner(oid)));
         match (rows.table.name, relation) {
             ("pg_tables", Relation::Table(table)) => {
-                row!(rows; schemaname: schema, tablename: name, tableowner: owner,
+                row!(rows; schemaname: schema, tablename: name, tableowner: owner, rowsecurity: table.row_security.is_enabled,
                 hasindexes: table.indexes.iter().any(|index| index.kind != IndexKind::RowId))
             }
             ("pg_statio_all_tables", Relation::Table(_)) => {

@@ -55,7 +55,8 @@ impl CatalogView<'_> {
             "pg_has_role" => {
                 let group = self.oid_of_exact_name(Type::REGROLE, object)?;
                 let has = |wanted: &Wanted| match wanted.is_to_grant {
-                    true => self.catalog.is_superuser(role),
+                    true => self.catalog.administers(role, group),
+                    false if wanted.word == "MEMBER" => self.catalog.may_become(role, group),
                     false => self.catalog.acts_as(role, group),
                 };
                 Ok(Some(wanted(list, OF_ROLES)?.iter().any(has)))
@@ -97,14 +98,15 @@ impl CatalogView<'_> {
             let message = format!("\"{}\" is not a sequence", relation.identity().2);
             return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
         }
-        if let [_, column, _] = question
-            && !has_column(relation, column)?
-        {
-            return Ok(None);
-        }
-        let held_by_all =
+        let mut also_held =
             if let Relation::System(_) = relation { Privileges::SELECT } else { Privileges::NONE };
-        self.holds_any(role, oid, held_by_all, &wanted).map(Some)
+        if let [_, column, _] = question {
+            let Some(place) = place_of(relation, column)? else { return Ok(None) };
+            also_held = also_held | self.catalog.column_privileges(role, oid, Some(place));
+        } else if known == OF_COLUMNS {
+            also_held = also_held | self.catalog.column_privileges(role, oid, None);
+        }
+        self.holds_any(role, oid, also_held, &wanted).map(Some)
     }
 
     fn has_on_database(&self, role: Oid, database: &Value, list: &Value) -> Result<Option<bool>> {
@@ -117,8 +119,8 @@ impl CatalogView<'_> {
     }
 
     /// Only an owner may pass a privilege on.
-    fn holds_any(&self, role: Oid, object: Oid, held_by_all: Privileges, wanted: &[Wanted]) -> Result<bool> {
-        let held = self.catalog.privileges(role, object) | held_by_all;
+    fn holds_any(&self, role: Oid, object: Oid, also_held: Privileges, wanted: &[Wanted]) -> Result<bool> {
+        let held = self.catalog.privileges(role, object) | also_held;
         let is_owner = self.catalog.acts_as(role, self.owner(object));
         wanted.iter().try_fold(false, |found, wanted| {
             Ok(found || held.contains(Privileges::named(wanted.word)?) && (is_owner || !wanted.is_to_grant))
@@ -134,7 +136,11 @@ impl CatalogView<'_> {
     }
 }
 
-fn has_column(relation: Relation, name_or_number: &Value) -> Result<bool> {
+fn place_of(relation: Relation, name_or_number: &Value) -> Result<Option<usize>> {
+    let number_of = |place: usize| match relation {
+        Relation::Table(table) => table.attribute_number(place).into(),
+        _ => place as i64 + 1,
+    };
     let columns: Vec<(usize, &str)> = match relation {
         Relation::Table(table) => table.visible().map(|(place, column)| (place, &*column.name)).collect(),
         Relation::View(view) => view.columns.iter().map(|column| &*column.name).enumerate().collect(),
@@ -145,8 +151,12 @@ fn has_column(relation: Relation, name_or_number: &Value) -> Result<bool> {
     };
     match name_or_number {
         Value::Int(..0) => Err(Error::unsupported("a system column")),
-        Value::Int(number) => Ok(columns.iter().any(|column| column.0 as i64 + 1 == *number)),
-        name if columns.iter().any(|column| column.1 == name.text()) => Ok(true),
+        Value::Int(number) => {
+            Ok(columns.iter().map(|column| column.0).find(|&place| number_of(place) == *number))
+        }
+        name if let Some(column) = columns.iter().find(|column| column.1 == name.text()) => {
+            Ok(Some(column.0))
+        }
         name => {
             let (name, relation) = (name.text(), relation.identity().2);
             let message = format!("column \"{name}\" of relation \"{relation}\" does not exist");

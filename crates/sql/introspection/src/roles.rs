@@ -59,17 +59,20 @@ impl CatalogView<'_> {
                 "pg_roles" => {
                     row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login,
                         rolcreatedb: role.creates_databases, rolconnlimit: limit(role.connection_limit),
-                        rolreplication: role.replication, rolconfig: defaults)
+                        rolreplication: role.replication, rolconfig: defaults, rolcreaterole: role.creates_roles,
+                        rolinherit: !role.inherits_nothing, rolbypassrls: role.bypasses_row_security, rolvaliduntil: role.valid_until)
                 }
                 "pg_user" if role.login => {
                     row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser,
-                        usecreatedb: role.creates_databases, userepl: role.replication, useconfig: defaults)
+                        usecreatedb: role.creates_databases, userepl: role.replication, useconfig: defaults,
+                        usebypassrls: role.bypasses_row_security, valuntil: role.valid_until)
                 }
                 "pg_user" => {}
-                _ => role
-                    .member_of
-                    .iter()
-                    .for_each(|&group| row!(rows; roleid: group, member: role.oid, grantor: FOUNDER)),
+                _ => {
+                    for &group in role.member_of.union(&role.administers) {
+                        row!(rows; roleid: group, member: role.oid, grantor: FOUNDER, admin_option: role.administers.contains(&group));
+                    }
+                }
             }
         }
     }
@@ -129,6 +132,25 @@ impl CatalogView<'_> {
         }
         let all = [(owner, Privileges::on(object))].into_iter().chain(granted);
         all.map(|(role, held)| self.access_item(role, held, owner)).collect()
+    }
+
+    /// The place of a table's or a view's column.
+    pub(super) fn place_of_column(&self, relation: Oid, name: &str) -> Option<usize> {
+        Some(self.catalog.get(relation)?.placed_fields()?.find(|(_, column)| column.name == name)?.0)
+    }
+
+    /// What has been granted on a column itself, by role.
+    pub(super) fn column_grants(&self, relation: Oid, name: &str) -> Vec<(Oid, Privileges)> {
+        let held = |role: &catalog::Role| {
+            role.column_grants.get(&relation)?.get(&self.place_of_column(relation, name)?).copied()
+        };
+        self.catalog.roles().filter_map(|role| Some((role.oid, held(role)?))).collect()
+    }
+
+    pub(super) fn column_access_list(&self, relation: Oid, name: &str) -> Value {
+        let granted = self.column_grants(relation, name);
+        let item = |&(role, held): &(Oid, Privileges)| self.access_item(role, held, self.owner(relation));
+        if granted.is_empty() { Value::Null } else { granted.iter().map(item).collect() }
     }
 
     /// What is built in is not in the catalog, and is shown as the founder's.

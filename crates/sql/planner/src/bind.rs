@@ -5,6 +5,7 @@
 mod access_list;
 mod call;
 mod collation;
+mod column_rights;
 mod counter;
 mod cte;
 mod declared;
@@ -14,6 +15,7 @@ mod expression;
 mod extension;
 mod from;
 mod grouping;
+mod guard;
 mod inline;
 mod key;
 mod lock;
@@ -21,6 +23,7 @@ mod merge;
 mod object_name;
 mod operator;
 mod part;
+mod policy;
 mod print;
 mod query;
 mod reference;
@@ -87,6 +90,11 @@ pub trait BindContext: Environment {
 
     /// Likewise for the session's role, but without USAGE on the schema, since the object has not been named.
     fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()>;
+
+    /// Present if a right has been lost since the snapshot: the committed catalog there, and the newest.
+    fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
+        None
+    }
 
     /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>>;
@@ -176,6 +184,11 @@ pub struct Binder<'a> {
     tables: Vec<Rc<Layout>>,
     has_before_triggers: bool,
     shows_updated_rows: bool,
+    column_rights: column_rights::Unreadable,
+    /// The tables whose policies are being bound.
+    open_policies: Vec<Oid>,
+    /// The table of a write and the views that it goes through, as far as they have yet to be bound. The outermost is last.
+    written_views: Vec<Oid>,
 }
 
 #[derive(Clone)]
@@ -315,6 +328,9 @@ impl<'a> Binder<'a> {
             tables: Vec::new(),
             has_before_triggers: false,
             shows_updated_rows: false,
+            column_rights: Default::default(),
+            open_policies: Vec::new(),
+            written_views: Vec::new(),
         }
     }
 
@@ -328,7 +344,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn statement(&mut self, statement: &Syntax) -> Result<Query> {
-        match statement {
+        let query = match statement {
             Syntax::SelectStmt(select) => self.select(select),
             Syntax::InsertStmt(insert) => self.with(&insert.with_clause, |binder| binder.insert(insert)),
             Syntax::UpdateStmt(update) => self.with(&update.with_clause, |binder| binder.update(update)),
@@ -337,10 +353,12 @@ impl<'a> Binder<'a> {
             Syntax::CallStmt(call) => self.call_statement(call),
             Syntax::DoStmt(block) => self.do_statement(block),
             other => Err(unsupported(other)),
-        }
+        }?;
+        self.require_named_columns().map(|()| query)
     }
 
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
+        self.require_named_columns()?;
         let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
 

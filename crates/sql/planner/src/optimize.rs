@@ -331,6 +331,7 @@ fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option
     match node {
         _ if conjunct.is_volatile() => None,
         Node::With { .. } => Some(conjunct.clone()),
+        Node::Limit(limit) if limit.is_barrier() && conjunct.is_leakproof() => Some(conjunct.clone()),
         Node::Aggregate { keys, .. } | Node::Distinct(keys) if reads_only(keys) => Some(conjunct.clone()),
         Node::Project(values) => substitute(conjunct, conjunct.waits(), |slot| {
             values.iter().find(|value| value.0 == slot).map(|value| &value.1)
@@ -401,6 +402,7 @@ fn substitute<'a>(
 /// What to wish of `node`'s inputs, and whether their granting it grants `wish`.
 fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
     match node {
+        Node::Limit(limit) if limit.is_barrier() => (wish.clone(), true),
         Node::Limit(limit) => {
             (Wish { order: Vec::new(), limit: limit.is_plain().then(|| limit.clone()) }, false)
         }
@@ -442,6 +444,7 @@ fn guess_rows(node: &Node, input_rows: f64) -> f64 {
         Node::Values { rows, .. } => rows.len() as f64,
         Node::Aggregate { keys, .. } if keys.is_empty() => 1.0,
         Node::Aggregate { .. } | Node::Distinct(_) => thinned(input_rows),
+        Node::Limit(limit) if limit.is_barrier() => input_rows,
         Node::Limit(limit) => match limit.count.as_constant() {
             Some(&Value::Int(count)) => input_rows.min(count as f64),
             _ => input_rows.min(100.0),

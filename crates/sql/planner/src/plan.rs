@@ -3,6 +3,7 @@
 //! Invariant: every slot is written by one operator. A row is "produced" by leaving its values in
 //! their slots, so a join copies nothing, and a correlated subquery simply reads the outer row.
 
+mod barrier;
 pub mod expression;
 pub(crate) mod implication;
 mod inverted;
@@ -293,6 +294,10 @@ pub struct Scan {
     pub layout: Rc<Layout>,
     /// Column `n` goes to slot `first + n`.
     pub first: Slot,
+    /// The conditions of row security and of barrier views, until the optimizer makes them part of `filter`.
+    pub policy: Vec<Expr>,
+    /// It has or had a `policy`. The order of `filter` then keeps what could tell of a row from those that are hidden.
+    pub hides_rows: bool,
     /// What `access` does not already ensure. With `rivals`, all of the conditions.
     pub filter: Vec<Expr>,
     pub access: Access,
@@ -540,6 +545,23 @@ pub struct Write {
     pub layout: Rc<Layout>,
     pub first: Slot,
     pub action: Action,
+    /// Present if row security or a view's check option limits its new rows.
+    pub checks: Option<Box<RowChecks>>,
+}
+
+/// Conditions on a new row, which is then in the write's own slots. Each is true, or fails with its own error.
+#[derive(Clone, Debug, Default)]
+pub struct RowChecks {
+    pub inserted: Vec<Expr>,
+    pub updated: Vec<Expr>,
+    /// These are for both, and come after the table's constraints.
+    pub in_views: Vec<Expr>,
+}
+
+impl RowChecks {
+    pub(crate) fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.inserted.iter_mut().chain(&mut self.updated).chain(&mut self.in_views)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -682,6 +704,8 @@ impl Plan {
         let scan = Scan {
             layout,
             first,
+            policy: Vec::new(),
+            hides_rows: false,
             filter,
             access,
             limit,
@@ -768,6 +792,9 @@ impl Scan {
 }
 
 impl Write {
+    pub fn new(layout: Rc<Layout>, first: Slot, action: Action) -> Write {
+        Write { layout, first, action, checks: None }
+    }
     /// Itself, or for a MERGE the writes of its clauses.
     fn simple_writes(&self) -> Vec<&Write> {
         match &self.action {

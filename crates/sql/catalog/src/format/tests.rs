@@ -133,7 +133,12 @@ fn an_unknown_kind_of_row_is_refused() {
 #[test]
 fn an_oid_of_any_size_is_found_in_a_row() {
     for oid in [FIRST_OID, 0xffff, 0x1_0000, END_OF_OIDS - 1] {
-        let row = Rights { owner: None, grants: [(oid, Privileges::SELECT)].into() }.to_row();
+        let row = Rights {
+            column_grants: Default::default(),
+            owner: None,
+            grants: [(oid, Privileges::SELECT)].into(),
+        }
+        .to_row();
         assert!(possible_oids(&row).any(|found| found == oid), "{oid}");
     }
 }

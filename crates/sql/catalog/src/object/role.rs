@@ -33,10 +33,17 @@ const MONITOR: Oid = 3373;
 pub const READ_ALL_STATS: Oid = 3375;
 /// `pg_signal_backend`. Its members may stop any session but a superuser's.
 pub const SIGNAL_BACKEND: Oid = 4200;
+/// `pg_read_all_data` and `pg_write_all_data`. Their members have those rights to every relation, but row security binds them.
+const READ_ALL_DATA: Oid = 6181;
+const WRITE_ALL_DATA: Oid = 6182;
+
 /// In place of a database or a schema, for what holds in all of them.
 pub const EVERYWHERE: Oid = 0;
 /// A verifier that no password satisfies.
 pub const NO_PASSWORD: &str = "";
+
+/// By the place of each column.
+pub type ColumnGrants = BTreeMap<usize, Privileges>;
 
 /// The values that settings have when a session starts, by name, in the order in which they were given.
 pub type Defaults = Vec<(String, String)>;
@@ -74,6 +81,23 @@ pub struct Role {
     /// From `ALTER DEFAULT PRIVILEGES`: what others get on the objects that this role creates.
     #[serde(default, skip_serializing_if = "is_default", with = "map_as_pairs")]
     pub default_grants: BTreeMap<DefaultGrant, Privileges>,
+    /// By table or view. These too are stored by object.
+    #[serde(skip)]
+    pub column_grants: BTreeMap<Oid, ColumnGrants>,
+    /// It may create roles, and change and drop those that it administers.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub creates_roles: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bypasses_row_security: bool,
+    /// `NOINHERIT`: it has the rights of its groups only by `SET ROLE`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub inherits_nothing: bool,
+    /// The roles whose members it may choose: those that it has created, or was granted `WITH ADMIN OPTION`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub administers: BTreeSet<Oid>,
+    /// When its password expires, as a `timestamptz`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub valid_until: Option<i64>,
 }
 
 /// Who owns an object, and who else may use it. Only an object that has been dropped may lack an owner.
@@ -83,6 +107,8 @@ pub struct Rights {
     pub owner: Option<Oid>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub grants: BTreeMap<Oid, Privileges>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub column_grants: BTreeMap<Oid, ColumnGrants>,
 }
 
 /// To whom a role's future objects are opened.
@@ -128,7 +154,7 @@ impl Class {
 }
 
 impl Role {
-    pub(crate) fn founding() -> [Role; 5] {
+    pub(crate) fn founding() -> [Role; 7] {
         let named = |oid, name: &str| Role { oid, name: name.into(), ..Role::default() };
         let grants =
             BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE), (FIRST_DATABASE, Privileges::OPEN_DATABASE)]);
@@ -139,6 +165,8 @@ impl Role {
             Role { member_of: [READ_ALL_STATS].into(), ..named(MONITOR, "pg_monitor") },
             named(READ_ALL_STATS, "pg_read_all_stats"),
             named(SIGNAL_BACKEND, "pg_signal_backend"),
+            named(READ_ALL_DATA, "pg_read_all_data"),
+            named(WRITE_ALL_DATA, "pg_write_all_data"),
         ]
     }
 
@@ -158,7 +186,17 @@ impl Role {
         let keeps = |(object, held): (&Oid, &Privileges)| {
             later.grants.get(object).is_some_and(|it| it.contains(*held)) || !count(*object)
         };
+        let keeps_columns = |(object, held): (&Oid, &ColumnGrants)| {
+            let left = |place| later.column_grants.get(object)?.get(place);
+            held.iter().all(|(place, held)| left(place).is_some_and(|it| it.contains(*held)))
+                || !count(*object)
+        };
         self.superuser && !later.superuser
+            || self.creates_roles && !later.creates_roles
+            || self.bypasses_row_security && !later.bypasses_row_security
+            || !self.inherits_nothing && later.inherits_nothing
+            || self.administers.difference(&later.administers).any(|&role| catalog.role(role).is_some())
+            || !self.column_grants.iter().all(keeps_columns)
             || self.creates_databases && !later.creates_databases
             || self.replication && !later.replication
             || !self.member_of.is_subset(&later.member_of)
@@ -203,6 +241,8 @@ impl Privileges {
     pub const OPEN_DATABASE: Privileges = Privileges(Self::TEMPORARY.0 | Self::CONNECT.0);
     pub const ON_DATABASES: Privileges = Privileges(Self::OPEN_DATABASE.0 | Self::CREATE.0);
     pub const ON_TABLES: Privileges = Privileges(Self::USAGE.0 - 1);
+    pub const ON_COLUMNS: Privileges =
+        Privileges(Self::INSERT.0 | Self::SELECT.0 | Self::UPDATE.0 | Self::REFERENCES.0);
     pub const ON_SEQUENCES: Privileges = Privileges(Self::SELECT.0 | Self::UPDATE.0 | Self::USAGE.0);
     pub const ON_SCHEMAS: Privileges = Privileges(Self::USAGE.0 | Self::CREATE.0);
 
@@ -308,12 +348,15 @@ impl Catalog {
             for (&object, &privileges) in &role.grants {
                 rights.entry(object).or_default().grants.insert(role.oid, privileges);
             }
+            for (&object, columns) in &role.column_grants {
+                rights.entry(object).or_default().column_grants.insert(role.oid, columns.clone());
+            }
         }
         rights
     }
 
     /// A role that is not there gets nothing, and what it owned is then nobody's.
-    pub(crate) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) {
+    pub(crate) fn add_rights(&mut self, object: Oid, Rights { owner, grants, column_grants }: Rights) {
         if let Some(owner) = owner.and_then(|owner| self.stored_role(owner)) {
             owner.owns.insert(object);
         }
@@ -322,15 +365,24 @@ impl Catalog {
                 grantee.grants.insert(object, privileges);
             }
         }
+        for (grantee, columns) in column_grants {
+            if let Some(grantee) = self.stored_role(grantee) {
+                grantee.column_grants.insert(object, columns);
+            }
+        }
     }
 
     /// Takes an object out of what the roles own and may use.
     pub fn forget_rights(&mut self, object: Oid) {
-        let concerned =
-            self.roles().filter(|role| role.owns.contains(&object) || role.grants.contains_key(&object));
+        let concerned = self.roles().filter(|role| {
+            role.owns.contains(&object)
+                || role.grants.contains_key(&object)
+                || role.column_grants.contains_key(&object)
+        });
         for mut role in concerned.cloned().collect::<Vec<_>>() {
             role.owns.remove(&object);
             role.grants.remove(&object);
+            role.column_grants.remove(&object);
             self.put(role);
         }
     }
@@ -343,13 +395,35 @@ impl Catalog {
         self.role(role).is_some_and(|role| role.superuser)
     }
 
-    /// The role itself, and every role that it is a member of, however indirectly. None if there is no such role.
+    /// The role itself, and every role whose rights it inherits, however indirectly. None if there is no such role.
     pub fn memberships(&self, role: Oid) -> BTreeSet<Oid> {
+        self.groups_through(role, |member| !member.inherits_nothing)
+    }
+
+    /// Likewise every role that it is a member of, whether or not it inherits its rights.
+    pub fn all_memberships(&self, role: Oid) -> BTreeSet<Oid> {
+        self.groups_through(role, |_| true)
+    }
+
+    /// By `SET ROLE`.
+    pub fn may_become(&self, role: Oid, other: Oid) -> bool {
+        self.is_superuser(role) || self.all_memberships(role).contains(&other)
+    }
+
+    /// Whether `role` may choose the members of `group`.
+    pub fn administers(&self, role: Oid, group: Oid) -> bool {
+        let has_option = |own: Oid| self.role(own).is_some_and(|it| it.administers.contains(&group));
+        self.is_superuser(role)
+            || !self.is_superuser(group) && self.memberships(role).into_iter().any(has_option)
+    }
+
+    fn groups_through(&self, role: Oid, leads_on: impl Fn(&&Role) -> bool) -> BTreeSet<Oid> {
         let mut found = BTreeSet::new();
         let mut unvisited = self.role(role).map_or(Vec::new(), |_| vec![role, EVERYONE]);
         while let Some(next) = unvisited.pop() {
             if found.insert(next) {
-                unvisited.extend(self.role(next).into_iter().flat_map(|role| &role.member_of));
+                unvisited
+                    .extend(self.role(next).filter(&leads_on).into_iter().flat_map(|role| &role.member_of));
             }
         }
         found
@@ -363,11 +437,24 @@ impl Catalog {
         if self.is_superuser(role) || self.acts_as(role, self.owner(object)) {
             return Privileges(u16::MAX);
         }
-        let grants = self
-            .memberships(role)
-            .into_iter()
-            .filter_map(|group| self.role(group)?.grants.get(&object).copied());
-        grants.fold(Privileges::NONE, BitOr::bitor)
+        let held_by = |group| match (group, self.get(object)) {
+            (READ_ALL_DATA | WRITE_ALL_DATA, Some(Object::Schema(_))) => Some(Privileges::USAGE),
+            (READ_ALL_DATA, Some(it)) => Some(Privileges::SELECT & Privileges::on(it)),
+            (WRITE_ALL_DATA, Some(it)) => {
+                Some((Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE) & Privileges::on(it))
+            }
+            _ => self.role(group)?.grants.get(&object).copied(),
+        };
+        self.memberships(role).into_iter().filter_map(held_by).fold(Privileges::NONE, BitOr::bitor)
+    }
+
+    /// What `role` may do with the column in this `place`, or without one, with some column or other.
+    pub fn column_privileges(&self, role: Oid, relation: Oid, place: Option<usize>) -> Privileges {
+        let groups = self.memberships(role).into_iter();
+        let columns = groups.filter_map(|group| self.role(group)?.column_grants.get(&relation)).flatten();
+        let held =
+            columns.filter(|column| place.is_none_or(|place| place == *column.0)).map(|column| *column.1);
+        held.fold(self.privileges(role, relation), BitOr::bitor)
     }
 
     /// Using an object by its name also takes USAGE on its schema.
@@ -409,6 +496,7 @@ impl Catalog {
     /// The same for any role.
     pub fn loses_lasting_rights_in(&self, later: &Catalog) -> bool {
         self.roles().any(|role| role.loses_rights_in(later, |oid| self.is_lasting(oid)))
+            || self.may_hide_rows_in(later)
     }
 
     fn is_lasting(&self, oid: Oid) -> bool {
@@ -420,7 +508,7 @@ impl Catalog {
 
     /// Whether any role has lost a right between this catalog and `later`.
     pub fn loses_rights_in(&self, later: &Catalog) -> bool {
-        self.roles().any(|role| role.loses_rights_in(later, |_| true))
+        self.roles().any(|role| role.loses_rights_in(later, |_| true)) || self.may_hide_rows_in(later)
     }
 
     /// What a role's new session in a database is to set. A later value overrides an earlier one.

@@ -181,6 +181,7 @@ pub enum Holder {
     Check(Oid),
     Index(Oid),
     Trigger(Oid),
+    Policy(Oid),
     Query,
 }
 
@@ -223,6 +224,15 @@ impl Sql {
 
     pub fn names_column(&self, place: usize) -> bool {
         self.meanings().any(|meaning| *meaning == Meaning::Column(place))
+    }
+
+    /// Whether it names this column of a relation in its FROM.
+    pub fn selects_column(&self, relation: Oid, place: usize) -> bool {
+        self.sources().any(|source| source.oid == relation && source.used.contains(&place))
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = &Source> {
+        self.meanings().filter_map(|it| if let Meaning::Source(it) = it { Some(it) } else { None })
     }
 
     pub fn names_row(&self) -> bool {
@@ -350,7 +360,7 @@ fn visit_value(value: &Value, ty: Type, visit: &mut dyn FnMut(&mut Oid)) -> Valu
 
 impl View {
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
-        self.query.meanings().filter_map(|it| if let Meaning::Source(it) = it { Some(it) } else { None })
+        self.query.sources()
     }
 }
 
@@ -381,7 +391,7 @@ impl super::Index {
 }
 
 impl Table {
-    /// Every default, check, trigger's condition, and index's key or predicate.
+    /// Every default, check, trigger's condition, policy, and index's key or predicate.
     pub fn sql(&self) -> impl Iterator<Item = (Holder, &Sql)> {
         let columns = self.columns.iter().enumerate();
         let defaults = columns.filter_map(|(place, it)| Some((Holder::Default(place), it.default.as_ref()?)));
@@ -389,7 +399,9 @@ impl Table {
         let indexes = self.indexes.iter().flat_map(|it| it.sql().map(|sql| (Holder::Index(it.oid), sql)));
         let triggers =
             self.triggers.iter().filter_map(|it| Some((Holder::Trigger(it.oid), it.condition.as_ref()?)));
-        defaults.chain(checks).chain(indexes).chain(triggers)
+        let policies = self.row_security.policies.iter();
+        let policies = policies.flat_map(|it| it.sql().map(|sql| (Holder::Policy(it.oid), sql)));
+        defaults.chain(checks).chain(indexes).chain(triggers).chain(policies)
     }
 
     /// As [`Self::sql`].
@@ -398,6 +410,9 @@ impl Table {
         all.extend(self.checks.iter_mut().map(|check| &mut check.expression));
         all.extend(self.indexes.iter_mut().flat_map(super::Index::sql_mut));
         all.extend(self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition));
+        all.extend(
+            self.row_security.policies.iter_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check)),
+        );
         all
     }
 }

@@ -101,6 +101,11 @@ impl Rights {
         self.reduced.borrow().is_some()
     }
 
+    /// If so: the committed catalog at the snapshot, and the newest.
+    pub fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
+        self.reduced.borrow().as_ref().map(|it| [it.at_snapshot.clone(), it.newest.clone()])
+    }
+
     /// Whether `role` itself has lost a right.
     pub fn are_reduced_for(&self, role: Oid) -> bool {
         self.reduced.borrow().as_ref().is_some_and(|it| it.at_snapshot.role_loses_rights_in(role, &it.newest))
@@ -182,7 +187,7 @@ impl Context {
         }
         let may_be = |roles: &Catalog| {
             (session == login || roles.is_superuser(login))
-                && (current == session || is_borrowed || roles.acts_as(session, current))
+                && (current == session || is_borrowed || roles.may_become(session, current))
         };
         if !self.is_true(catalog, may_be) {
             let error = denied("this session may no longer act as the role that it has taken on");
@@ -255,6 +260,15 @@ impl Context {
         self.require(&self.catalog(), self.role(), wanted, object).is_ok()
     }
 
+    /// Whether the session may read every column of every row, and so be shown any of them in an error.
+    pub fn may_read_all_of(&self, table: Oid) -> bool {
+        let has_all_rows = |catalog: &Catalog| match catalog.get(table) {
+            Some(catalog::Object::Table(table)) => catalog.policies_for(self.role(), table).is_none(),
+            _ => true,
+        };
+        self.may(Privileges::SELECT, table) && self.is_true(&self.catalog(), has_all_rows)
+    }
+
     /// Whether `test` is true of the roles, both in `catalog` and now.
     pub fn is_true(&self, catalog: &Catalog, test: impl Fn(&Catalog) -> bool) -> bool {
         test(catalog) && self.rights.reduced.borrow().as_ref().is_none_or(|reduced| test(&reduced.newest))
@@ -317,7 +331,7 @@ impl Context {
         catalog: &Catalog,
     ) -> Result<()> {
         let current = if role == NO_ROLE { session } else { self.role_to_assume(role, catalog)? };
-        if !self.is_true(catalog, |it| it.acts_as(session, current)) {
+        if !self.is_true(catalog, |it| it.may_become(session, current)) {
             return Err(denied(format!("permission denied to set role \"{role}\"")));
         }
         settings.assume(

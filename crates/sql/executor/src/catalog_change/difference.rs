@@ -175,13 +175,15 @@ impl Difference {
             }
             Object::Role(role) => {
                 let grantees = role.default_grants.keys().map(|grant| grant.grantee);
-                self.mentioned.extend(grantees.filter_map(|grantee| key_of_name(after, grantee)));
+                let administered = role.administers.iter().copied();
+                self.mentioned
+                    .extend(grantees.chain(administered).filter_map(|grantee| key_of_name(after, grantee)));
                 let is_new =
                     |group: &&Oid| before.role(role.oid).is_none_or(|old| !old.member_of.contains(group));
                 for &group in role.member_of.iter().filter(is_new) {
                     foundations.insert(group);
                     // Likewise for a cycle of memberships.
-                    self.required_rows.extend(after.memberships(group).into_iter().map(object_key));
+                    self.required_rows.extend(after.all_memberships(group).into_iter().map(object_key));
                 }
             }
             _ => {}
@@ -269,10 +271,10 @@ impl Difference {
             }
             self.rows.insert(rights_key(oid), new.get(&oid).map(Rights::to_row));
             self.contested_rows.extend(before.exists(oid).then(|| rights_key(oid)));
-            if let Some(Rights { owner, grants }) = new.get(&oid) {
+            if let Some(Rights { owner, grants, column_grants }) = new.get(&oid) {
                 // The founder cannot be dropped.
                 let owner = owner.iter().filter(|&&owner| owner != catalog::FOUNDER);
-                let foundations = owner.chain(grants.keys()).chain([&oid]);
+                let foundations = owner.chain(grants.keys()).chain(column_grants.keys()).chain([&oid]);
                 self.relied_on.extend(foundations.filter_map(|&oid| key_of_name(after, oid)));
             }
         }

@@ -161,6 +161,11 @@ impl<'a> Subject<'a> {
             (Object::Table(table), Holder::Trigger(oid)) => {
                 ("trigger", table.triggers.iter().find(|it| it.oid == oid).map(|it| &it.name), oid)
             }
+            (Object::Table(table), Holder::Policy(oid)) => (
+                "policy",
+                table.row_security.policies.iter().find(|it| it.oid == oid).map(|it| &it.name),
+                oid,
+            ),
             (_, Holder::Check(oid)) => {
                 ("domain check", domain.and_then(|it| check_named(&it.checks, oid)), oid)
             }

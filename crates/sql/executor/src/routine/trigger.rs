@@ -183,6 +183,7 @@ impl Execution<'_> {
         old: Option<Vec<Value>>,
         mut new: Option<Vec<Value>>,
         is_in_domain: &dyn Fn(usize) -> bool,
+        checked: Option<&Write>,
     ) -> Outcome<Option<Change>> {
         let layout = &operation.layout;
         let has_triggers = operation.triggers(Timing::Before, true).next().is_some();
@@ -223,7 +224,14 @@ impl Execution<'_> {
             // A trigger may have set any column.
             let is_all_new = old.is_none() || has_triggers;
             let is_assigned = |place| is_all_new || operation.assigned.contains(&place);
-            complete_update(layout, new, self.context, is_assigned, |column| excused.contains(&column))?;
+            let is_excused = |column| excused.contains(&column);
+            match checked {
+                Some(write) => {
+                    Box::pin(self.complete_checked(write, operation.event, new, &is_assigned, &is_excused))
+                        .await?
+                }
+                None => complete_update(layout, new, self.context, is_assigned, is_excused)?,
+            }
         }
         Ok(Some(Change::Row { old, new }))
     }
@@ -305,7 +313,7 @@ impl Execution<'_> {
             let event = if new.is_some() { Event::Update } else { Event::Delete };
             let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: columns.to_vec() });
             let is_kept = |column| !columns.contains(&column);
-            let Some(change) = self.before_row(&operation, old, new, &is_kept).await? else { continue };
+            let Some(change) = self.before_row(&operation, old, new, &is_kept, None).await? else { continue };
             self.after_row(&operation, &change);
             // One at a time, since the trigger for the next row may look at this one.
             let one = Changes { layout: layout.clone(), rows: vec![change] };
@@ -318,7 +326,7 @@ impl Execution<'_> {
 
     /// Inserts a row that `COPY` has read into a table that has triggers. False if one of them skips it.
     pub async fn copy_row(&self, operation: &Rc<Operation>, row: Vec<Value>) -> Outcome<bool> {
-        let change = self.before_row(operation, None, Some(row), &|_| false).await?;
+        let change = self.before_row(operation, None, Some(row), &|_| false, None).await?;
         Ok(change.map(|change| self.gather(&operation.layout, Some(operation), change)).is_some())
     }
 

@@ -87,7 +87,7 @@ pub fn complete_copy(
 }
 
 #[inline]
-fn generate(
+pub(super) fn generate(
     layout: &Layout,
     row: &mut [Value],
     context: &Context,

@@ -15,7 +15,7 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Event, ForeignKey, Privileges, ReferentialAction, Table, Validity};
+use catalog::{Catalog, Event, ForeignKey, ReferentialAction, Table, Validity};
 use context::failure::{Failure, Outcome, show};
 use context::{Context, Obligation, PackedKeys, Side, table_locks};
 use planner::bind::Binder;
@@ -554,7 +554,7 @@ fn without_hidden_values(context: &Context, child: &Table, mut failure: Failure)
     if let Failure::Sql(error) = &mut failure
         && [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION]
             .contains(&error.code.as_str())
-        && !context.may(Privileges::SELECT, child.oid)
+        && !context.may_read_all_of(child.oid)
     {
         error.detail = None;
     }
@@ -722,7 +722,7 @@ fn violation(
         .zip(values)
         .map(|(&place, value)| show(value, table.columns[place].ty, context))
         .collect();
-    let shown = match context.may(Privileges::SELECT, table.oid) {
+    let shown = match context.may_read_all_of(table.oid) {
         true => format!("Key ({})=({})", names.join(", "), values.join(", ")),
         false => "Key".to_owned(),
     };

@@ -78,7 +78,7 @@ impl Execution<'_> {
                 key.iter().for_each(|key| self.look_at_whole_row(layout, || key.clone()));
                 let change = match (&write.action, key) {
                     (Action::Insert { values, .. }, _) => {
-                        let row = self.proposed_row(layout, operation, values).await?;
+                        let row = self.proposed_row(write, operation, values).await?;
                         row.iter().try_for_each(|row| memory.add_row(row))?;
                         row.iter().try_for_each(|row| self.add_unique_keys(layout, row, &mut new_keys))?;
                         row.map(|row| Change::Row { old: None, new: Some(row) })

@@ -9,7 +9,6 @@
 
 use types::Type;
 
-use super::Output;
 use crate::plan::expression::{Comparison, Expr, Op, Slot};
 use crate::plan::{Counter, CounterBound, Layout, Slots, Update};
 
@@ -20,7 +19,7 @@ pub fn make_deltas(
     filter: &mut Vec<Expr>,
     layout: &Layout,
     first: Slot,
-    outputs: &[Output],
+    observers: &[&Expr],
 ) -> Option<()> {
     let slots: Vec<Slot> = update.assignments.iter().map(|(place, _)| first + place).collect();
     let reads_assigned = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
@@ -30,7 +29,7 @@ pub fn make_deltas(
     let mut copied = layout.table.foreign_keys.iter().flat_map(|key| &key.columns).chain(included);
     if structural.any(|expr| reads_assigned(&expr.shifted(first)))
         || copied.any(|place| slots.contains(&(first + place)))
-        || outputs.iter().any(|output| reads_assigned(&output.value))
+        || observers.iter().any(|observer| reads_assigned(observer))
     {
         return None;
     }
@@ -75,7 +74,7 @@ pub fn make_deltas(
             test.add_slots_to(&mut read);
         }
     }
-    outputs.iter().for_each(|output| output.value.add_slots_to(&mut read));
+    observers.iter().for_each(|observer| observer.add_slots_to(&mut read));
     let looked_at = read.range(layout.slots(first)).filter(|slot| !slots.contains(slot));
     update.looked_at = looked_at.map(|slot| (slot - first) as u16).collect();
     update.condition.extend(filter.extract_if(.., |guard| reads_counter(guard)));

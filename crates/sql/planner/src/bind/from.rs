@@ -159,13 +159,21 @@ impl<'a> Binder<'a> {
             let plan = Plan::leaf(Node::System { table, first });
             return Ok((plan, Relation { hidden_column, ..relation(columns) }, &[]));
         };
-        self.require(Privileges::SELECT, oid)?;
-        self.uses.push(Use { object: oid, role: self.role });
-        Ok(match object {
+        let has_all_columns =
+            self.require_on_columns(self.role, Privileges::SELECT, (oid, !self.is_resolved()), &[]);
+        // A write asks for its own rights to what it goes through.
+        let is_written = self.written_views.last() == Some(&oid);
+        let has_all_columns = if is_written { true } else { has_all_columns? };
+        self.uses.push(Use { object: oid, role: self.role, first: self.slots.len() });
+        let (plan, relation, columns): (_, _, &[Column]) = match object {
             Object::Table(table) => {
                 self.require_up_to_date(table)?;
                 let (layout, first) = (self.layout(table)?, self.slots.len());
-                (Plan::scan(layout.clone(), first), self.table_relation(layout, name.name), &table.columns)
+                let (plan, relation) = match self.written_views.pop_if(|_| is_written) {
+                    Some(_) => (Plan::scan(layout.clone(), first), self.table_relation(layout, name.name)),
+                    None => self.read_table(layout, name.name)?,
+                };
+                (plan, relation, &table.columns)
             }
             Object::View(view) => {
                 let query = self.view(view)?;
@@ -178,7 +186,11 @@ impl<'a> Binder<'a> {
                 (query.plan, relation(query.outputs), &[])
             }
             _ => return Err(undefined_relation(name)),
-        })
+        };
+        if !has_all_columns {
+            self.note_unreadable(oid, &relation.columns);
+        }
+        Ok((plan, relation, columns))
     }
 
     /// Gives each of a table's columns a slot.
@@ -221,12 +233,28 @@ impl<'a> Binder<'a> {
         let outer: Vec<_> =
             self.levels.iter_mut().map(|level| std::mem::take(&mut level.relations)).collect();
         let (within, ctes, role) = (self.within.take(), std::mem::take(&mut self.cte_names), self.role);
-        self.role = role.map(|_| self.catalog.owner(view.oid));
+        let is_written = self.written_views.pop_if(|next| *next == view.oid).is_some();
+        self.role = role.map(|_| {
+            if view.security.is_invoker { self.context.role() } else { self.catalog.owner(view.oid) }
+        });
         self.enter(&view.query, 0);
         let query = self.select(&select).and_then(|query| self.materialize_outputs(query));
         (self.within, self.cte_names, self.role) = (within, ctes, role);
         self.levels.iter_mut().zip(outer).for_each(|(level, relations)| level.relations = relations);
         let mut query = query?;
+        if let Some([then, now]) = self.context.reduction().filter(|_| role.is_some())
+            && let (Some(Object::View(old)), Some(Object::View(new))) =
+                (then.get(view.oid), now.get(view.oid))
+            && old.security != new.security
+        {
+            return Err(super::policy::security_has_changed(&view.name));
+        }
+        if is_written {
+            // No other filter is empty, so this tells where the view's own conditions begin.
+            query.plan = query.plan.then(Node::Filter(Vec::new()));
+        } else if view.security.is_barrier {
+            query.plan = query.plan.behind_barrier();
+        }
         for (output, column) in query.outputs.iter_mut().zip(&view.columns) {
             output.name = column.name.as_str().into();
         }

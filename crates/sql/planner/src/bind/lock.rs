@@ -5,12 +5,13 @@
 
 use std::rc::Rc;
 
-use catalog::{Oid, Privileges};
+use catalog::{Oid, PolicyCommand, Privileges};
 use parser::{ast, refuse, unpack};
 use protocol::LockMode;
 use types::{Error, Result};
 
 use super::Binder;
+use super::policy::Secured;
 use crate::plan::expression::{Comparison, Expr, Op, Slot, SubqueryKind};
 use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, Slots};
 
@@ -31,6 +32,8 @@ pub struct Lockable {
 pub struct Use {
     pub object: Oid,
     pub role: Option<Oid>,
+    /// The first slot of its row, if it is a table.
+    pub first: Slot,
 }
 
 impl Lockable {
@@ -39,7 +42,7 @@ impl Lockable {
         while let Some(plan) = plans.pop() {
             match &plan.node {
                 Node::Scan(scan) => lockable.tables.push((scan.layout.clone(), scan.first)),
-                Node::Limit(_) => lockable.has_limit = true,
+                Node::Limit(limit) => lockable.has_limit |= !limit.is_barrier(),
                 Node::Unit | Node::Values { .. } | Node::Functions { .. } | Node::CteScan { .. } => {}
                 Node::With { .. } | Node::Filter(_) | Node::Project(_) | Node::Join(_) => {}
                 Node::Sort { .. } | Node::Lock(_) => {}
@@ -218,7 +221,7 @@ impl Binder<'_> {
             match (&relation.table, &relation.lockable) {
                 _ if !is_meant && !named.contains(&relation.name) => {}
                 (Some(table), _) => {
-                    uses.push(Use { object: table.0.table.oid, role });
+                    uses.push(Use { object: table.0.table.oid, role, first: table.1 });
                     tables.push(table.clone());
                 }
                 (None, Some(inner)) if is_meant || !relation.is_join => {
@@ -237,8 +240,15 @@ impl Binder<'_> {
         }
         let locked: Slots = tables.iter().map(|table| table.1).collect();
         self.require_rows_to_lock(&mut plan, locked.clone(), limit.is_some())?;
-        for Use { object, role } in uses {
-            role.map_or(Ok(()), |role| self.context.require(self.catalog, role, Privileges::UPDATE, object))?;
+        for Use { object, role, first } in uses {
+            self.require_on_columns(role, Privileges::UPDATE, (object, false), &[])?;
+            if let Some((layout, _)) = tables.iter().find(|it| (it.0.table.oid, it.1) == (object, first)) {
+                self.restrict(
+                    &mut plan,
+                    Secured { table: &layout.table, first, role },
+                    PolicyCommand::Update,
+                )?;
+            }
         }
         self.writes = true;
         self.row_uses.extend(tables.iter().map(|(layout, _)| (layout.table.oid, RowUse::Lock)));
@@ -273,7 +283,9 @@ impl Binder<'_> {
     fn lock_within_limits(&mut self, plan: &mut Plan, lock: &mut Lock) {
         governor::work(1);
         plan.inputs.iter_mut().for_each(|input| self.lock_within_limits(input, lock));
-        if let Node::Limit(limit) = &plan.node {
+        if let Node::Limit(limit) = &plan.node
+            && !limit.is_barrier()
+        {
             let mut inner = split_off(lock, &mut plan.inputs[0], Some(limit.clone()));
             self.lock_below_sort(&mut plan.inputs[0], &mut inner);
             self.place_lock(&mut plan.inputs[0], inner);

@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use catalog::Privileges;
+use catalog::{PolicyCommand, Privileges};
 use parser::{Syntax, ast, node, refuse, required, syntax_error, unpack};
 use types::{Error, Result, code};
 
+use super::policy::Judged;
 use super::{Binder, Query};
 use crate::plan::expression::Slot;
-use crate::plan::{Action, JoinKind, Layout, MergeClause, Node, Plan, RowUse, Update, Write};
+use crate::plan::{Action, JoinKind, Layout, MergeClause, Node, Plan, RowChecks, RowUse, Update, Write};
 
 impl Binder<'_> {
     pub(super) fn merge(&mut self, merge: &ast::MergeStmt) -> Result<Query> {
@@ -34,14 +35,39 @@ impl Binder<'_> {
                 }
                 clauses.push(clause);
             }
-            binder.require_select_if_read(&layout)?;
+            binder.require_select_if_read(&layout.table)?;
+            clauses.iter_mut().try_for_each(|clause| binder.guard_merge_clause(clause))?;
+            let (mut found, secured) =
+                (Plan::scan(layout.clone(), first), binder.secured_target(&layout.table, first));
+            binder.restrict(&mut found, secured, PolicyCommand::Select)?;
             let kind =
                 if clauses.iter().all(|it| it.is_for_matches) { JoinKind::Inner } else { JoinKind::Left };
-            let rows = source.join(kind, Plan::scan(layout.clone(), first), condition);
-            let write = Write { layout, first, action: Action::Merge(clauses) };
+            let rows = source.join(kind, found, condition);
+            let write = Write::new(layout, first, Action::Merge(clauses));
             binder.note_triggers(&write)?;
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs: Vec::new() })
         })
+    }
+
+    /// A row that has matched and may not be changed is an error, and is not passed over.
+    fn guard_merge_clause(&mut self, clause: &mut MergeClause) -> Result<()> {
+        let Some(Write { layout, first, action, checks, .. }) = &mut clause.write else { return Ok(()) };
+        let secured = self.secured_target(&layout.table, *first);
+        let command = match action {
+            Action::Insert { .. } => {
+                let inserted = self.row_assertions(secured, &[PolicyCommand::Insert], Judged::NewRow)?;
+                *checks =
+                    (!inserted.is_empty()).then(|| Box::new(RowChecks { inserted, ..RowChecks::default() }));
+                return Ok(());
+            }
+            Action::Update(_) => {
+                *checks = self.row_checks(&layout.table, *first, &[PolicyCommand::Update])?;
+                PolicyCommand::Update
+            }
+            _ => PolicyCommand::Delete,
+        };
+        clause.condition.extend(self.row_assertions(secured, &[command], Judged::OldRow)?);
+        Ok(())
     }
 
     /// The source cannot see the table, nor have its name.
@@ -82,8 +108,8 @@ impl Binder<'_> {
                 ast::CmdType::CmdDelete => (Privileges::DELETE, Some(Action::Delete)),
                 _ => (Privileges::SELECT, None),
             };
-            binder.require(privilege, table.oid)?;
-            let write = action.map(|action| Write { layout: layout.clone(), first, action });
+            binder.require_for_target(privilege, table, &[])?;
+            let write = action.map(|action| Write::new(layout.clone(), first, action));
             Ok(MergeClause { is_for_matches, condition, write })
         })
     }

@@ -71,6 +71,12 @@ impl Printer<'_> {
         let (catalog, written) = (self.binder.catalog, &self.sql.text[reference.span.clone()]);
         match (&reference.meaning, self.subject) {
             (Meaning::Column(_) | Meaning::Row, Subject::Domain) => Some("VALUE".into()),
+            // In a policy's subquery, a bare name could mean another table's column.
+            (Meaning::Column(place), Subject::Table(table))
+                if self.sql.text.contains("SELECT ") && self.has_subquery() =>
+            {
+                Some(format!("{}.{}", quote_identifier(&table.name), self.column(table, *place)))
+            }
             (Meaning::Column(place), Subject::Table(table)) => Some(self.column(table, *place)),
             (Meaning::Column(place), Subject::Trigger(table)) => {
                 let row = split_identifiers(written, '.').into_iter().nth_back(1)?;
@@ -291,6 +297,10 @@ impl Printer<'_> {
         }
         let mut names = (0..).map(|number| format!("unused_{start}_{place}_{number}"));
         names.find(|name| !is_in_use(name)).expect("some number is free")
+    }
+
+    fn has_subquery(&self) -> bool {
+        Tokens::of(&self.sql.text).is_ok_and(|tokens| tokens.words().contains("select"))
     }
 
     fn has_with_query(&self, name: &str) -> bool {

@@ -28,6 +28,8 @@ pub(super) struct Within {
     notes: Option<Rc<RefCell<Notes>>>,
     pub known_sources: Vec<ViewSource>,
     pub is_redraft: bool,
+    /// In a policy: the first slot of the row that it judges, and that row.
+    judged_row: Option<Rc<(Slot, Relation)>>,
 }
 
 impl Binder<'_> {
@@ -39,6 +41,7 @@ impl Binder<'_> {
             notes,
             known_sources: sql.known_sources.clone(),
             is_redraft: sql.is_redraft,
+            judged_row: None,
         });
     }
 
@@ -46,6 +49,17 @@ impl Binder<'_> {
     pub(super) fn enter_expression(&mut self, sql: &Sql) -> Result<ast::Node> {
         self.enter(sql, parser::EXPRESSION_SHIFT);
         parser::parse_expression(&sql.text)
+    }
+
+    /// Likewise for a policy. The columns of its own `row` go by their places, and those of its subqueries as in a view.
+    pub(super) fn enter_policy(&mut self, sql: &Sql, first: Slot, row: Relation) -> Result<ast::Node> {
+        let node = self.enter_expression(sql);
+        self.within.as_mut().expect("it has been entered").judged_row = Some(Rc::new((first, row)));
+        node
+    }
+
+    fn judged_row(&self) -> Option<&(Slot, Relation)> {
+        self.within.as_ref()?.judged_row.as_deref()
     }
 
     /// The settings of the author of `sql`, as far as they matter.
@@ -94,10 +108,13 @@ impl Binder<'_> {
         self.with_notes(location, |notes, start| notes.edits.push((start, edit())));
     }
 
-    /// Notes that a view names these values, if they are columns of its sources.
+    /// Notes that these values have been named, for the rights to columns and for what a view depends on.
     pub(super) fn note_use<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) {
-        if let Some(notes) = self.within.as_ref().and_then(|within| within.notes.as_ref()) {
-            notes.borrow_mut().named_slots.extend(values.into_iter().filter_map(Expr::as_slot));
+        for value in values {
+            self.note_named(value);
+            if let Some(notes) = self.within.as_ref().and_then(|within| within.notes.as_ref()) {
+                notes.borrow_mut().named_slots.extend(value.as_slot());
+            }
         }
     }
 
@@ -108,6 +125,11 @@ impl Binder<'_> {
             Meaning::Row => Some(None),
             _ => None,
         });
+        if let (Some(place), Some((first, row))) = (place, self.judged_row()) {
+            let Some(place) = place else { return Ok(Some(row.as_record())) };
+            let column = row.columns.iter().find(|it| it.value.as_slot() == Some(first + place));
+            return column.map(|it| Some(it.value.clone())).ok_or_else(|| gone("column"));
+        }
         let (Some(place), Some(width)) = (place, self.row_width) else { return Ok(None) };
         // Only a trigger's condition has two rows. It always says which it means.
         let rows = &self.levels[0].relations;
@@ -122,6 +144,18 @@ impl Binder<'_> {
 
     pub(super) fn note_column(&self, reference: &ast::ColumnRef, value: &Expr) {
         self.note_use([value]);
+        match self.judged_row() {
+            Some((first, row))
+                if let Some(slot) = value.as_slot()
+                    && row.columns.iter().any(|it| it.value == *value) =>
+            {
+                return self.note(reference.location, || Meaning::Column(slot - first));
+            }
+            Some((_, row)) if row.as_record() == *value => {
+                return self.note(reference.location, || Meaning::Row);
+            }
+            _ => {}
+        }
         match (self.row_width, &reference.fields[..]) {
             (Some(width), _) => self.note(reference.location, || {
                 value.as_slot().map_or(Meaning::Row, |slot| Meaning::Column(slot % width))
@@ -160,10 +194,10 @@ impl Binder<'_> {
 
     /// Spreads out a `*` of a draft, if each of its `columns` can be named.
     pub(super) fn note_star(&mut self, star: &ast::ColumnRef, qualifier: Option<Name>, columns: &[Output]) {
+        self.note_use(columns.iter().map(|column| &column.value));
         if !self.is_noting() {
             return;
         }
-        self.note_use(columns.iter().map(|column| &column.value));
         self.note_qualifier(star, false);
         let relations = match qualifier {
             Some(name) => self.relation(name).into_iter().cloned().collect(),

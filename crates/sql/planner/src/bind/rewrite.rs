@@ -18,7 +18,7 @@ pub fn compile_rewrite(
     let catalog = context.catalog();
     let mut binder = Binder { parameters: parameters.to_vec(), ..Binder::new(context, &catalog) };
     let query = binder.statement(statement)?;
-    let (Write { layout, first, action }, filter) = parts(&query.plan).expect("it was bound so before");
+    let (Write { layout, first, action, .. }, filter) = parts(&query.plan).expect("it was bound so before");
     let (assignments, condition) = match action {
         Action::Update(update) => (&update.assignments[..], &update.condition[..]),
         _ => (&[][..], &[][..]),
@@ -50,7 +50,8 @@ fn parts(plan: &Plan) -> Option<(&Write, &[Expr])> {
         _ => (input, &[][..]),
     };
     let changes_old_rows = matches!(write.action, Action::Update(_) | Action::Delete);
-    (changes_old_rows && matches!(source.node, Node::Scan(_))).then_some((write, filter))
+    let has_all_rows = matches!(&source.node, Node::Scan(scan) if !scan.hides_rows) && write.checks.is_none();
+    (changes_old_rows && has_all_rows).then_some((write, filter))
 }
 
 impl Binder<'_> {

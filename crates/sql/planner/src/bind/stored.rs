@@ -95,6 +95,16 @@ impl Binder<'_> {
                     table.triggers.iter().find(|trigger| trigger.oid == oid).ok_or_else(malformed)?;
                 self.trigger_condition(table, trigger).map(Vec::from_iter)
             }
+            (Object::Table(table), Holder::Policy(oid)) => {
+                let mut binder = unrestricted();
+                binder.column_slots(table, &table.name);
+                for sql in
+                    table.row_security.policies.iter().filter(|it| it.oid == oid).flat_map(|it| it.sql())
+                {
+                    binder.policy_expression(super::policy::Secured { table, first: 0, role: None }, sql)?;
+                }
+                refuse([(!binder.parameters.is_empty(), "a parameter in a policy")]).map(|()| Vec::new())
+            }
             (Object::View(view), _) => {
                 let outputs = unrestricted().view(view)?.outputs;
                 let is_alike = outputs.iter().map(|it| it.value.ty).eq(view.columns.iter().map(|it| it.ty));
@@ -528,7 +538,7 @@ fn asks_about_session(expr: &Expr, pinned: &dyn types::Environment) -> bool {
 }
 
 /// A position in stored text would point at the wrong place in the client's statement.
-fn without_position(mut error: Error) -> Error {
+pub(super) fn without_position(mut error: Error) -> Error {
     error.position = None;
     error
 }

@@ -17,8 +17,19 @@ pub struct WrittenView {
     pub oid: Oid,
     /// Each with the place of the table's column that it shows, if it is no more than that.
     columns: Vec<(Text, Option<usize>)>,
-    /// What a row must satisfy to be in the view.
-    pub filter: Vec<Expr>,
+    /// This view and those below it, each with its own conditions.
+    pub layers: Vec<(Rc<View>, Vec<Expr>)>,
+    /// What each of those selects from. The last is the table.
+    pub sources: Vec<Use>,
+}
+
+impl WrittenView {
+    /// The places of its columns that show these of the table.
+    pub fn own_places(&self, places: &[usize]) -> Vec<usize> {
+        (0..self.columns.len())
+            .filter(|&own| self.columns[own].1.is_some_and(|it| places.contains(&it)))
+            .collect()
+    }
 }
 
 impl Binder<'_> {
@@ -28,17 +39,24 @@ impl Binder<'_> {
         purpose: Privileges,
         view: &View,
     ) -> Result<(Rc<Layout>, Slot, Relation)> {
-        self.require(purpose, view.oid)?;
-        check_source(view)?;
+        self.require_on_columns(self.role, purpose, (view.oid, true), &[])?;
+        let (mut layers, mut way) = (Vec::new(), vec![view.oid]);
+        while let Some(Object::View(next)) = self.catalog.get(way[0]) {
+            way.insert(0, only_source(next)?);
+            layers.push((next.clone(), Vec::new()));
+        }
+        self.written_views = way;
         let earlier_uses = self.uses.len();
         let Query { mut plan, mut outputs } = self.view(view)?;
-        let mut filter = Vec::new();
+        let mut depth = 0;
         let scan = loop {
             match plan.node {
                 Node::Scan(scan) => break scan,
-                Node::Filter(conjuncts) => filter.splice(..0, conjuncts).for_each(drop),
+                Node::Filter(conjuncts) if conjuncts.is_empty() => depth += 1,
+                Node::Filter(conjuncts) => layers[depth - 1].1.splice(..0, conjuncts).for_each(drop),
                 Node::Project(values) => {
-                    let mut readers = outputs.iter_mut().map(|output| &mut output.value).chain(&mut filter);
+                    let filters = layers.iter_mut().flat_map(|layer| &mut layer.1);
+                    let mut readers = outputs.iter_mut().map(|output| &mut output.value).chain(filters);
                     readers.try_for_each(|reader| substitute(reader, &values))?;
                 }
                 Node::Sort { .. } => {}
@@ -47,20 +65,12 @@ impl Binder<'_> {
             plan = plan.inputs.remove(0);
         };
         // FROM is bound first, so the way down to the table comes before whatever subqueries have used.
-        for &Use { object, role } in &self.uses[earlier_uses..] {
-            role.map_or(Ok(()), |role| self.context.require(self.catalog, role, purpose, object))?;
-            if object == scan.layout.table.oid {
-                break;
-            }
-            if let Some(Object::View(inner)) = self.catalog.get(object) {
-                check_source(inner)?;
-            }
-        }
+        let sources = self.uses[earlier_uses..][..layers.len()].to_vec();
         let place = |value: &Expr| {
             value.as_slot().filter(|slot| scan.slots().contains(slot)).map(|slot| slot - scan.first)
         };
         let columns = outputs.iter().map(|output| (output.name.clone(), place(&output.value))).collect();
-        self.level().written_view = Some(WrittenView { oid: view.oid, columns, filter });
+        self.level().written_view = Some(WrittenView { oid: view.oid, columns, layers, sources });
         let row_type = Some(Type::composite(view.oid));
         Ok((
             scan.layout,
@@ -101,10 +111,18 @@ fn not_updatable(view: &View) -> Error {
 }
 
 /// A plan does not show whether its table came by way of a subquery or WITH, which PostgreSQL does not write through.
-fn check_source(view: &View) -> Result<()> {
+fn only_source(view: &View) -> Result<Oid> {
     let Some(Syntax::SelectStmt(select)) = parse(&view.query.text)?.pop() else { return Err(malformed()) };
-    let is_named = matches!(&select.from_clause[..], [source] if unpack!(source, RangeVar).is_ok());
-    if is_named && select.with_clause.is_none() { Ok(()) } else { Err(not_updatable(view)) }
+    let start = match &select.from_clause[..] {
+        [source] if select.with_clause.is_none() => {
+            unpack!(source, RangeVar).ok().map(|it| it.location as usize)
+        }
+        _ => None,
+    };
+    let mut here = view.query.references().iter().filter(|it| Some(it.span.start) == start);
+    let source =
+        here.find_map(|it| if let catalog::Meaning::Source(it) = &it.meaning { Some(it.oid) } else { None });
+    source.ok_or_else(|| not_updatable(view))
 }
 
 pub fn computed_column() -> Error {

@@ -3,20 +3,22 @@
 use std::rc::Rc;
 
 use catalog::system;
-use catalog::{Column, Generated, Object, Privileges, Table, undefined_relation};
+use catalog::{Column, Generated, Object, PolicyCommand, Privileges, Table, undefined_relation};
 use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use types::{Error, Result, Type, code};
 
 use super::counter::make_deltas;
 use super::expression::at;
 use super::from::aliased;
+use super::policy::hide_unless;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Slot};
 use crate::plan::implication::follows;
-use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowUse, Update, Write};
+use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowChecks, RowUse, Update, Write};
 
 impl Binder<'_> {
+    /// The role may have the privilege on only some columns, so the caller must ask for those that it uses.
     pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
         let name = Name::of(written);
         if system::find(name, &self.search_path).is_some() {
@@ -24,7 +26,8 @@ impl Binder<'_> {
         }
         match self.catalog.find(catalog::Among::Relations, name, &self.search_path) {
             Some(Object::Table(table)) if table.name == name.name => {
-                let layout = self.require(purpose, table.oid).and_then(|()| self.layout(table))?;
+                self.require_on_columns(self.role, purpose, (table.oid, true), &[])?;
+                let layout = self.layout(table)?;
                 if purpose == Privileges::INSERT {
                     self.require_routines_of(&layout, catalog::Event::Insert, &[])?;
                 } else if purpose == Privileges::SELECT {
@@ -54,6 +57,8 @@ impl Binder<'_> {
                 }
             };
         let home = self.home_of(written, &relation);
+        let named = self.level().written_view.as_ref().map_or(layout.table.oid, |view| view.oid);
+        self.note_unreadable_in_target(named, &relation);
         self.add_relation(aliased(
             Relation { home, is_read: Some(Rc::default()), ..relation },
             &written.alias,
@@ -67,16 +72,10 @@ impl Binder<'_> {
         Ok((layout, first))
     }
 
-    /// A write that names a column or the row of its target also reads it. This comes after all of its clauses.
-    pub(super) fn require_select_if_read(&mut self, layout: &Layout) -> Result<()> {
-        let named = self.level().written_view.as_ref().map_or(layout.table.oid, |view| view.oid);
-        let is_read = self.level().relations[0].is_read.as_ref().expect("the target comes first").get();
-        if is_read { self.require(Privileges::SELECT, named) } else { Ok(()) }
-    }
-
-    /// `conjuncts`, after those of the view that is written through.
-    fn within_view(&mut self, conjuncts: Vec<Expr>) -> Vec<Expr> {
-        self.level().written_view.iter().flat_map(|view| view.filter.clone()).chain(conjuncts).collect()
+    fn note_unreadable_in_target(&mut self, named: catalog::Oid, relation: &Relation) {
+        if self.require(Privileges::SELECT, named).is_err() {
+            self.note_unreadable(named, &relation.columns);
+        }
     }
 
     fn returning(&mut self, clause: &Option<ast::ReturningClause>) -> Result<Vec<Output>> {
@@ -101,11 +100,22 @@ impl Binder<'_> {
             if insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some()) {
                 binder.level().relations[0].note_read();
             }
-            binder.require_select_if_read(&layout)?;
-            if let Some(OnConflict { update: Some(update), .. }) = &mut on_conflict {
-                binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
+            binder.require_select_if_read(&layout.table)?;
+            let update = on_conflict.as_mut().and_then(|clause| clause.update.as_mut());
+            let commands =
+                &[PolicyCommand::Insert, PolicyCommand::Update][..1 + usize::from(update.is_some())];
+            let checks = binder.row_checks(&layout.table, first, commands)?;
+            if let Some(update) = update {
+                binder.guard_conflict(&layout.table, first, update)?;
+                binder.try_deltas(
+                    update,
+                    &mut Vec::new(),
+                    &layout,
+                    first,
+                    &observers(&outputs, &[], &checks),
+                );
             }
-            let write = Write { layout, first, action: Action::Insert { values, on_conflict } };
+            let write = Write { checks, ..Write::new(layout, first, Action::Insert { values, on_conflict }) };
             binder.note_triggers(&write)?;
             Ok(Query { plan: source.then(Node::Write(Box::new(write))), outputs })
         })
@@ -141,7 +151,7 @@ impl Binder<'_> {
             _ => Err(syntax_error("INSERT has more expressions than target columns")),
         };
         let Some(select) = &insert.select_stmt else {
-            return Ok((Plan::default(), self.defaults_but_for(table, &[])?));
+            return Ok((Plan::default(), self.inserted_defaults(table, &[])?));
         };
         let select = unpack!(select, SelectStmt)?;
         let is_limited =
@@ -163,7 +173,7 @@ impl Binder<'_> {
             };
             let query = self.compute_volatile_outputs(query);
             let places = places_for(query.outputs.len())?;
-            let mut values = self.defaults_but_for(table, &places)?;
+            let mut values = self.inserted_defaults(table, &places)?;
             for (place, output) in places.into_iter().zip(query.outputs) {
                 check_assignable(&table.columns[place], overrides)?;
                 values[place] = self.assign_written(output.value, &table.columns[place])?;
@@ -171,7 +181,7 @@ impl Binder<'_> {
             return Ok((query.plan, values));
         };
         let places: Vec<usize> = places_for(unpack!(first_row, List)?.items.len())?;
-        let (mut values, mut rows) = (self.defaults_but_for(table, &places)?, Vec::new());
+        let (mut values, mut rows) = (self.inserted_defaults(table, &places)?, Vec::new());
         let mut defaults = vec![None; table.columns.len()];
         for row in &select.values_lists {
             let items = &unpack!(row, List)?.items;
@@ -205,7 +215,8 @@ impl Binder<'_> {
     }
 
     /// Each column's default, but NULL in the places that are `given`. A default that is not used takes no rights.
-    fn defaults_but_for(&self, table: &Table, given: &[usize]) -> Result<Vec<Expr>> {
+    fn inserted_defaults(&mut self, table: &Table, given: &[usize]) -> Result<Vec<Expr>> {
+        self.require_for_target(Privileges::INSERT, table, given)?;
         let default = |(place, column): (usize, &Column)| match given.contains(&place) {
             true => Ok(Expr::null(column.ty)),
             false => self.default_value(table, column),
@@ -242,12 +253,17 @@ impl Binder<'_> {
             }
             None => unique.collect(),
         };
+        // A conflict tells that some row has these values.
+        for key in arbiters.iter().filter(|_| clause.infer.is_some()).flat_map(|&it| &layout.indexes[it].keys)
+        {
+            self.note_named(&key.shifted(first));
+        }
         let (xmax, excluded) = (self.new_slot("xmax"), self.slots.len());
         if !updates {
             return Ok(OnConflict { arbiters, excluded, xmax, update: None });
         }
-        self.require(Privileges::SELECT | Privileges::UPDATE, layout.table.oid)?;
         let relation = self.table_relation(layout.clone(), "excluded");
+        self.note_unreadable_in_target(layout.table.oid, &relation);
         self.add_relation(Relation { table: None, ..relation })?;
         let assignments = self.assignments(&clause.target_list, &layout.table, first)?;
         let condition = self.condition("WHERE", &clause.where_clause)?;
@@ -319,6 +335,7 @@ impl Binder<'_> {
             let target = unpack!(target, ResTarget)?;
             let place = self.target_place(table, &target.name).map_err(at(target.location))?;
             let (column, mut node) = (&table.columns[place], &**required(&target.val)?);
+            self.require_for_target(Privileges::UPDATE, table, &[place])?;
             let earlier = assignments.iter().position(|assignment| assignment.0 == place);
             if earlier.is_some() && (target.indirection.is_empty() || !partly_assigned.contains(&place)) {
                 return Err(syntax_error(format!("multiple assignments to same column \"{}\"", target.name)));
@@ -441,13 +458,17 @@ impl Binder<'_> {
             let filter = binder.condition("WHERE", &statement.where_clause)?;
             let outputs = binder.returning(&statement.returning_clause)?;
             let assignments = binder.assignments(&statement.target_list, &layout.table, first)?;
-            binder.require_select_if_read(&layout)?;
+            binder.require_select_if_read(&layout.table)?;
             let mut update = Update { assignments, ..Update::default() };
-            let (mut rows, mut filter) = (rows, binder.within_view(filter));
+            let reach = binder.reach(&layout.table, first, PolicyCommand::Update)?;
+            let checks = binder.row_checks(&layout.table, first, &[PolicyCommand::Update])?;
+            let (mut rows, mut filter) = (rows, Vec::from_iter(reach.filter.into_iter().chain(filter)));
             if rows.read().range(layout.slots(first)).next().is_none() {
-                binder.try_deltas(&mut update, &mut filter, &layout, first, &outputs);
+                let observers = observers(&outputs, &reach.hidden_unless, &checks);
+                binder.try_deltas(&mut update, &mut filter, &layout, first, &observers);
             }
-            let write = Write { layout, first, action: Action::Update(update) };
+            hide_unless(&mut rows, first, reach.hidden_unless);
+            let write = Write { checks, ..Write::new(layout, first, Action::Update(update)) };
             binder.note_triggers(&write)?;
             Ok(Query { plan: rows.filter(filter).then(Node::Write(Box::new(write))), outputs })
         })
@@ -459,10 +480,10 @@ impl Binder<'_> {
         filter: &mut Vec<Expr>,
         layout: &Layout,
         first: Slot,
-        outputs: &[Output],
+        observers: &[&Expr],
     ) {
         if self.allow_deltas {
-            self.made_deltas |= make_deltas(update, filter, layout, first, outputs).is_some();
+            self.made_deltas |= make_deltas(update, filter, layout, first, observers).is_some();
         }
     }
 
@@ -471,14 +492,27 @@ impl Binder<'_> {
             let (layout, first) = binder.target(Privileges::DELETE, &delete.relation)?;
             let rows = binder.rows_to_change(&layout, first, &delete.using_clause)?;
             let filter = binder.condition("WHERE", &delete.where_clause)?;
-            let rows = rows.filter(binder.within_view(filter));
+
             let outputs = binder.returning(&delete.returning_clause)?;
-            binder.require_select_if_read(&layout)?;
-            let write = Write { layout, first, action: Action::Delete };
+            binder.require_select_if_read(&layout.table)?;
+            let reach = binder.reach(&layout.table, first, PolicyCommand::Delete)?;
+            let mut rows = rows.filter(reach.filter.into_iter().chain(filter).collect());
+            hide_unless(&mut rows, first, reach.hidden_unless);
+            let write = Write::new(layout, first, Action::Delete);
             binder.note_triggers(&write)?;
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs })
         })
     }
+}
+
+/// All that looks at an updated row, besides the update's own conditions and the table's constraints.
+fn observers<'e>(
+    outputs: &'e [Output],
+    policy: &'e [Expr],
+    checks: &'e Option<Box<RowChecks>>,
+) -> Vec<&'e Expr> {
+    let checks = checks.iter().flat_map(|checks| checks.updated.iter().chain(&checks.in_views));
+    outputs.iter().map(|output| &output.value).chain(policy).chain(checks).collect()
 }
 
 /// Whether a row of VALUES has something like `NEW.*`, which stands for several values.

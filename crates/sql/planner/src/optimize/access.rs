@@ -18,6 +18,8 @@ pub struct Choice {
 }
 
 pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    let policy = std::mem::take(&mut scan.policy);
+    conjuncts.splice(..0, policy.iter().cloned());
     let Choice { mut access, rows, .. } = choose(&scan, &conjuncts, wish);
     let rows = match &scan.statistics {
         Some(statistics) if rows > 1.0 => estimate::rows(&scan, statistics, &conjuncts).max(UNCERTAIN_ROWS),
@@ -37,6 +39,10 @@ pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
     (scan.access, scan.filter) = (access, conjuncts);
     // A subquery is worth running only for rows that pass the rest.
     scan.filter.sort_by_key(Expr::waits);
+    if scan.hides_rows {
+        let turn = |it: &Expr| policy.iter().position(|own| own == it).unwrap_or(policy.len());
+        scan.filter.sort_by_cached_key(|it| (!it.is_leakproof()).then(|| turn(it)));
+    }
     Optimized { plan: Plan::leaf(Node::Scan(Box::new(scan))), ordered, rows }
 }
 
@@ -88,7 +94,8 @@ pub fn choices(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> impl Iterator<It
             && !scan.unsuited.contains(&index)
             && scan.layout.indexes[index].predicate.iter().all(implied)
     });
-    usable.map(|index| through(scan, index, conjuncts, wish))
+    let known = scan.with_policy(conjuncts);
+    usable.map(move |index| through(scan, index, &known, wish))
 }
 
 /// Whether it is too good to be compared with any other: it names its rows by a unique key, or is a stretch of a

@@ -71,7 +71,9 @@ pub(super) fn rows<'a>(
     conjuncts: impl IntoIterator<Item = &'a Expr>,
 ) -> f64 {
     let can_be_tried = |conjunct: &&Expr| {
-        conjunct.volatility() == Volatility::Immutable
+        // The choice of a plan would tell what it makes of hidden rows.
+        (!scan.hides_rows || conjunct.is_leakproof())
+            && conjunct.volatility() == Volatility::Immutable
             && !conjunct.reads(|slot| !scan.slots().contains(&slot))
     };
     let (tried, untried): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(can_be_tried);

@@ -83,7 +83,10 @@ fn lift_volatile_conditions(plan: &mut Plan) {
                 std::mem::take(plan).then(Node::Sort { keys: Vec::new(), keep: None, is_presorted: false })
         }
         Node::Scan(scan) if scan.limit.is_none() => {
-            let volatile = scan.filter.extract_if(.., |it| Expr::is_volatile(it)).collect();
+            let volatile = match scan.filter.iter().position(Expr::is_volatile) {
+                Some(first) if scan.hides_rows => scan.filter.split_off(first),
+                _ => scan.filter.extract_if(.., |it| Expr::is_volatile(it)).collect(),
+            };
             *plan = std::mem::take(plan).filter(volatile);
         }
         // What is looked up has to stay a bare scan.

@@ -228,6 +228,8 @@ fn is_short(scan: &Scan) -> bool {
         repeats: _,
         // Only the optimizer looks at these.
         unsuited: _,
+        policy: _,
+        hides_rows: _,
         wants_statistics: _,
     } = scan
     else {

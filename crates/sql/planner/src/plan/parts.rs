@@ -32,7 +32,7 @@ impl Node {
             }
             Node::Scan(scan) => {
                 writes.extend(scan.slots());
-                expressions.extend(&mut scan.filter);
+                expressions.extend(scan.policy.iter_mut().chain(&mut scan.filter));
                 expressions.extend(scan.access.ranges.iter_mut().flat_map(KeyBounds::expressions));
                 if let Some(rivals) = &mut scan.rivals {
                     reads.extend(rivals.order.iter().map(|key| key.slot));
@@ -101,31 +101,36 @@ impl Node {
                 expressions
                     .extend(lock.limit.iter_mut().flat_map(|limit| [&mut limit.count, &mut limit.offset]));
             }
-            Node::Write(write) => match &mut write.action {
-                Action::Insert { values, on_conflict } => {
-                    writes.extend(write.layout.slots(write.first));
-                    expressions.extend(values);
-                    writes.extend(on_conflict.as_ref().map(|clause| clause.xmax));
-                    if let Some(OnConflict { excluded, update: Some(update), .. }) = on_conflict {
-                        writes.extend(write.layout.slots(*excluded));
-                        expressions.extend(update.expressions());
+            Node::Write(write) => {
+                expressions.extend(write.checks.iter_mut().flat_map(|it| it.expressions()));
+                match &mut write.action {
+                    Action::Insert { values, on_conflict } => {
+                        writes.extend(write.layout.slots(write.first));
+                        expressions.extend(values);
+                        writes.extend(on_conflict.as_ref().map(|clause| clause.xmax));
+                        if let Some(OnConflict { excluded, update: Some(update), .. }) = on_conflict {
+                            writes.extend(write.layout.slots(*excluded));
+                            expressions.extend(update.expressions());
+                        }
                     }
-                }
-                Action::Update(update) => expressions.extend(update.expressions()),
-                Action::Delete => {}
-                Action::Merge(clauses) => {
-                    // The key tells whether a row has matched.
-                    reads.extend(write.layout.key_slots(write.first));
-                    for clause in clauses {
-                        expressions.extend(&mut clause.condition);
-                        match clause.write.as_mut().map(|write| &mut write.action) {
-                            Some(Action::Insert { values, .. }) => expressions.extend(values),
-                            Some(Action::Update(update)) => expressions.extend(update.expressions()),
-                            _ => {}
+                    Action::Update(update) => expressions.extend(update.expressions()),
+                    Action::Delete => {}
+                    Action::Merge(clauses) => {
+                        // The key tells whether a row has matched.
+                        reads.extend(write.layout.key_slots(write.first));
+                        for clause in clauses {
+                            expressions.extend(&mut clause.condition);
+                            let Some(write) = &mut clause.write else { continue };
+                            expressions.extend(write.checks.iter_mut().flat_map(|it| it.expressions()));
+                            match &mut write.action {
+                                Action::Insert { values, .. } => expressions.extend(values),
+                                Action::Update(update) => expressions.extend(update.expressions()),
+                                _ => {}
+                            }
                         }
                     }
                 }
-            },
+            }
         }
         parts
     }

@@ -29,6 +29,8 @@ impl Session {
         let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
         let role = catalog.role_named(&context.user).filter(|role| role.login);
+        let now = context.services.host.now_micros() + types::calendar::UNIX_EPOCH;
+        let role = role.filter(|role| role.valid_until.is_none_or(|end| now <= end));
         let verifier = role.and_then(|role| role.verifier_given(initial));
         let is_proven = challenge(&verifier.unwrap_or_else(|| initial.decoy(&context.user))).await?;
         context.login = role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid);

@@ -120,6 +120,7 @@ const INQUIRIES: &[&str] = &[
     "current_setting(text, bool?) text stable",
     "set_config(text, text, bool) text lax volatile",
     "pg_backend_pid() int4 stable",
+    "row_security_active(T) bool stable | text oid",
     "pg_my_temp_schema() oid stable",
     "pg_is_other_temp_schema(oid) bool stable",
     "format_type(oid, int4) text lax stable",

@@ -19,7 +19,7 @@ structs! {
     v7::Table => crate::Table {
         oid, schema, name, columns, indexes, checks, foreign_keys, triggers, has_full_identity, loaded_over, successor,
         constraint_comments, comment
-    } with { options: Default::default() };
+    } with { options: Default::default(), row_security: Default::default() };
     v7::Successor => crate::Successor { oid, table, retyped, copies };
     v7::Column => crate::Column { name, ty, modifier, domain, collation, not_null, default, generated, state, comment }
         without { missing }
@@ -35,7 +35,7 @@ structs! {
         oid, name, columns, parent, parent_columns, parent_index, on_delete, on_update, match_full, deferrable,
         initially_deferred, validity
     };
-    v7::View => crate::View { oid, schema, name, query, columns, comment };
+    v7::View => crate::View { oid, schema, name, query, columns, comment } with { security: Default::default() };
     v7::Sequence => crate::Sequence {
         oid, schema, name, ty, start, increment, minimum, maximum, cache, cycle, incarnation, first, comment
     } without { owner, is_ordered } with { owned_by: owner, options: Default::default() };
@@ -53,8 +53,11 @@ structs! {
     v7::Role => crate::Role {
         oid, name, superuser, login, creates_databases, replication, verifier, member_of, connection_limit, defaults,
         default_grants
-    } with { owns: Default::default(), grants: Default::default() };
-    v7::Rights => crate::Rights { owner, grants };
+    } with {
+        owns: Default::default(), grants: Default::default(), column_grants: Default::default(), creates_roles: false,
+        bypasses_row_security: false, inherits_nothing: false, administers: Default::default(), valid_until: None
+    };
+    v7::Rights => crate::Rights { owner, grants } with { column_grants: Default::default() };
     v7::DefaultGrant => crate::DefaultGrant { database, schema, class, grantee };
     v7::Routine => crate::Routine {
         oid, schema, name, signature, is_procedure, parameters, result, row_of, returns_set, language, body, volatility,
