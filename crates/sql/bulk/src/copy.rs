@@ -18,7 +18,7 @@ use transaction::Transaction;
 use types::{Error, Value};
 
 use self::format::{Decoder, Format};
-use crate::load::{Load, Writing};
+use crate::load::{BATCH_ROWS, Load, Writing};
 
 /// Returns how many rows were copied.
 pub async fn run(
@@ -168,7 +168,18 @@ async fn copy_in(
         0,
     );
     // The rows that routines must be shown go the way of an INSERT, and not that of a load.
-    if !table.triggers.is_empty() || binder.calls_volatile() {
+    let mut leaves = layout.family.iter().flat_map(|family| &family.leaves);
+    let is_watched = !table.triggers.is_empty()
+        || leaves.any(|it| !it.layout.table.triggers.is_empty())
+        || binder.calls_volatile();
+    // A row may refer to a later one.
+    let writes_in_batches = !is_watched
+        && layout
+            .family
+            .iter()
+            .flat_map(|it| &it.leaves)
+            .all(|it| !it.layout.is_referenced || it.layout.table.foreign_keys.is_empty());
+    if is_watched {
         defaults.writes = true;
         defaults.nesting.is_interleaved = true;
         // Its routines may lock rows. The data cannot be read twice, so a call to start again will fail the statement.
@@ -200,6 +211,10 @@ async fn copy_in(
             if let Some(operation) = &operation {
                 memory.add_row(&row)?;
                 count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);
+                if writes_in_batches && count % BATCH_ROWS as u64 == 0 {
+                    Box::pin(defaults.finish()).await?;
+                    memory.clear();
+                }
                 context.count_progress(1, 0);
                 continue;
             }

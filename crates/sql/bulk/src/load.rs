@@ -30,7 +30,7 @@ pub use self::rewrite::rewrite_table;
 pub use self::spill::Spill;
 
 /// An ordinary COPY writes this many rows at a time, with one round trip to see that their keys are free.
-const BATCH_ROWS: usize = 8192;
+pub(crate) const BATCH_ROWS: usize = 8192;
 /// The rows that are held back may take one part in this many of the memory that the statement has left.
 const HELD_SHARE_OF_MEMORY: usize = 3;
 /// Up to this many are kept as values, while they take one part in so many of what could be held back.
@@ -374,6 +374,7 @@ pub fn is_plain_insert_of_query(program: &Program) -> bool {
         && !matches!(program.plan.inputs[0].node, Node::Unit | Node::Values { .. })
         && program.columns.is_none()
         && write.layout.table.triggers.is_empty()
+        && write.layout.family.is_none()
         && !program.nesting.is_interleaved
         && program.ctes.iter().all(|cte| !cte.writes)
 }

@@ -183,7 +183,10 @@ impl Catalog {
     pub fn require_up_to_date(&self, table: &Table) -> Result<()> {
         let mut defaults = self.database_by_oid(self.database).into_iter().flat_map(|it| &it.defaults);
         let is_stale = defaults.any(|(name, oids)| {
-            name == "ledgerline.stale_tables" && oids.split(' ').any(|oid| oid.parse() == Ok(table.oid))
+            name == "ledgerline.stale_tables"
+                && oids.split(' ').any(|oid| {
+                    oid.parse().is_ok_and(|oid| oid == table.oid || table.ancestors.contains(&oid))
+                })
         });
         if is_stale {
             let message = format!("table \"{}\" is out of date", table.name);
@@ -231,10 +234,12 @@ impl Catalog {
         }
     }
 
-    /// Each foreign key that refers to `parent`, with the table that has it.
+    /// Each foreign key that refers to `parent`, or to a table of which that is a partition, with the table that has it.
     pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Rc<Table>, &ForeignKey)> {
         let keys = self.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)));
-        keys.filter(move |(_, key)| key.parent == parent)
+        let ancestors =
+            if let Some(Object::Table(table)) = self.get(parent) { &table.ancestors[..] } else { &[] };
+        keys.filter(move |(_, key)| key.parent == parent || ancestors.contains(&key.parent))
     }
 
     /// What has this name in a schema, or for an index, its table. Schemas themselves are in schema zero.

@@ -5,6 +5,7 @@
 mod adapters;
 mod index_encoding;
 mod options;
+mod partition;
 mod policy;
 mod publication;
 mod role;
@@ -22,6 +23,7 @@ use types::{Collation, Type};
 use self::adapters::*;
 pub use self::index_encoding::*;
 pub use self::options::*;
+pub use self::partition::*;
 pub use self::policy::*;
 pub use self::publication::*;
 pub use self::role::*;
@@ -141,6 +143,16 @@ pub struct Table {
     pub options: Options,
     #[serde(default, skip_serializing_if = "is_default")]
     pub row_security: RowSecurity,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub partitioning: Option<Partitioning>,
+    /// If it is a partition: its parent, that one's parent, and so on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ancestors: Vec<Oid>,
+    /// Which of its indexes, constraints and triggers are copies of which of its parent's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub inherited: std::collections::BTreeMap<Oid, Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub materialized: Option<Materialized>,
 }
 
 /// What a table will be once it has been rewritten. Until then, writers keep the rows in both forms.
@@ -454,6 +466,7 @@ impl Object {
     pub fn kind(&self) -> &'static str {
         match self {
             Object::Schema(_) => "schema",
+            Object::Table(table) if table.materialized.is_some() => "materialized view",
             Object::Table(_) => "table",
             Object::View(_) => "view",
             Object::Sequence(_) => "sequence",

@@ -70,7 +70,13 @@ impl Definition {
         }
         let narrowed = |catalog: &Catalog, oid| {
             let Object::Publication(it) = catalog.get(oid)? else { return None };
-            let tables = it.tables.get(&table.oid).copied().into_iter().collect();
+            let tables = table
+                .ancestors
+                .iter()
+                .chain([&table.oid])
+                .filter_map(|oid| it.tables.get(oid))
+                .copied()
+                .collect();
             Some(Publication { tables, ..Publication::clone(it) })
         };
         let all = catalog.publications().chain(later.publications());

@@ -97,6 +97,8 @@ pub struct Context {
     pub routines_may_change_schema: Cell<bool>,
     /// The statement whose routines are running is in a transaction block.
     pub is_in_block: Cell<bool>,
+    /// Empty, except while a procedure is on its way out of a transaction or into the next.
+    pub suspended: RefCell<crate::suspension::Frames>,
     /// The last change of schema was a rewrite that could also be made beside writers.
     pub could_rewrite_online: Cell<bool>,
 }
@@ -275,6 +277,7 @@ impl Context {
             introspection,
             routines_may_change_schema: Cell::new(false),
             is_in_block: Cell::new(false),
+            suspended: RefCell::default(),
             could_rewrite_online: Cell::new(false),
         })
     }

@@ -22,6 +22,8 @@ pub enum Failure {
     TooManyRows,
     /// A statement has been planned again before doing anything, and its literals now have other types. Read them afresh.
     LiteralsOutdated,
+    /// A procedure has been [suspended](crate::suspension). End the transaction, and run the statement again in the next.
+    EndsTransaction { commits: bool, chains: bool },
 }
 
 impl From<Error> for Failure {

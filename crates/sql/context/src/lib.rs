@@ -22,6 +22,7 @@ pub mod services;
 pub mod settings;
 pub mod stale;
 pub mod survey;
+pub mod suspension;
 pub mod table_locks;
 pub mod temporary;
 

@@ -16,6 +16,9 @@ impl Failure {
             Failure::Sql(error) => return error,
             Failure::Transaction(cause) => *cause,
             Failure::OidsReserved => unreachable!("whoever runs a routine's change of schema runs it again"),
+            Failure::EndsTransaction { .. } => {
+                unreachable!("whoever lets a procedure end its transaction does so")
+            }
             Failure::LiteralsOutdated => Cause::SchemaChanged,
             Failure::TooManyRows => Cause::TOO_MANY_WRITES,
             Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),

@@ -17,6 +17,7 @@ use types::{Error, Result, Value, code};
 use super::Editor;
 use super::constraint::{add_check, check_key_types};
 use super::options::{change_parameters, cluster_on};
+use super::partition::{for_partition, is_for_partitions_too, require_outside_key};
 use super::table::identity_kind;
 use super::task::Task;
 use super::text::draft;
@@ -45,7 +46,7 @@ impl Editor<'_> {
         is_alone: bool,
     ) -> Outcome<&'static str> {
         let relation = required(&alter.relation)?;
-        if matches!(alter.objtype(), ast::ObjectType::ObjectForeignTable | ast::ObjectType::ObjectMatview) {
+        if alter.objtype() == ast::ObjectType::ObjectForeignTable {
             return Err(unsupported(&alter.objtype()).into());
         }
         if self.is_absent(Name::of(relation), alter.missing_ok) {
@@ -62,15 +63,19 @@ impl Editor<'_> {
             .collect::<Result<Vec<_>>>()?;
         commands.sort_by_key(|command| turn(command));
         let (changes, owners) = commands.split_at(commands.partition_point(|it| it.newowner.is_none()));
-        if !changes.is_empty() && !self.alter_view_options(Name::of(relation), changes)? {
+        if let (ast::ObjectType::ObjectIndex, [attach]) = (alter.objtype(), changes)
+            && attach.subtype() == ast::AlterTableType::AtAttachPartition
+        {
+            self.attach_index(Name::of(relation), unpack!(required(&attach.def)?, PartitionCmd)?)?;
+        } else if !changes.is_empty() && !self.alter_view_options(Name::of(relation), changes)? {
             refuse([
                 (alter.objtype() == ast::ObjectType::ObjectType, "changing the attributes of a type"),
                 (
-                    alter.objtype() != ast::ObjectType::ObjectTable,
+                    !matches!(alter.objtype(), ast::ObjectType::ObjectTable | ast::ObjectType::ObjectMatview),
                     "this change of an index, view or sequence",
                 ),
             ])?;
-            self.change_table(alter, changes, is_alone && commands.len() == 1)?;
+            self.change_family(alter, changes, is_alone && commands.len() == 1)?;
         }
         for owner in owners.iter().flat_map(|command| &command.newowner) {
             // The other commands are authorized while the table is still its owner's.
@@ -80,15 +85,58 @@ impl Editor<'_> {
         Ok(super::rename::tag(alter.objtype()))
     }
 
-    /// `is_alone` if there is one command, and no other statement in the transaction.
-    fn change_table(
+    /// Changes a table, and as far as the commands are about columns, its partitions too.
+    fn change_family(
         &mut self,
         alter: &ast::AlterTableStmt,
         commands: &[&ast::AlterTableCmd],
         is_alone: bool,
     ) -> Result<()> {
         use ast::AlterTableType::*;
-        let oid = self.own_table(required(&alter.relation)?)?.oid;
+        let relation = required(&alter.relation)?;
+        let only_tunes = |it: &&ast::AlterTableCmd| {
+            matches!(
+                it.subtype(),
+                AtSetRelOptions
+                    | AtResetRelOptions
+                    | AtSetStatistics
+                    | AtSetStorage
+                    | AtClusterOn
+                    | AtDropCluster
+            )
+        };
+        let table = if commands.iter().all(only_tunes) {
+            self.own_stored_relation(relation)?
+        } else {
+            self.own_table(relation)?
+        };
+        let mut inherited = Vec::new();
+        for command in commands {
+            if is_for_partitions_too(&table, command, !relation.inh)? && table.partitions().next().is_some() {
+                inherited.push(for_partition(command)?);
+            }
+        }
+        self.only = (!relation.inh).then_some(table.oid);
+        self.change_table(table.oid, alter, commands, is_alone && table.partitioning.is_none())?;
+        let partitions = self.catalog.family(table.oid).into_iter().skip(1).filter(|_| !inherited.is_empty());
+        for partition in Vec::from_iter(partitions.cloned()) {
+            self.require_idle(&partition, "ALTER TABLE")?;
+            self.cascaded.insert(partition.oid);
+            self.change_table(partition.oid, alter, &Vec::from_iter(&inherited), false)?;
+        }
+        Ok(())
+    }
+
+    /// `is_alone` if there is one command, and no other statement in the transaction.
+    fn change_table(
+        &mut self,
+        oid: catalog::Oid,
+        alter: &ast::AlterTableStmt,
+        commands: &[&ast::AlterTableCmd],
+        is_alone: bool,
+    ) -> Result<()> {
+        use ast::AlterTableType::*;
+
         self.online = is_alone
             && matches!(commands[0].subtype(), AtAddConstraint | AtValidateConstraint | AtSetNotNull);
         let old = self.binder().layout(self.catalog.table(oid))?;
@@ -225,6 +273,8 @@ impl Editor<'_> {
                 table.place_of(&command.name)?;
             }
             AtDropOids => {}
+            AtAttachPartition => self.attach_partition(table, unpack!(definition()?, PartitionCmd)?)?,
+            AtDetachPartition => self.detach_partition(table, unpack!(definition()?, PartitionCmd)?)?,
             AtEnableRowSecurity | AtDisableRowSecurity => {
                 table.row_security.is_enabled = command.subtype() == AtEnableRowSecurity
             }
@@ -395,7 +445,8 @@ impl Editor<'_> {
                 .tables()
                 .flat_map(|it| it.sql())
                 .any(|(_, sql)| sql.selects_column(table.oid, place));
-        refuse([(is_in_policy, "altering the type of a column that a policy names")])?;
+        refuse([(is_in_policy, "altering the type of a column that a policy or a materialized view names")])?;
+        require_outside_key(table, place)?;
         let is_generated = |place: usize| table.columns[place].generated == Generated::Stored;
         let mut generated = alteration.old.generated.iter().filter(|(own, _)| is_generated(*own));
         refuse([

@@ -72,7 +72,11 @@ impl Editor<'_> {
             .0;
         refuse([(create.unique && method != IndexMethod::Btree, "a unique index other than a B-tree")])?;
         let options = with_parameters(&create.options, Some(method))?;
-        let mut table = self.own_table(required(&create.relation)?)?;
+        let mut table = self.own_stored_relation(required(&create.relation)?)?;
+        if table.partitioning.is_some() {
+            refuse([(create.concurrent, "CREATE INDEX CONCURRENTLY on a partitioned table")])?;
+            (self.online, self.only) = (false, (!required(&create.relation)?.inh).then_some(table.oid));
+        }
         self.require_idle(&table, "CREATE INDEX")?;
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {
@@ -114,7 +118,7 @@ impl Editor<'_> {
     /// Keeps IF NOT EXISTS from vouching for an index whose build may yet fail. The transaction may hold what that
     /// build needs, so it cannot wait here. A statement that stands alone is made again, after [`await_namesake`].
     pub(super) fn require_namesake_finished(&self, create: &ast::IndexStmt) -> Outcome<()> {
-        let schema = self.own_table(required(&create.relation)?)?.schema;
+        let schema = self.own_stored_relation(required(&create.relation)?)?.schema;
         if unfinished_index(&self.catalog, schema, &create.idxname).is_some() {
             return Err(transaction::Error::SchemaChanged.into());
         }
@@ -262,7 +266,10 @@ impl Editor<'_> {
         }
         let is_exact = |index: &&Index| {
             let own = index.columns().filter(|own| own.len() == parent_columns.len());
-            let is_whole = index.is_unique() && index.ready && index.predicate.is_none();
+            let is_whole = index.is_unique()
+                && index.ready
+                && index.predicate.is_none()
+                && self.catalog.is_complete(parent.oid, index.oid);
             is_whole && own.is_some_and(|own| parent_columns.iter().all(|place| own.contains(place)))
         };
         let message = || {

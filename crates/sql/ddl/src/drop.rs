@@ -16,12 +16,11 @@ use super::trigger::drop_dependent_triggers;
 use super::{Editor, wrong_kind};
 
 /// Kinds of object that nobody can create here, and of which PostgreSQL has none built in. Each with the tag of its DROP.
-const NEVER_THERE: [(ast::ObjectType, &str); 8] = [
+const NEVER_THERE: [(ast::ObjectType, &str); 7] = [
     (ast::ObjectType::ObjectEventTrigger, "DROP EVENT TRIGGER"),
     (ast::ObjectType::ObjectFdw, "DROP FOREIGN DATA WRAPPER"),
     (ast::ObjectType::ObjectForeignServer, "DROP SERVER"),
     (ast::ObjectType::ObjectForeignTable, "DROP FOREIGN TABLE"),
-    (ast::ObjectType::ObjectMatview, "DROP MATERIALIZED VIEW"),
     (ast::ObjectType::ObjectPublication, "DROP PUBLICATION"),
     (ast::ObjectType::ObjectRule, "DROP RULE"),
     (ast::ObjectType::ObjectStatisticExt, "DROP STATISTICS"),
@@ -72,7 +71,12 @@ impl Editor<'_> {
         schema.into_iter().try_for_each(|schema| self.require(catalog::Privileges::USAGE, schema))?;
         found.iter().try_for_each(|found| self.require_own(found.oid()))?;
         let is_index = found.is_some_and(|found| found.identity().2 != name.name);
+        let is_materialized =
+            !is_index && matches!(found, Some(Object::Table(it)) if it.materialized.is_some());
         match (kind, found) {
+            (ObjectMatview, _) if is_materialized || found.is_none() => Ok(found.cloned()),
+            (ObjectMatview, _) => Err(wrong_kind(name, "materialized view")),
+            (ObjectTable, _) if is_materialized => Err(wrong_kind(name, "table")),
             (ObjectDomain, Some(Object::Type(ty))) if ty.domain().is_some() => Ok(found.cloned()),
             (
                 ObjectSchema | ObjectTable | ObjectIndex | ObjectView | ObjectSequence | ObjectType
@@ -104,6 +108,7 @@ impl Editor<'_> {
             ObjectTable => "DROP TABLE",
             ObjectIndex => "DROP INDEX",
             ObjectView => "DROP VIEW",
+            ObjectMatview => "DROP MATERIALIZED VIEW",
             ObjectSequence => "DROP SEQUENCE",
             ObjectType => "DROP TYPE",
             ObjectDomain => "DROP DOMAIN",
@@ -135,7 +140,12 @@ impl Editor<'_> {
                 None => return Err(missing(kind, name)),
             }
         }
-        doomed.iter().try_for_each(|&oid| self.drop_object(oid, cascade, &doomed))?;
+        let named = doomed.clone();
+        if kind == ObjectTable {
+            doomed =
+                named.iter().flat_map(|&oid| self.catalog.family(oid)).map(|member| member.oid).collect();
+        }
+        named.iter().try_for_each(|&oid| self.drop_object(oid, cascade, &doomed))?;
         Ok(tag)
     }
 
@@ -158,6 +168,7 @@ impl Editor<'_> {
             Object::Routine(_) => self.drop_triggers_calling(&what, oid, cascade, doomed)?,
             Object::Table(table) => {
                 oids.extend(table.indexes.iter().map(|index| index.oid));
+                self.drop_from_family(table, cascade, doomed)?;
                 self.drop_references(&what, |child, key| key.parent == oid && child != oid, cascade, doomed)?
             }
             Object::Type(_) => {
@@ -234,7 +245,9 @@ impl Editor<'_> {
                 self.catalog.get(oid).and_then(|it| Some((it.clone(), use_in(it)?)))
             {
                 match user {
-                    Object::Table(table) => self.drop_holder(what, Table::clone(&table), holder, cascade)?,
+                    Object::Table(table) if holder != Holder::Query => {
+                        self.drop_holder(what, Table::clone(&table), holder, cascade)?
+                    }
                     Object::Type(mut ty) => {
                         depended_on(
                             cascade,
@@ -290,6 +303,10 @@ impl Editor<'_> {
             }
             Holder::Trigger(oid) => drop_dependent_triggers(&mut table, what, cascade, |it| it.oid == oid)?,
             Holder::Policy(oid) => drop_dependent_policies(&mut table, what, cascade, |it| it.oid == oid)?,
+            Holder::PartitionKey => {
+                depended_on(cascade, what, &format!("table {}", table.name))?;
+                return Err(Error::unsupported("dropping what a partition key names"));
+            }
             Holder::Query => unreachable!("only a view has a query"),
         }
         self.cascade_to(table);
@@ -313,7 +330,7 @@ impl Editor<'_> {
     }
 
     /// Puts back a table that has lost a part, which depended on what is being dropped.
-    fn cascade_to(&mut self, table: Table) {
+    pub(super) fn cascade_to(&mut self, table: Table) {
         self.cascaded.insert(table.oid);
         self.catalog.put(table);
     }
@@ -414,6 +431,7 @@ impl Editor<'_> {
 
     /// The cells stay in old rows, unread.
     pub(super) fn drop_column(&mut self, table: &mut Table, place: usize, cascade: bool) -> Result<()> {
+        super::partition::require_outside_key(table, place)?;
         let what = format!("column {} of table {}", table.columns[place].name, table.name);
         self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
         let names_it = |sql: &Sql| sql.names_column(place);
@@ -451,6 +469,15 @@ impl Editor<'_> {
             .iter()
             .map(|name| Ok(self.table(unpack!(name, RangeVar)?)?.oid))
             .collect::<Result<Vec<_>>>()?;
+        for (name, &oid) in truncate.relations.iter().zip(&tables.clone()) {
+            self.require(catalog::Privileges::TRUNCATE, oid)?;
+            if !unpack!(name, RangeVar)?.inh && self.catalog.table(oid).partitioning.is_some() {
+                return Err(Error::new(code::WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
+            }
+            let partitions = Vec::from_iter(self.catalog.family(oid)[1..].iter().map(|it| it.oid));
+            self.cascaded.extend(&partitions);
+            tables.extend(partitions);
+        }
         let mut listed = std::collections::BTreeSet::new();
         tables.retain(|&table| listed.insert(table));
         let unlisted = |tables: &[Oid]| {

@@ -16,8 +16,10 @@ mod defaults;
 mod drop;
 mod extension;
 mod like;
+mod materialized;
 mod object;
 mod options;
+mod partition;
 mod policy;
 mod publication;
 mod reindex;
@@ -63,7 +65,7 @@ use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
 pub use self::share::commit_within_shares;
-pub use self::table::create_table_as;
+pub use self::table::{create_materialized_view, create_table_as};
 pub use self::task::Task;
 pub use self::task::check_loaded_rows;
 pub use self::temporary::prepare_commit;
@@ -88,6 +90,8 @@ struct Editor<'a> {
     tasks: Vec<Task>,
     /// The statement may leave its tasks until after its commit.
     online: bool,
+    /// The partitioned table that the statement has named with ONLY. Its new indexes are not for its partitions.
+    only: Option<Oid>,
     rewriting: Rewriting,
     /// The indexes that it has added only to rebuild others.
     stand_ins: Vec<Oid>,
@@ -148,6 +152,9 @@ pub async fn run(
             return Ok((editor.require_superuser("do CHECKPOINT").map(|()| "CHECKPOINT")?, Vec::new()));
         }
         Syntax::LockStmt(lock) => return Ok((editor.lock(lock).await?, Vec::new())),
+        Syntax::RefreshMatViewStmt(refresh) => {
+            return Ok((Box::pin(editor.refresh(refresh)).await?, Vec::new()));
+        }
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {
             require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
@@ -295,6 +302,7 @@ impl<'a> Editor<'a> {
             continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,
+            only: None,
             truncated: BTreeMap::new(),
             rewriting: Rewriting::Offline,
             stand_ins: Vec::new(),
@@ -333,6 +341,7 @@ impl<'a> Editor<'a> {
                 self.require_idle(table, "TRUNCATE")?;
             }
         }
+        self.conform_partitions(&before)?;
         self.carry_rows_over(&before)?;
         self.settle_sql(&before)?;
         self.keep_temporary_objects_apart(&before)?;
@@ -408,6 +417,13 @@ impl<'a> Editor<'a> {
 
     /// A copy to edit, and then to put back.
     fn table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        Some(self.stored_relation(relation)?)
+            .filter(|it| it.materialized.is_none())
+            .ok_or_else(|| wrong_kind(Name::of(relation), "table"))
+    }
+
+    /// The same, or a materialized view.
+    fn stored_relation(&self, relation: &ast::RangeVar) -> Result<Table> {
         let name = Name::of(relation);
         match self.find(name).ok_or_else(|| undefined_relation(name))? {
             Object::Table(table) if table.name == name.name => Ok(Table::clone(table)),
@@ -419,6 +435,11 @@ impl<'a> Editor<'a> {
     /// As [`Self::table`], for a statement that only the owner may make, even if it would change nothing.
     fn own_table(&self, relation: &ast::RangeVar) -> Result<Table> {
         let table = self.table(relation)?;
+        self.require_own(table.oid).map(|()| table)
+    }
+
+    fn own_stored_relation(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let table = self.stored_relation(relation)?;
         self.require_own(table.oid).map(|()| table)
     }
 
@@ -514,7 +535,7 @@ impl<'a> Editor<'a> {
     fn vacuum(&self, vacuum: &ast::VacuumStmt) -> Result<&'static str> {
         for relation in &vacuum.rels {
             let relation = unpack!(relation, VacuumRelation)?;
-            let table = self.table(required(&relation.relation)?)?;
+            let table = self.stored_relation(required(&relation.relation)?)?;
             parser::strings(&relation.va_cols)?.iter().try_for_each(|name| table.place_of(name).map(drop))?;
         }
         self.context.services.samples.forget();
@@ -554,11 +575,15 @@ impl<'a> Editor<'a> {
             if !(may_insert || may(Privileges::DELETE) || may(Privileges::TRUNCATE)) {
                 self.require(Privileges::UPDATE, object.oid())?;
             }
-            table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
+            for member in self.catalog.family(object.oid()) {
+                table_locks::lock(self.context, self.transaction, member.oid, mode, wait).await?;
+            }
             if mode == Mode::AccessExclusiveLock {
                 lock_name(LockMode::Write).await?;
             }
-            table_locks::leave_trace(self.context, object.oid(), mode).await?;
+            for member in self.catalog.family(object.oid()) {
+                table_locks::leave_trace(self.context, member.oid, mode).await?;
+            }
             self.transaction.note_lock_is_asked_for();
         }
         Ok("LOCK TABLE")

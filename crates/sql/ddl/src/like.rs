@@ -93,6 +93,12 @@ impl Editor<'_> {
 
     /// Adds an index from [`Self::copy_definition`], under a name of its own.
     pub(super) fn add_copied_index(&mut self, table: &mut Table, index: Index) -> Result<()> {
+        let (name, oid) = (self.name_for_copy(table, &index)?, self.catalog.allocate_oid());
+        table.indexes.push(Index { oid, storage: oid, name, ..index });
+        Ok(())
+    }
+
+    pub(super) fn name_for_copy(&self, table: &Table, index: &Index) -> Result<String> {
         let label = |source: &KeySource| match source {
             KeySource::Column(place) => Ok(table.columns[*place].name.clone()),
             KeySource::Expression(sql) => {
@@ -109,17 +115,16 @@ impl Editor<'_> {
             .map(label)
             .collect::<Result<Vec<_>>>()?;
         let labels: Vec<_> = labels.iter().map(String::as_str).collect();
-        let name = match index.kind {
-            IndexKind::PrimaryKey if !table.indexes.is_empty() => {
+        Ok(match index.kind {
+            IndexKind::PrimaryKey
+                if table.indexes.first().is_some_and(|it| it.kind == IndexKind::PrimaryKey) =>
+            {
                 let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
                 return Err(Error::new(code::INVALID_TABLE_DEFINITION, message));
             }
             IndexKind::PrimaryKey => self.invent_name(table, &[], "pkey"),
             IndexKind::UniqueConstraint => self.invent_name(table, &labels, "key"),
             _ => self.invent_name(table, &labels, "idx"),
-        };
-        let oid = self.catalog.allocate_oid();
-        table.indexes.push(Index { oid, storage: oid, name, ..index });
-        Ok(())
+        })
     }
 }

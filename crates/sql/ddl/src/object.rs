@@ -23,9 +23,20 @@ impl Editor<'_> {
         };
         let mut security = ViewSecurity { check, ..ViewSecurity::default() };
         super::policy::change_view_options(&mut security, &create.options, false)?;
-        let (relation, query) = (required(&create.view)?, required(&required(&create.query)?.node)?);
+        let view = self.resolved_view(required(&create.view)?, required(&create.query)?, &create.aliases)?;
+        self.place_view(View { security, ..view }, create).map(|()| "CREATE VIEW")
+    }
+
+    /// It has no oid and no schema yet.
+    pub(super) fn resolved_view(
+        &self,
+        relation: &ast::RangeVar,
+        query: &ast::Node,
+        aliases: &[ast::Node],
+    ) -> Result<View> {
+        let query = required(&query.node)?;
         let mut columns = self.binder().describe_view(query)?;
-        let aliases = strings(&create.aliases)?;
+        let aliases = strings(aliases)?;
         if aliases.len() > columns.len() {
             return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
         }
@@ -39,11 +50,22 @@ impl Editor<'_> {
             ));
         }
         let (name, query) = (relation.relname.clone(), Sql::draft(&statement_text(query)?));
-        let mut view =
-            Object::from(View { oid: 0, schema: 0, name, query, columns, comment: None, security });
+        let mut view = Object::from(View {
+            oid: 0,
+            schema: 0,
+            name,
+            query,
+            columns,
+            comment: None,
+            security: Default::default(),
+        });
         self.resolver()?.object(&mut view)?;
         let Object::View(view) = view else { unreachable!("it was made as a view") };
-        let (mut view, mut relation) = (Rc::unwrap_or_clone(view), relation.clone());
+        Ok(Rc::unwrap_or_clone(view))
+    }
+
+    fn place_view(&mut self, mut view: View, create: &ast::ViewStmt) -> Result<()> {
+        let mut relation = required(&create.view)?.clone();
         let is_temporary =
             |oid| self.catalog.get(oid).is_some_and(|it| self.catalog.is_temporary(it.identity().1));
         if relation.relpersistence != TEMPORARY && view.sources().any(|source| is_temporary(source.oid)) {
@@ -81,7 +103,7 @@ impl Editor<'_> {
             }
             _ => self.place_for(&relation, false).map(|_| self.catalog.allocate_oid())?,
         };
-        self.put_view(View { oid, schema, ..view }).map(|()| "CREATE VIEW")
+        self.put_view(View { oid, schema, ..view })
     }
 
     fn reads_view(&self, relation: u32, view: u32) -> bool {
@@ -172,7 +194,7 @@ impl Editor<'_> {
         };
         let name = Name::from_parts(&parts)?;
         let view =
-            self.find(name).filter(|object| part.is_some() && matches!(object, Object::View(_))).cloned();
+            self.find(name).filter(|object| part.is_some() && object.kind().ends_with("view")).cloned();
         let mut object =
             view.map_or_else(|| self.object(kind, name)?.ok_or_else(|| missing(kind, name)), Ok)?;
         let comment = match &mut object {

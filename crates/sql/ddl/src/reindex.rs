@@ -47,6 +47,10 @@ impl Editor<'_> {
         let mut tables: Vec<_> = self.catalog.tables().cloned().collect();
         match (name, reindex.kind()) {
             (Some(name), _) => {
+                let is_materialized = self
+                    .find(name)
+                    .is_some_and(|it| it.kind() == "materialized view" && it.identity().2 == name.name);
+                let kind = if is_materialized { ast::ObjectType::ObjectMatview } else { kind };
                 let Some(Object::Table(table)) = self.object(kind, name)? else {
                     return Err(undefined_relation(name));
                 };

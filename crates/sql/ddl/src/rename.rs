@@ -18,6 +18,7 @@ pub(super) fn tag(kind: ast::ObjectType) -> &'static str {
     match kind {
         ast::ObjectType::ObjectIndex => "ALTER INDEX",
         ast::ObjectType::ObjectView => "ALTER VIEW",
+        ast::ObjectType::ObjectMatview => "ALTER MATERIALIZED VIEW",
         ast::ObjectType::ObjectSequence => "ALTER SEQUENCE",
         ast::ObjectType::ObjectType => "ALTER TYPE",
         ast::ObjectType::ObjectDomain => "ALTER DOMAIN",
@@ -62,7 +63,19 @@ impl Editor<'_> {
             ast::ObjectType::ObjectRole => return Err(Error::unsupported("renaming a role")),
             _ if self.is_absent(name, rename.missing_ok) => {}
             ast::ObjectType::ObjectColumn => {
-                self.rename_column(self.own_table(required(&rename.relation)?)?, &rename.subname, new)?
+                let table = self.own_stored_relation(required(&rename.relation)?)?;
+                if !table.ancestors.is_empty() {
+                    return Err(super::partition::invalid_table(format!(
+                        "cannot rename inherited column \"{}\"",
+                        rename.subname
+                    )));
+                }
+                for member in
+                    Vec::from_iter(self.catalog.family(table.oid).into_iter().map(|it| Table::clone(it)))
+                {
+                    self.cascaded.insert(member.oid);
+                    self.rename_column(member, &rename.subname, new)?;
+                }
             }
             ast::ObjectType::ObjectTabconstraint => {
                 let table = self.own_table(required(&rename.relation)?)?;

@@ -19,8 +19,7 @@ const MOST_COLUMNS: usize = 1600;
 impl Editor<'_> {
     pub(super) fn create_table(&mut self, create: &ast::CreateStmt) -> Result<&'static str> {
         refuse([
-            (create.partspec.is_some() || create.partbound.is_some(), "partitioning"),
-            (!create.inh_relations.is_empty(), "inheritance"),
+            (!create.inh_relations.is_empty() && create.partbound.is_none(), "inheritance"),
             (create.of_typename.is_some(), "a typed table"),
             (!create.tablespacename.is_empty(), "a tablespace"),
             (!["", "heap"].contains(&&*create.access_method), "an access method for a table"),
@@ -32,8 +31,17 @@ impl Editor<'_> {
         };
         self.note_on_commit(&table, create.oncommit())?;
         let (mut constraints, mut copied) = (Vec::new(), Vec::new());
+        let mut parent =
+            create.inh_relations.first().map(|it| self.own_table(unpack!(it, RangeVar)?)).transpose()?;
+        parent.iter().try_for_each(|parent| self.inherit_columns(&mut table, parent))?;
         for element in &create.table_elts {
             match required(&element.node)? {
+                Syntax::ColumnDef(definition) if parent.is_some() => {
+                    let place = table.place_of(&definition.colname)?;
+                    let inherited = table.columns[place].default.take();
+                    constraints.extend(self.constrain_column(&mut table, place, definition)?);
+                    table.columns[place].default = table.columns[place].default.take().or(inherited);
+                }
                 Syntax::ColumnDef(definition) => constraints.extend(self.add_column(&mut table, definition)?),
                 Syntax::Constraint(constraint) => constraints.push(ast::Constraint::clone(constraint)),
                 Syntax::TableLikeClause(like) => copied.extend(self.copy_definition(&mut table, like)?),
@@ -59,13 +67,21 @@ impl Editor<'_> {
         // A foreign key's parent is looked for as if the table were there already, since it may be its own.
         self.catalog.put(table.clone());
         others.iter().try_for_each(|constraint| self.add_constraint(&mut table, constraint, true))?;
+        if let Some(written) = &create.partspec {
+            self.partition_by(&mut table, written)?;
+        }
+        if let Some(mut parent) = parent.take() {
+            self.require_idle(&parent, "CREATE TABLE … PARTITION OF")?;
+            self.attach(&mut parent, &mut table, required(&create.partbound)?)?;
+            self.catalog.put(parent);
+        }
         // There are no rows to see to.
         self.tasks.clear();
         self.catalog.put(table);
         Ok("CREATE TABLE")
     }
 
-    fn new_table(
+    pub(super) fn new_table(
         &mut self,
         relation: &ast::RangeVar,
         parameters: &[ast::Node],
@@ -124,7 +140,6 @@ impl Editor<'_> {
         table: &mut Table,
         definition: &ast::ColumnDef,
     ) -> Result<Vec<ast::Constraint>> {
-        use ast::ConstrType::*;
         let serial = serial_type(required(&definition.type_name)?)?;
         let column = match serial {
             Some(ty) => Column::new(&definition.colname, ty, NO_MODIFIER),
@@ -137,6 +152,16 @@ impl Editor<'_> {
         if serial.is_some() {
             self.number_from_sequence(table, place, Generated::No, &[])?;
         }
+        self.constrain_column(table, place, definition)
+    }
+
+    fn constrain_column(
+        &mut self,
+        table: &mut Table,
+        place: usize,
+        definition: &ast::ColumnDef,
+    ) -> Result<Vec<ast::Constraint>> {
+        use ast::ConstrType::*;
         let mut constraints = Vec::<ast::Constraint>::new();
         for constraint in &definition.constraints {
             let (constraint, column) = (unpack!(constraint, Constraint)?, &mut table.columns[place]);
@@ -186,7 +211,7 @@ pub fn identity_kind(constraint: &ast::Constraint) -> Generated {
     if constraint.generated_when == "a" { Generated::IdentityAlways } else { Generated::IdentityByDefault }
 }
 
-fn serial_type(written: &ast::TypeName) -> Result<Option<Type>> {
+pub fn serial_type(written: &ast::TypeName) -> Result<Option<Type>> {
     Ok(match Name::from_nodes(&written.names)?.name {
         _ if !written.array_bounds.is_empty() => None,
         "smallserial" | "serial2" => Some(Type::INT2),
@@ -228,6 +253,14 @@ pub fn push_column(table: &mut Table, column: Column) -> Result<usize> {
     Ok(table.columns.len() - 1)
 }
 
+pub async fn create_materialized_view(
+    context: &Context,
+    transaction: &Transaction,
+    create: &ast::CreateTableAsStmt,
+) -> Outcome<Completion> {
+    Editor::new(context, transaction).create_materialized_view(create).await
+}
+
 pub async fn create_table_as(
     context: &Context,
     transaction: &Transaction,
@@ -237,7 +270,6 @@ pub async fn create_table_as(
 ) -> Outcome<Completion> {
     let into = required(&create.into)?;
     refuse([
-        (create.objtype() != ast::ObjectType::ObjectTable, "a materialized view"),
         (query.writes, "CREATE TABLE AS a query that writes or locks"),
         (!into.table_space_name.is_empty(), "a tablespace"),
         (!["", "heap"].contains(&&*into.access_method), "an access method for a table"),

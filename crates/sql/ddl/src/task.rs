@@ -48,7 +48,7 @@ pub enum Task {
         /// Present if the index only stands in for another, which gets its entries in the end.
         replaces: Option<Replaced>,
     },
-    /// See that every row satisfies a CHECK or a foreign key.
+    /// See that every row satisfies a CHECK or a foreign key. The table's own oid stands for its bounds as a partition.
     Validate {
         table: Oid,
         constraint: Oid,
@@ -186,7 +186,8 @@ impl Task {
                 index.keys.iter().chain(&index.predicate).for_each(|part| part.add_slots_to(&mut places));
             }
             Task::Validate { .. } => {
-                layout.checks.iter().for_each(|check| check.add_slots_to(&mut places));
+                let routed = layout.lineage.iter().flat_map(|step| &step.keys);
+                layout.checks.iter().chain(routed).for_each(|test| test.add_slots_to(&mut places));
                 places.extend(layout.table.foreign_keys.iter().flat_map(|key| &key.columns));
             }
             Task::NotNull { column, .. } => places.push(column),
@@ -386,6 +387,17 @@ impl Task {
         match *self {
             Task::Fill { index, .. } => {
                 fill(context, transaction, layout, place_of_index(table, index), rows).await?
+            }
+            Task::Validate { constraint, .. } if constraint == table.oid => {
+                for row in rows {
+                    if !layout.is_home_of(row, context)? {
+                        let message = format!(
+                            "partition constraint of relation \"{}\" is violated by some row",
+                            table.name
+                        );
+                        return Err(Error::new(code::CHECK_VIOLATION, message).into());
+                    }
+                }
             }
             Task::Validate { constraint, .. } => {
                 for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {

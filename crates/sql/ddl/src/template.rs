@@ -231,6 +231,12 @@ impl Renumbering<'_> {
                 .flat_map(|key| [&mut key.oid, &mut key.parent, &mut key.parent_index]),
         );
         self.oids(table.triggers.iter_mut().flat_map(|trigger| [&mut trigger.oid, &mut trigger.function]));
+        self.oids(&mut table.ancestors);
+        self.oids(table.partitioning.iter_mut().flat_map(|it| &mut it.partitions).map(|it| &mut it.0));
+        for (mut own, mut theirs) in std::mem::take(&mut table.inherited) {
+            self.oids([&mut own, &mut theirs]);
+            table.inherited.insert(own, theirs);
+        }
         for (mut oid, comment) in std::mem::take(&mut table.constraint_comments) {
             self.oids([&mut oid]);
             table.constraint_comments.insert(oid, comment);

@@ -55,12 +55,7 @@ impl Editor<'_> {
     }
 
     fn add_trigger(&mut self, mut table: Table, trigger: Trigger) -> Result<()> {
-        let Err(place) = table.triggers.binary_search_by(|known| known.name.cmp(&trigger.name)) else {
-            let message =
-                format!("trigger \"{}\" for relation \"{}\" already exists", trigger.name, table.name);
-            return Err(Error::new(code::DUPLICATE_OBJECT, message));
-        };
-        table.triggers.insert(place, trigger);
+        insert_trigger(&mut table, trigger)?;
         self.catalog.put(table);
         Ok(())
     }
@@ -136,6 +131,15 @@ impl Editor<'_> {
         table.triggers[places].iter_mut().for_each(|trigger| trigger.enabled = enabled);
         Ok(())
     }
+}
+
+pub fn insert_trigger(table: &mut Table, trigger: Trigger) -> Result<()> {
+    let Err(place) = table.triggers.binary_search_by(|known| known.name.cmp(&trigger.name)) else {
+        let message = format!("trigger \"{}\" for relation \"{}\" already exists", trigger.name, table.name);
+        return Err(Error::new(code::DUPLICATE_OBJECT, message));
+    };
+    table.triggers.insert(place, trigger);
+    Ok(())
 }
 
 /// Removes the triggers that depend on `what`, which is being dropped.

@@ -294,6 +294,7 @@ impl<'a> Execution<'a> {
             Node::Sort { keys, keep, .. } => Box::pin(self.sort(keys, keep, input())),
             Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
             Node::Limit(limit) => Box::pin(self.limit(limit, input())),
+            Node::Partitions(node) => Box::pin(self.partitions(node, &plan.inputs)),
             Node::Append(union) => Box::pin(self.append(union, &plan.inputs)),
             Node::Compare { keep_matches, all, union } => {
                 Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))

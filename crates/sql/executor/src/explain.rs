@@ -210,7 +210,8 @@ impl<'a> Printer<'a> {
             }
             Node::Distinct(_) => "Distinct".into(),
             Node::Limit(_) => "Limit".into(),
-            Node::Append(_) => "Append".into(),
+            Node::Partitions(node) if !node.order.is_empty() => "Merge Append".into(),
+            Node::Append(_) | Node::Partitions(_) => "Append".into(),
             Node::Compare { keep_matches, .. } => if *keep_matches { "Intersect" } else { "Except" }.into(),
             Node::Lock(_) => "Lock Rows".into(),
             Node::Write(write) => describe_write(write, details),

@@ -313,9 +313,10 @@ impl Execution<'_> {
             }
             self.transaction.note_lock_is_asked_for();
             // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
-            lock.tables
-                .iter()
-                .for_each(|(layout, _)| self.transaction.guard_schema(TableId(layout.table.oid)));
+            for (layout, _) in &lock.tables {
+                let leaves = layout.family.iter().flat_map(|family| &family.leaves).map(|leaf| &leaf.layout);
+                leaves.chain([layout]).for_each(|it| self.transaction.guard_schema(TableId(it.table.oid)));
+            }
         }
         Ok(taken)
     }

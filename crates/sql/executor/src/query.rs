@@ -12,6 +12,7 @@ mod inverted;
 mod join;
 pub(crate) mod memory;
 mod operators;
+mod partitions;
 mod pushdown;
 pub(crate) mod reader;
 pub(crate) mod rescan;

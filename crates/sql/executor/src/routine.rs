@@ -13,12 +13,14 @@ mod interpret;
 pub(crate) mod nesting;
 mod query;
 mod settings;
+mod suspend;
 pub(crate) mod trigger;
 
 use std::rc::Rc;
 
 use catalog::{Event, Object, Table, Timing, Trigger};
 use context::failure::Outcome;
+use context::suspension::Frame;
 use planner::bind::row_type;
 use planner::plan::{Callee, OutputColumn};
 use protocol::TableId;
@@ -39,7 +41,18 @@ const MAX_CALL_DEPTH: usize = 1000;
 impl Execution<'_> {
     /// The values that a call gives: one, unless the routine returns a set.
     pub(super) async fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> Outcome<Vec<Value>> {
-        let Callee { routine, columns, collation } = callee;
+        // The arguments of a CALL may call functions, which are no part of what is being resumed.
+        let is_statement = callee.routine.is_procedure || callee.routine.oid == 0;
+        if !is_statement && !self.context.suspended.borrow().is_empty() {
+            let frames = self.context.suspended.take();
+            let values = Box::pin(self.call_routine(callee, arguments)).await;
+            self.context.suspended.replace(frames);
+            return values;
+        }
+        let (Callee { routine, columns, collation }, resumed) =
+            (callee, self.context.suspended.borrow_mut().pop_if(|_| is_statement));
+        let routine =
+            if let Some(Frame::Call { routine, .. }) = &resumed { &routine.clone() } else { routine };
         if routine.strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!routine.returns_set).then_some(Value::Null)));
         }
@@ -58,6 +71,9 @@ impl Execution<'_> {
         let mut activation = Activation::new(self, &code, columns.clone());
         activation.collation = *collation;
         activation.declare_parameters(arguments);
+        if let Some(Frame::Call { variables, values, row_count, .. }) = resumed {
+            (activation.variables, activation.values, activation.row_count) = (variables, values, row_count);
+        }
         self.run_activation(activation).await
     }
 

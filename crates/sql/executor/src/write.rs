@@ -7,6 +7,7 @@ mod checks;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
+mod routing;
 mod stamp;
 pub(crate) mod unsteady;
 pub(crate) mod with_writes;
@@ -79,6 +80,9 @@ impl Execution<'_> {
 
     pub(super) fn gather(&self, layout: &Rc<Layout>, operation: Watched, change: Change) {
         operation.inspect(|operation| self.after_row(operation, &change));
+        if let Some(family) = &layout.family {
+            return self.gather_in_leaves(family, operation.map_or(&[], |it| &it.assigned), change);
+        }
         self.agenda.note(Step::Row(layout.table.oid));
         let mut all = self.changes.borrow_mut();
         match all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
@@ -257,7 +261,10 @@ impl Execution<'_> {
     /// To be called before a row is replaced or deleted, for checks and triggers may read any of its columns. As a rule
     /// the write covers that. But a trigger may skip the write, and a savepoint may undo it or outlive its failure.
     pub(super) fn look_at_whole_row(&self, layout: &Layout, key: impl FnOnce() -> Key) {
-        if !layout.table.triggers.is_empty() || self.transaction.has_made_savepoint() {
+        if !layout.table.triggers.is_empty()
+            || layout.family.is_some()
+            || self.transaction.has_made_savepoint()
+        {
             self.transaction.note_whole_row(key());
         }
     }
@@ -265,6 +272,9 @@ impl Execution<'_> {
     /// `None` if a trigger keeps the row.
     pub(super) async fn deleted(&self, operation: Watched<'_>, old: Vec<Value>) -> Outcome<Option<Change>> {
         match operation {
+            Some(operation) if let Some(family) = &operation.layout.family => {
+                Box::pin(self.deleted_from_leaf(family, old)).await
+            }
             Some(operation) => Box::pin(self.before_row(operation, Some(old), None, &|_| false, None)).await,
             None => Ok(Some(Change::Row { old: Some(old), new: None })),
         }
@@ -383,6 +393,9 @@ impl Execution<'_> {
         let (layout, mut scratch) = (settled.as_ref().unwrap_or(&write.layout), Vec::new());
         let (mut cursor, mut memory) = (self.open(input), self.reservation());
         let mut arbiter_keys = |row: &[Value]| -> Outcome<Vec<(usize, Key)>> {
+            if let Some(family) = &layout.family {
+                return self.arbiter_keys_in_leaf(family, clause, row);
+            }
             let mut keys = Vec::new();
             for &index in &clause.arbiters {
                 let entry = layout.entry(index, row, self.context, &mut scratch)?;
@@ -422,7 +435,9 @@ impl Execution<'_> {
                 }
             }
             let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
-            for (index, key) in probes.iter().filter(|probe| layout.indexes[probe.0].is_unsteady) {
+            for (index, key) in
+                probes.iter().filter(|probe| layout.family.is_none() && layout.indexes[probe.0].is_unsteady)
+            {
                 let (context, transaction) = (self.context, self.transaction);
                 Box::pin(self::apply::remove_if_left_over(context, transaction, layout, *index, key)).await?;
             }
@@ -445,7 +460,7 @@ impl Execution<'_> {
                         return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
                     }
                     (false, Some((key, stored)), Some(update)) => {
-                        let old = layout.decode_all(&stored)?;
+                        let old = routing::decode_found(layout, &key, &stored)?;
                         self.set_row(write.first, &old);
                         self.set_row(clause.excluded, &row);
                         let Some(change) =

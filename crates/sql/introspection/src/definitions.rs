@@ -178,9 +178,10 @@ impl CatalogView<'_> {
             text
         };
         let mut text = format!(
-            "CREATE {}INDEX {} ON {} USING {} ({})",
+            "CREATE {}INDEX {} ON {}{} USING {} ({})",
             if index.is_unique() { "UNIQUE " } else { "" },
             quote_identifier(&index.name),
+            if table.partitioning.is_some() { "ONLY " } else { "" },
             if pretty {
                 self.short_name(catalog::Among::Relations, table.schema, &table.name)
             } else {

@@ -98,6 +98,7 @@ impl CatalogView<'_> {
                     cycle_option: yes(sequence.cycle));
             }
             (_, Relation::Index(..) | Relation::Sequence(_)) => {}
+            _ if relation.kind() == "m" => {}
             ("tables", _) => {
                 let is_table = matches!(relation, Relation::Table(_));
                 start(rows, "table");

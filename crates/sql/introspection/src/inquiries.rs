@@ -88,8 +88,18 @@ impl CatalogView<'_> {
                 .into(),
             "pg_get_viewdef" => match self.relation(self.oid_of(Type::REGCLASS, &arguments[0])?) {
                 Some(Relation::View(view)) => self.view_definition(view).into(),
+                Some(Relation::Table(table)) => {
+                    table.as_view().map(|view| self.view_definition(&view)).into()
+                }
                 _ => Value::Null,
             },
+            "pg_get_partkeydef" => match self.relation(oid()) {
+                Some(Relation::Table(table)) => self.partition_key_definition(table).into(),
+                _ => Value::Null,
+            },
+            "pg_partition_ancestors" => self.partition_ancestors(oid()).into_iter().collect(),
+            "pg_partition_root" => self.partition_ancestors(oid()).pop().into(),
+            "pg_partition_tree" => Value::Array(self.partition_tree(oid()).into()),
             "pg_get_triggerdef" => self.trigger_definition(oid(), says_yes).into(),
             _ if function.starts_with("pg_get_function") || function == "pg_function_is_visible" => {
                 self.inquire_about_routine(function, oid())

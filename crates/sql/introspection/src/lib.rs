@@ -11,6 +11,7 @@ mod inquiries;
 mod names;
 mod operator_classes;
 mod outline;
+mod partitions;
 mod pg_catalog;
 mod policies;
 mod privileges;

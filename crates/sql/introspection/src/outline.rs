@@ -40,6 +40,9 @@ impl<'a> Relation<'a> {
     /// `relkind`.
     pub fn kind(self) -> &'static str {
         match self {
+            Relation::Table(table) if table.partitioning.is_some() => "p",
+            Relation::Table(table) if table.materialized.is_some() => "m",
+            Relation::Index(table, _) if table.partitioning.is_some() => "I",
             Relation::Table(_) => "r",
             Relation::Index(..) => "i",
             Relation::Sequence(_) => "S",

@@ -101,7 +101,7 @@ impl CatalogView<'_> {
                     row!(rows; rngtypid: range, rngsubtype: subtype, rngmultitypid: multirange);
                 }
             }
-            "pg_language" => pg_language(rows), "pg_policy" | "pg_policies" => self.pg_policy(rows),
+            "pg_language" => pg_language(rows), "pg_inherits" => self.pg_inherits(rows), "pg_partitioned_table" => self.pg_partitioned_table(rows), "pg_policy" | "pg_policies" => self.pg_policy(rows),
             "pg_proc" => {
                 self.fixtures(rows);
                 self.catalog.routines().for_each(|routine| self.pg_proc(routine, rows));
@@ -125,7 +125,9 @@ impl CatalogView<'_> {
                 row!(rows; oid: oid, nspname: name, nspowner: self.owner(oid), nspacl: self.access_list(oid));
             }),
             "pg_rewrite" => {
-                self.catalog.views().for_each(|view| row!(rows; oid: view.oid, ev_class: view.oid))
+                for view in self.catalog.objects().filter(|it| it.kind().ends_with("view")) {
+row!(rows; oid: view.oid(), ev_class: view.oid());
+}
             }
             "pg_settings" => self.context.settings().all().for_each(|(name, setting)| {
                 let (setting, unit) = context::settings::in_base_unit(name, setting);
@@ -142,7 +144,7 @@ impl CatalogView<'_> {
                     indexrelid: index.oid, indexrelname: index.name.as_str());
             }),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
-            "pg_tables" | "pg_views" | "pg_indexes" | "pg_statio_all_tables" => {
+            "pg_tables" | "pg_views" | "pg_matviews" | "pg_indexes" | "pg_statio_all_tables" => {
                 self.relations().for_each(|relation| self.summary(relation, rows))
             }
             _ => self.fixtures(rows),
@@ -199,12 +201,16 @@ impl CatalogView<'_> {
         } else if self.is_unlogged(relation) {
             row!(rows + relpersistence: "u");
         }
+        row!(rows + relispartition: self.parent_of(relation).is_some());
         match relation {
             Relation::Table(table) => {
+                row!(rows + relpartbound: self.bound_definition(table), relhassubclass: table.partitions().next().is_some(),
+                    relispopulated: table.materialized.as_ref().is_none_or(|it| it.is_populated),
+                    relhasrules: table.materialized.is_some());
                 // Tools look for foreign keys only where there are triggers, which is how PostgreSQL enforces them.
                 let in_foreign_key =
                     !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
-                row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().count() as i64,
+                row!(rows + relam: if table.partitioning.is_some() { 0 } else { HEAP }, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().count() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
                     relhastriggers: in_foreign_key || !table.triggers.is_empty(),
                     relrowsecurity: table.row_security.is_enabled, relforcerowsecurity: table.row_security.is_forced,
@@ -247,6 +253,9 @@ impl CatalogView<'_> {
             row!(rows + attname: column.name.as_str(), atttypid: column.ty.oid(), atttypmod: column.modifier,
                 attndims: i64::from(column.ty.element().is_some()), attnotnull: column.not_null,
                 atthasdef: column.default.is_some() && !column.is_identity(), attcollation: collation(column.ty, column.collation));
+            if matches!(relation, Relation::Table(table) if !table.ancestors.is_empty()) {
+                row!(rows + attislocal: false, attinhcount: 1);
+            }
             row!(rows + attacl: self.column_access_list(relation.oid(), &column.name));
             if let Some(domain) = column.domain {
                 row!(rows + atttypid: domain, atttypmod: types::NO_MODIFIER);
@@ -274,6 +283,9 @@ impl CatalogView<'_> {
             row!(rows; oid: constraint.oid, conname: constraint.name, connamespace: table.schema, conrelid: table.oid,
                 contype: constraint.kind().1, condeferrable: deferrable, condeferred: deferred,
                 convalidated: constraint.is_validated(), conkey: numbers(table, &constraint.columns()));
+            if let Some(&theirs) = table.inherited.get(&constraint.oid) {
+                row!(rows + conislocal: false, coninhcount: 1, conparentid: if constraint.kind().1 == "c" { 0 } else { theirs });
+            }
             match constraint.rule {
                 Rule::Key(index) => row!(rows + conindid: index.oid),
                 Rule::Check(check) => {
@@ -304,8 +316,11 @@ impl CatalogView<'_> {
         for (oid, table, place) in self.defaults() {
             depend(PG_ATTRDEF, oid, table.oid, table.attribute_number(place), "a");
         }
-        for view in self.catalog.views() {
-            depend(PG_REWRITE, view.oid, view.oid, 0, "i");
+        for view in self.catalog.objects().filter(|it| it.kind().ends_with("view")) {
+            depend(PG_REWRITE, view.oid(), view.oid(), 0, "i");
+        }
+        for (table, parent) in self.catalog.tables().filter_map(|it| Some((it.oid, *it.ancestors.first()?))) {
+            depend(PG_CLASS, table, parent, 0, "a");
         }
     }
 
@@ -435,7 +450,12 @@ impl CatalogView<'_> {
         let (oid, schema, name) = relation.identity();
         let (schema, owner) = (self.schema_name(schema), self.role_name(self.owner(oid)));
         match (rows.table.name, relation) {
-            ("pg_tables", Relation::Table(table)) => {
+            ("pg_matviews", Relation::Table(table)) if let Some(view) = table.as_view() => {
+                row!(rows; schemaname: schema, matviewname: name, matviewowner: owner, hasindexes: table.indexes.len() > 1,
+                    ispopulated: table.materialized.as_ref().is_some_and(|it| it.is_populated),
+                    definition: self.view_definition(&view));
+            }
+            ("pg_tables", Relation::Table(table)) if table.materialized.is_none() => {
                 row!(rows; schemaname: schema, tablename: name, tableowner: owner, rowsecurity: table.row_security.is_enabled,
                 hasindexes: table.indexes.iter().any(|index| index.kind != IndexKind::RowId))
             }
@@ -477,7 +497,8 @@ fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut
     let each_key = |value: fn(&IndexKey) -> Oid| index.keys.iter().map(value).collect::<Value>();
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
         indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
-        indisprimary: index.kind == IndexKind::PrimaryKey, indisvalid: index.ready, indkey: Value::from_iter(attributes),
+        indisprimary: index.kind == IndexKind::PrimaryKey, 
+        indisvalid: index.ready && catalog_view.catalog.is_complete(table.oid, index.oid), indkey: Value::from_iter(attributes),
         indisclustered: index.options.is_clustered, indcollation: Value::from_iter(collations),
         indclass: Value::from_iter(classes),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),

@@ -47,7 +47,7 @@ impl CatalogView<'_> {
         self.catalog
             .tables()
             .map(|table| &**table)
-            .filter(|table| publication.sends(table) && !self.catalog.is_temporary(table.schema))
+            .filter(|table| publication.names(table) && !self.catalog.is_temporary(table.schema))
     }
 
     pub(super) fn inquire_about_replication(&self, function: &str, argument: &Value) -> Result<Value> {

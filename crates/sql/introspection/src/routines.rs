@@ -96,6 +96,7 @@ impl CatalogView<'_> {
         let kind = i32::from(trigger.for_each_row) + 2 * i32::from(trigger.timing == Timing::Before) + events;
         let arguments: Vec<u8> = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
         row!(rows; oid: trigger.oid, tgrelid: table.oid, tgname: trigger.name.as_str(), tgfoid: trigger.function,
+            tgparentid: table.inherited.get(&trigger.oid).copied().unwrap_or(0),
             tgtype: kind, tgenabled: if trigger.enabled { "O" } else { "D" }, tgargs: arguments,
             tgnargs: trigger.arguments.len() as i64, tgqual: self.trigger_condition(table, trigger),
             tgattr: Value::from_iter(trigger.columns.iter().map(|&place| table.attribute_number(place))));

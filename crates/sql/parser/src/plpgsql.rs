@@ -128,6 +128,11 @@ pub enum Action {
     Raise(Raise),
     /// `RAISE` alone, in a handler.
     RaiseAgain,
+    /// `COMMIT` or `ROLLBACK`.
+    EndTransaction {
+        commits: bool,
+        chains: bool,
+    },
     Assert {
         condition: Box<Sql>,
         message: Option<Box<Sql>>,

@@ -23,6 +23,7 @@ mod merge;
 mod object_name;
 mod operator;
 mod part;
+mod partition;
 mod policy;
 mod print;
 mod query;
@@ -403,6 +404,9 @@ impl<'a> Binder<'a> {
             assumptions: Vec::new(),
             lowered: None,
         };
+        if program.nesting.tables.iter().any(|layout| layout.router.is_some()) {
+            optimize::expand_partitions(&mut program);
+        }
         if reads_times {
             let calendar = PinnedSettings::of_session(self.context).calendar();
             optimize::rule_out_indexes(
@@ -483,7 +487,14 @@ impl<'a> Binder<'a> {
     /// Only for a query that is going to be run, by whatever role.
     fn require_up_to_date(&self, table: &catalog::Table) -> Result<()> {
         let will_read = self.role.is_some() && !self.is_describing && !self.is_noting();
-        if will_read { self.catalog.require_up_to_date(table) } else { Ok(()) }
+        if !will_read {
+            return Ok(());
+        } else if table.materialized.as_ref().is_some_and(|it| !it.is_populated) {
+            let message = format!("materialized view \"{}\" has not been populated", table.name);
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("Use the REFRESH MATERIALIZED VIEW command."));
+        }
+        self.catalog.require_up_to_date(table)
     }
 
     fn is_in_stored_text(&self) -> bool {

@@ -12,6 +12,7 @@ mod grouping;
 mod join;
 mod liveness;
 mod order;
+mod partition;
 mod rivals;
 mod row_by_row;
 mod semi_join;
@@ -21,6 +22,7 @@ use std::rc::Rc;
 use types::Value;
 
 pub use liveness::looked_at;
+pub(crate) use partition::expand_partitions;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
 use crate::plan::{
@@ -247,6 +249,7 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
             return optimize(plan.inputs.remove(0), own, wish);
         }
         Node::Scan(scan) => return access::scan(*scan, conjuncts, wish),
+        Node::Partitions(node) => return partition::optimize_partitions(node, plan.inputs, conjuncts, wish),
         Node::Join(_) => return join::optimize_join(plan, conjuncts, wish),
         Node::Sort { keys, .. } => return sort(plan.inputs.remove(0), keys, conjuncts, wish),
         _ => {}

@@ -5,6 +5,7 @@
 
 mod barrier;
 pub mod expression;
+mod family;
 pub(crate) mod implication;
 mod inverted;
 mod layout;
@@ -12,6 +13,7 @@ pub mod lowered;
 mod parts;
 mod pinned;
 mod rivals;
+mod router;
 mod routine;
 mod statistics;
 
@@ -25,10 +27,12 @@ use protocol::{LockMode, Reading};
 use types::{Collation, Function, Text, Type, Value, code};
 
 use self::expression::{Comparison, Expr, Slot};
+pub use self::family::{Branch, Family, Fork, KeyTest, Leaf, Partitions};
 pub use self::inverted::Search;
 pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
 pub use self::pinned::{Calendar, Pinned, PinnedSettings};
 pub use self::rivals::{Path, Rivals};
+pub use self::router::{Membership, Router};
 pub use self::routine::{Callee, Nesting};
 pub use self::statistics::{Assumption, Statistics};
 
@@ -226,6 +230,7 @@ pub enum Node {
     Distinct(Vec<Slot>),
     Limit(Limit),
     Append(Union),
+    Partitions(Box<Partitions>),
     /// INTERSECT if `keep_matches`, else EXCEPT.
     Compare {
         keep_matches: bool,
@@ -545,7 +550,7 @@ pub struct Write {
     pub layout: Rc<Layout>,
     pub first: Slot,
     pub action: Action,
-    /// Present if row security or a view's check option limits its new rows.
+    /// Present if row security or a view's check option limits its new rows, or if they have to find their partitions.
     pub checks: Option<Box<RowChecks>>,
 }
 
@@ -605,6 +610,8 @@ impl Action {
 pub struct OnConflict {
     /// The unique indexes to look in.
     pub arbiters: Vec<usize>,
+    /// Those that only a partition has count too.
+    pub names_no_key: bool,
     /// The first slot of the row that was to be inserted.
     pub excluded: Slot,
     /// Is set to zero for a row that was inserted, and to something else for one that was updated.

@@ -209,6 +209,7 @@ pub mod code {
     pub const INVALID_AUTHORIZATION_SPECIFICATION: &str = "28000";
     pub const INVALID_PASSWORD: &str = "28P01";
     pub const DEPENDENT_OBJECTS_STILL_EXIST: &str = "2BP01";
+    pub const INVALID_TRANSACTION_TERMINATION: &str = "2D000";
     pub const FUNCTION_EXECUTED_NO_RETURN_STATEMENT: &str = "2F005";
     pub const INVALID_CURSOR_NAME: &str = "34000";
     pub const INVALID_SAVEPOINT_SPECIFICATION: &str = "3B001";

@@ -23,7 +23,7 @@ pub struct Publication {
     pub schemas: BTreeSet<Oid>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub actions: BTreeSet<PublishedAction>,
-    /// Only shown, since no table has partitions.
+    /// A partition's changes are sent as those of its highest ancestor in the publication.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_via_root: bool,
 }
@@ -49,7 +49,26 @@ impl PublishedAction {
 
 impl Publication {
     pub fn includes(&self, table: &Table) -> bool {
-        self.has_all_tables || self.tables.contains(&table.oid) || self.schemas.contains(&table.schema)
+        let is_listed = table.ancestors.iter().chain([&table.oid]).any(|oid| self.tables.contains(oid));
+        (self.has_all_tables || is_listed || self.schemas.contains(&table.schema))
+            && table.materialized.is_none()
+    }
+
+    /// The ancestor under whose name the changes of `table` are sent, if any.
+    pub fn root_for(&self, table: &Table) -> Option<Oid> {
+        let has_all = self.has_all_tables || self.schemas.contains(&table.schema);
+        table
+            .ancestors
+            .iter()
+            .copied()
+            .rfind(|oid| self.is_via_root && (has_all || self.tables.contains(oid)))
+    }
+
+    /// Whether any changes are sent under the name of `table`.
+    pub fn names(&self, table: &Table) -> bool {
+        self.sends(table)
+            && self.root_for(table).is_none()
+            && (self.is_via_root || table.partitioning.is_none())
     }
 
     /// As in PostgreSQL, an unlogged table is neither listed nor sent. Its writers still act as if it might be.

@@ -182,6 +182,7 @@ pub enum Holder {
     Index(Oid),
     Trigger(Oid),
     Policy(Oid),
+    PartitionKey,
     Query,
 }
 
@@ -364,18 +365,24 @@ impl View {
     }
 }
 
+impl KeySource {
+    pub fn sql(&self) -> Option<&Sql> {
+        if let KeySource::Expression(sql) = self { Some(sql) } else { None }
+    }
+
+    fn sql_mut(&mut self) -> Option<&mut Sql> {
+        if let KeySource::Expression(sql) = self { Some(sql) } else { None }
+    }
+}
+
 impl super::Index {
     /// The expressions among its keys, and its predicate.
     pub fn sql(&self) -> impl Iterator<Item = &Sql> {
-        let keys = self.keys.iter().map(|key| &key.source);
-        keys.filter_map(|it| if let KeySource::Expression(sql) = it { Some(sql) } else { None })
-            .chain(&self.predicate)
+        self.keys.iter().filter_map(|key| key.source.sql()).chain(&self.predicate)
     }
 
     fn sql_mut(&mut self) -> impl Iterator<Item = &mut Sql> {
-        let keys = self.keys.iter_mut().map(|key| &mut key.source);
-        keys.filter_map(|it| if let KeySource::Expression(sql) = it { Some(sql) } else { None })
-            .chain(&mut self.predicate)
+        self.keys.iter_mut().filter_map(|key| key.source.sql_mut()).chain(&mut self.predicate)
     }
 
     /// See [`Resolution::first_writer`].
@@ -391,7 +398,7 @@ impl super::Index {
 }
 
 impl Table {
-    /// Every default, check, trigger's condition, policy, and index's key or predicate.
+    /// All of its expressions, and a materialized view's query.
     pub fn sql(&self) -> impl Iterator<Item = (Holder, &Sql)> {
         let columns = self.columns.iter().enumerate();
         let defaults = columns.filter_map(|(place, it)| Some((Holder::Default(place), it.default.as_ref()?)));
@@ -399,9 +406,17 @@ impl Table {
         let indexes = self.indexes.iter().flat_map(|it| it.sql().map(|sql| (Holder::Index(it.oid), sql)));
         let triggers =
             self.triggers.iter().filter_map(|it| Some((Holder::Trigger(it.oid), it.condition.as_ref()?)));
+        let keys = self.partitioning.iter().flat_map(|it| &it.keys);
+        let keys = keys.filter_map(|key| Some((Holder::PartitionKey, key.sql()?)));
         let policies = self.row_security.policies.iter();
         let policies = policies.flat_map(|it| it.sql().map(|sql| (Holder::Policy(it.oid), sql)));
-        defaults.chain(checks).chain(indexes).chain(triggers).chain(policies)
+        defaults
+            .chain(checks)
+            .chain(indexes)
+            .chain(triggers)
+            .chain(policies)
+            .chain(keys)
+            .chain(self.materialized.iter().map(|it| (Holder::Query, &it.query)))
     }
 
     /// As [`Self::sql`].
@@ -413,6 +428,8 @@ impl Table {
         all.extend(
             self.row_security.policies.iter_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check)),
         );
+        all.extend(self.partitioning.iter_mut().flat_map(|it| &mut it.keys).filter_map(KeySource::sql_mut));
+        all.extend(self.materialized.iter_mut().map(|it| &mut it.query));
         all
     }
 }

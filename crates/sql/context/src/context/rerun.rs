@@ -111,6 +111,7 @@ impl Context {
             // Whoever raises one of these lowers it again.
             is_ahead_of_client: _,
             looped_tables: _,
+            suspended: _,
             routines_may_change_schema: _,
             could_rewrite_online: _,
             // `state` says how many of them count.

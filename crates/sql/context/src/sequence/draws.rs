@@ -207,6 +207,7 @@ impl Drawer<'_> {
             && !self.is_in_routine
             && ctes.is_empty()
             && write.layout.table.triggers.is_empty()
+            && write.checks.is_none()
             && values.iter().chain(rows.iter().flatten()).chain(outputs).all(|expr| !expr.any(&mut may_read))
     }
 }

@@ -70,6 +70,7 @@ impl Difference {
                 if let Some(object) = after.get(oid) {
                     self.note_reliance(object, before, after);
                     self.note_mentions(object, after);
+                    self.note_family(object, before, after);
                 }
             }
         }
@@ -137,6 +138,26 @@ impl Difference {
                 );
             }
         }
+    }
+
+    /// Redefines the relatives of a changed table whose writers must notice, although their own definitions stay.
+    fn note_family(&mut self, object: &Object, before: &Catalog, after: &Catalog) {
+        let (Object::Table(table), Some(Object::Table(old))) = (object, before.get(object.oid())) else {
+            return;
+        };
+        // Whoever adds a child looks for its parent in the partition's storage.
+        let mut relatives = Vec::from_iter(
+            after.references_to(table.oid).map(|it| it.1.parent).filter(|&it| it != table.oid),
+        );
+        if table.partitioning != old.partitioning {
+            // The default partition admits other rows now.
+            let all = table.partitioning.iter().flat_map(|it| &it.partitions);
+            let default = all.filter(|it| it.1 == catalog::PartitionBound::Default);
+            relatives.extend(default.flat_map(|it| after.family(it.0)).map(|it| it.oid));
+        }
+        relatives.retain(|&oid| before.get(oid).is_some());
+        self.altered.extend(relatives.iter().filter_map(|&oid| key_of_name(after, oid)));
+        self.redefined.extend(relatives);
     }
 
     /// Notes what an object that is new or has changed is built on.

@@ -35,6 +35,9 @@ impl<'p> Origin<'p> {
             Node::Project(values) if is_direct => self.computed.push(values),
             Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) => {}
             Node::Join(_) | Node::Sort { .. } => is_direct = false,
+            // Then the row in the frame has a key that only its own leaf can have.
+            Node::Partitions(node)
+                if node.family.leaves.iter().all(|it| it.is_in_place && it.indexes[0] == Some(0)) => {}
             _ => return,
         }
         plan.inputs.iter().for_each(|input| self.add(input, is_direct));

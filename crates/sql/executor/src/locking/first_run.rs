@@ -183,7 +183,8 @@ impl Execution<'_> {
     }
 
     fn is_target(&self, scan: &Scan) -> bool {
-        self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first))
+        // The leaves of a partitioned table have its slots.
+        self.program.nesting.targets.iter().any(|target| target.1 == scan.first)
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Activation<'a> {
     pub row_count: u64,
     /// The errors whose handlers are running, innermost last.
     pub caught: Vec<Error>,
+    /// How many blocks with handlers, and `EXECUTE`s, it is within. None of those can outlast its transaction.
+    pub atomic_depth: std::cell::Cell<usize>,
 }
 
 /// A value that has been computed, with its type.
@@ -61,6 +63,7 @@ impl<'a> Activation<'a> {
             memory: caller.reservation(),
             row_count: 0,
             caught: Vec::new(),
+            atomic_depth: Default::default(),
         }
     }
 

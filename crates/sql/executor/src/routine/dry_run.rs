@@ -162,7 +162,7 @@ impl<'a> BodyCheck<'a> {
             Action::Assert { condition, message } => {
                 self.expressions([&**condition].into_iter().chain(message.as_deref()))?;
             }
-            Action::RaiseAgain | Action::Diagnostics { .. } => {}
+            Action::RaiseAgain | Action::EndTransaction { .. } | Action::Diagnostics { .. } => {}
         }
         Ok(())
     }

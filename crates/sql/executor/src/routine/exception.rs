@@ -5,6 +5,7 @@
 //! done what was asked, so to carry on in a handler would be to give another answer silently.
 
 use context::failure::{Failure, Outcome};
+use context::suspension::Frame;
 use parser::plpgsql::{Block, Condition, Raise, Sql, Target, is_sql_state, sql_states, unknown_condition};
 use parser::syntax_error;
 use types::{Error, Result, Type, code};
@@ -15,6 +16,9 @@ use super::interpret::Flow;
 impl<'a> Activation<'a> {
     /// Runs the body of a block that has handlers, under a savepoint.
     pub async fn guarded(&mut self, block: &'a Block) -> Outcome<Flow<'a>> {
+        if let Some(Frame::Handler(place, error)) = self.resumed() {
+            return self.handle(block, place, error).await;
+        }
         let (context, transaction) = (self.caller.context, self.caller.transaction);
         // A handler must not act on an error that rests on stale rows.
         transaction.confirm_snapshot().await?;
@@ -24,14 +28,17 @@ impl<'a> Activation<'a> {
         }
         let (savepoint, state) = (transaction.savepoint(), context.state.borrow().clone());
         let (variables, caught) = (self.variables.len(), self.caught.len());
-        let error = match self.statements(&block.body).await {
+        self.atomic_depth.update(|depth| depth + 1);
+        let done = self.statements(&block.body).await;
+        self.atomic_depth.update(|depth| depth - 1);
+        let error = match done {
             Err(Failure::Sql(error)) if !error.is_refusal() => error,
             Err(failure) if failure.is_lock_not_available() => failure.into_error(context),
             done => return done,
         };
         let mut handlers = block.handlers.iter();
         let Some(handler) =
-            handlers.find(|it| it.conditions.iter().any(|it| matches(it, error.code.as_str())))
+            handlers.position(|it| it.conditions.iter().any(|it| matches(it, error.code.as_str())))
         else {
             return Err(error.into());
         };
@@ -42,8 +49,14 @@ impl<'a> Activation<'a> {
         self.declare("sqlstate", Type::TEXT, error.code.as_str().into());
         self.declare("sqlerrm", Type::TEXT, error.message.as_str().into());
         self.caught.truncate(caught);
+        self.handle(block, handler, error).await
+    }
+
+    async fn handle(&mut self, block: &'a Block, handler: usize, error: Error) -> Outcome<Flow<'a>> {
+        let caught = self.caught.len();
         self.caught.push(error);
-        let flow = self.statements(&handler.body).await;
+        let flow = self.statements(&block.handlers[handler].body).await;
+        let flow = self.leaving(flow, || Frame::Handler(handler, self.caught[caught].clone()));
         self.caught.truncate(caught);
         flow
     }

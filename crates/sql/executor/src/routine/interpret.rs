@@ -2,6 +2,7 @@
 
 use context::failure::Outcome;
 use context::pace;
+use context::suspension::{Frame, Rounds};
 use futures_util::future::LocalBoxFuture;
 use parser::plpgsql::{
     Action, Block, Body, Branch, CASE_SUBJECT, Declaration, Into, Loop, Query, Sql, Statement, Target,
@@ -13,6 +14,7 @@ use types::{Error, Result, Type, Value, code};
 use super::activation::{Activation, Typed, convert};
 use super::fetch::RowLoop;
 use super::query::{Answer, Wanted};
+use super::suspend::may_suspend;
 
 /// Where control goes after a statement.
 pub enum Flow<'a> {
@@ -25,22 +27,6 @@ pub enum Flow<'a> {
     Return,
 }
 
-/// What a loop has yet to go through.
-enum Rounds<'a> {
-    While(Option<&'a Sql>),
-    /// The counter is the last variable.
-    Count {
-        next: i64,
-        last: i64,
-        step: i64,
-    },
-    Elements {
-        target: &'a Target,
-        ty: Type,
-        values: std::vec::IntoIter<Value>,
-    },
-}
-
 pub fn check_element_targets(targets: &[Target]) -> Result<()> {
     refuse([(targets.len() > 1, "FOREACH with several variables")])
 }
@@ -48,8 +34,16 @@ pub fn check_element_targets(targets: &[Target]) -> Result<()> {
 impl<'a> Activation<'a> {
     pub async fn run_body(&mut self, body: &'a Body) -> Outcome<()> {
         let routine = &self.code.routine;
-        self.declare("found", Type::BOOL, false.into());
-        self.block(&body.block).await?;
+        if !self.is_resuming() {
+            self.declare("found", Type::BOOL, false.into());
+        }
+        let done = self.block(&body.block).await;
+        self.leaving(done, || Frame::Call {
+            routine: routine.clone(),
+            variables: self.variables.clone(),
+            values: self.values.clone(),
+            row_count: self.row_count,
+        })?;
         if routine.returns_set || !self.results.is_empty() {
             return Ok(());
         }
@@ -61,15 +55,20 @@ impl<'a> Activation<'a> {
     }
 
     async fn block(&mut self, block: &'a Block) -> Outcome<Flow<'a>> {
-        let outer = self.variables.len();
+        let mut outer = self.variables.len();
         self.label = block.label.as_str().into();
-        for declaration in &block.declarations {
-            self.declare_variable(declaration).await?;
+        if let Some(Frame::Scope(known)) = self.resumed() {
+            outer = known;
+        } else {
+            for declaration in &block.declarations {
+                self.declare_variable(declaration).await?;
+            }
         }
         let flow = match block.handlers.is_empty() {
-            true => self.statements(&block.body).await?,
-            false => Box::pin(self.guarded(block)).await?,
+            true => self.statements(&block.body).await,
+            false => Box::pin(self.guarded(block)).await,
         };
+        let flow = self.leaving(flow, || Frame::Scope(outer))?;
         self.forget_beyond(outer);
         Ok(match flow {
             Flow::Leave { label: Some(label), .. } if label == block.label => Flow::Next,
@@ -108,9 +107,18 @@ impl<'a> Activation<'a> {
         statements: &'a [Statement],
     ) -> LocalBoxFuture<'s, Outcome<Flow<'a>>> {
         Box::pin(async move {
-            for Statement { line, action } in statements {
+            // With no frame left, the statement at that place is the one that ended the transaction.
+            let first = match self.resumed() {
+                Some(Frame::Place(place)) => place + usize::from(!self.is_resuming()),
+                _ => 0,
+            };
+            for (place, Statement { line, action }) in statements.iter().enumerate().skip(first) {
                 pace(1);
-                match self.statement(action).await.map_err(|failure| self.locate(failure, *line))? {
+                let done = self.statement(action).await;
+                match self
+                    .leaving(done, || Frame::Place(place))
+                    .map_err(|failure| self.locate(failure, *line))?
+                {
                     Flow::Next => {}
                     flow => return Ok(flow),
                 }
@@ -156,6 +164,7 @@ impl<'a> Activation<'a> {
             }
             Action::Run { query, into } => Box::pin(self.run(query, into.as_ref())).await?,
             Action::Raise(raise) => Box::pin(self.raise(raise)).await?,
+            Action::EndTransaction { commits, chains } => self.end_transaction(*commits, *chains)?,
             Action::RaiseAgain => return Err(self.caught_error()?.clone().into()),
             Action::Assert { condition, message } => {
                 Box::pin(self.assert(condition, message.as_deref())).await?
@@ -171,30 +180,40 @@ impl<'a> Activation<'a> {
         branches: &'a [Branch],
         otherwise: Option<&'a [Statement]>,
     ) -> Outcome<Flow<'a>> {
-        let (outer, mut chosen) = (self.variables.len(), otherwise);
+        let place = match self.resumed() {
+            Some(Frame::Place(place)) => place,
+            _ => self.place_of_branch(subject, branches).await?,
+        };
+        let chosen = branches.get(place).map(|branch| &branch.body[..]).or(otherwise);
+        let flow =
+            self.statements(chosen.ok_or_else(|| Error::new(code::CASE_NOT_FOUND, "case not found"))?).await;
+        self.leaving(flow, || Frame::Place(place))
+    }
+
+    /// That of the first whose condition holds, or else the one after the last.
+    async fn place_of_branch(&mut self, subject: Option<&Sql>, branches: &[Branch]) -> Outcome<usize> {
+        let (outer, mut place) = (self.variables.len(), 0);
         if let Some(subject) = subject {
             let Typed { value, ty } = self.evaluate(subject).await?;
             self.declare(CASE_SUBJECT, ty, value);
         }
-        for Branch { condition, body } in branches {
-            if self.holds(condition).await? {
-                chosen = Some(body);
-                break;
-            }
+        while place < branches.len() && !self.holds(&branches[place].condition).await? {
+            place += 1;
         }
         self.forget_beyond(outer);
-        self.statements(chosen.ok_or_else(|| Error::new(code::CASE_NOT_FOUND, "case not found"))?).await
+        Ok(place)
     }
 
     async fn repeat(&mut self, label: &'a str, kind: &'a Loop, body: &'a [Statement]) -> Outcome<Flow<'a>> {
-        let outer = self.variables.len();
+        let outer = if let Some(Frame::Scope(known)) = self.resumed() { known } else { self.variables.len() };
         self.label = label.into();
-        let (flow, has_run) = match kind {
-            Loop::Rows { targets, query } => {
-                Box::pin(self.loop_over(query, RowLoop { label, targets, body })).await?
+        let done = match kind {
+            Loop::Rows { targets, query } if !(self.may_end_transaction() && may_suspend(body)) => {
+                Box::pin(self.loop_over(query, RowLoop { label, targets, body })).await
             }
-            _ => self.go_round(label, kind, body).await?,
+            _ => self.go_round(label, kind, body).await,
         };
+        let (flow, has_run) = self.leaving(done, || Frame::Scope(outer))?;
         self.forget_beyond(outer);
         if !matches!(kind, Loop::While(_)) {
             self.set_found(has_run);
@@ -209,11 +228,15 @@ impl<'a> Activation<'a> {
         kind: &'a Loop,
         body: &'a [Statement],
     ) -> Outcome<(Flow<'a>, bool)> {
-        let (mut rounds, mut has_run) = (self.rounds(kind).await?, false);
-        while self.begin_round(&mut rounds).await? {
+        let (mut rounds, mut has_run) = match self.resumed() {
+            Some(Frame::Rounds(rounds)) => (rounds, true),
+            _ => (self.rounds(kind).await?, false),
+        };
+        while self.is_resuming() || self.begin_round(kind, &mut rounds).await? {
             pace(1);
             has_run = true;
-            if let Some(flow) = self.round(label, body).await? {
+            let done = self.round(label, body).await;
+            if let Some(flow) = self.leaving(done, || Frame::Rounds(rounds.clone()))? {
                 return Ok((flow, true));
             }
         }
@@ -231,9 +254,9 @@ impl<'a> Activation<'a> {
         })
     }
 
-    async fn rounds(&mut self, kind: &'a Loop) -> Outcome<Rounds<'a>> {
+    async fn rounds(&mut self, kind: &'a Loop) -> Outcome<Rounds> {
         Ok(match kind {
-            Loop::While(condition) => Rounds::While(condition.as_deref()),
+            Loop::While(_) => Rounds::While,
             Loop::Count { variable, reverse, from, to, step } => {
                 let mut numbers = [1; 3];
                 for (number, written) in numbers.iter_mut().zip([from, to].into_iter().chain(step)) {
@@ -249,7 +272,12 @@ impl<'a> Activation<'a> {
                 self.declare(variable, Type::INT4, Value::Null);
                 Rounds::Count { next, last, step: if *reverse { -step } else { step } }
             }
-            Loop::Rows { .. } => unreachable!("a query's rows are fetched"),
+            Loop::Rows { query, .. } => {
+                let (plan, parameters) = Box::pin(self.plan_for_loop(query)).await?;
+                let Answer { columns, rows, .. } =
+                    Box::pin(self.run_program(&plan.program, &parameters, Wanted::All)).await?;
+                Rounds::Rows { columns: columns.unwrap_or_default(), rows: rows.into(), next: 0 }
+            }
             Loop::Elements { targets, array } => {
                 let Typed { value, ty } = self.evaluate(array).await?;
                 let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
@@ -261,25 +289,34 @@ impl<'a> Activation<'a> {
                     )
                 })?;
                 check_element_targets(targets)?;
-                Rounds::Elements { target: &targets[0], ty: element, values: array.elements().into_iter() }
+                Rounds::Elements { ty: element, values: array.elements().into(), next: 0 }
             }
         })
     }
 
     /// Sets the loop's variables for its next round, if there is one.
-    async fn begin_round(&mut self, rounds: &mut Rounds<'_>) -> Outcome<bool> {
-        Ok(match rounds {
-            Rounds::While(None) => true,
-            Rounds::While(Some(condition)) => self.holds(condition).await?,
-            Rounds::Count { next, last, step } => {
+    async fn begin_round(&mut self, kind: &Loop, rounds: &mut Rounds) -> Outcome<bool> {
+        Ok(match (kind, rounds) {
+            (Loop::While(Some(condition)), _) => self.holds(condition).await?,
+            (_, Rounds::Count { next, last, step }) => {
                 let number = std::mem::replace(next, *next + *step);
                 *self.values.last_mut().expect("the loop has a counter") = number.into();
                 (*last - number) * step.signum() >= 0
             }
-            Rounds::Elements { target, ty, values } => match values.next() {
-                Some(value) => self.assign(self.find(target)?, Typed { value, ty: *ty }).map(|()| true)?,
-                None => false,
-            },
+            (Loop::Elements { targets, .. }, Rounds::Elements { ty, values, next }) => {
+                let Some(value) = values.get(*next).cloned() else { return Ok(false) };
+                *next += 1;
+                self.assign(self.find(&targets[0])?, Typed { value, ty: *ty }).map(|()| true)?
+            }
+            (Loop::Rows { targets, .. }, Rounds::Rows { columns, rows, next }) => {
+                let row = rows.get(*next);
+                if row.is_some() || rows.is_empty() {
+                    self.assign_row(targets, columns, row.cloned().unwrap_or_default())?;
+                }
+                *next += 1;
+                row.is_some()
+            }
+            _ => true,
         })
     }
 

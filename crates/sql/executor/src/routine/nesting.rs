@@ -139,7 +139,7 @@ impl<'a> Execution<'a> {
         };
         // A stable function sees what its caller does.
         if let Some(caller) = self.lineage().filter_map(|it| it.caller).find(|caller| caller.is_volatile) {
-            let may_touch_others = scan.is_none() && layout.is_in_foreign_key();
+            let may_touch_others = scan.is_none() && (layout.is_in_foreign_key() || layout.family.is_some());
             if self.past.is_none() || scan.is_none() {
                 caller.execution.write_early((!may_touch_others).then_some(layout.table.oid)).await?;
             }

@@ -178,7 +178,12 @@ impl<'a> Activation<'a> {
     pub async fn run_query(&self, query: &Query, wanted: Wanted) -> Outcome<Answer> {
         match query {
             Query::Static(sql) => self.run_sql(sql, wanted).await,
-            Query::Dynamic { text, arguments } => Box::pin(self.run_dynamic(text, arguments, wanted)).await,
+            Query::Dynamic { text, arguments } => {
+                self.atomic_depth.update(|depth| depth + 1);
+                let answer = Box::pin(self.run_dynamic(text, arguments, wanted)).await;
+                self.atomic_depth.update(|depth| depth - 1);
+                answer
+            }
         }
     }
 
@@ -356,6 +361,7 @@ impl<'a> Activation<'a> {
         let (statement, routine) = (self.caller, &self.code.routine);
         let is_called = routine.is_procedure || routine.oid == 0;
         (is_called && !routine.security_definer && routine.settings.is_empty())
+            && (routine.language == catalog::Language::PlPgSql && self.atomic_depth.get() == 0)
             && statement.caller.map_or(!statement.context.is_in_block.get(), |it| it.is_outside_block)
     }
 

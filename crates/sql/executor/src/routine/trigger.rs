@@ -163,7 +163,8 @@ impl Execution<'_> {
         event: Event,
         assigned: impl FnOnce() -> Vec<usize>,
     ) -> Outcome<Option<Rc<Operation>>> {
-        if layout.table.triggers.is_empty() && !self.program.nesting.is_interleaved {
+        if layout.table.triggers.is_empty() && layout.family.is_none() && !self.program.nesting.is_interleaved
+        {
             return Ok(None);
         }
         let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: assigned() });
@@ -226,6 +227,12 @@ impl Execution<'_> {
             let is_assigned = |place| is_all_new || operation.assigned.contains(&place);
             let is_excused = |column| excused.contains(&column);
             match checked {
+                // It may yet move to another partition, whose constraints are those that count.
+                Some(write) if write.layout.family.is_some() => {
+                    apply::generate(layout, new, self.context, |place, value| {
+                        is_assigned(place) || value.reads(is_assigned)
+                    })?
+                }
                 Some(write) => {
                     Box::pin(self.complete_checked(write, operation.event, new, &is_assigned, &is_excused))
                         .await?

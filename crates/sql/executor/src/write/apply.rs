@@ -87,7 +87,7 @@ pub fn complete_copy(
 }
 
 #[inline]
-pub(super) fn generate(
+pub(crate) fn generate(
     layout: &Layout,
     row: &mut [Value],
     context: &Context,
@@ -135,6 +135,12 @@ fn test_row(
             );
             return Err(failing(code::CHECK_VIOLATION, message).with_constraint(&check.name));
         }
+    }
+    if !layout.is_home_of(row, context)? {
+        return Err(failing(
+            code::CHECK_VIOLATION,
+            format!("new row for relation \"{}\" violates partition constraint", table.name),
+        ));
     }
     Ok(())
 }

@@ -28,7 +28,9 @@ impl Execution<'_> {
         input: &Plan,
     ) -> Outcome<Vec<(i64, Key)>> {
         let (transaction, layout) = (self.transaction, &write.layout);
-        let Some(numbers) = self.guess_key(layout, values, input) else { return Ok(Vec::new()) };
+        let Some(numbers) = self.guess_key(layout, values, input).filter(|_| layout.family.is_none()) else {
+            return Ok(Vec::new());
+        };
         // What is fetched at a tentative snapshot would be thrown away. The draw waits for the real one too.
         transaction.confirm_snapshot().await?;
         // An error is left for the write to meet in its proper order.

@@ -103,7 +103,10 @@ pub fn split_updates(context: &Context, transaction: &Transaction, table: &Table
     if is_published(&context.catalog(), table.oid) || is_publication_missing(context) {
         return None;
     }
-    require_unpublished(transaction, [table.oid, table.schema, context.catalog().database]);
+    require_unpublished(
+        transaction,
+        [&[table.oid, table.schema, context.catalog().database], &table.ancestors[..]].concat(),
+    );
     Some(Step::TableEvent(TableId(table.oid), TableEvent::Split.encode()))
 }
 
@@ -202,7 +205,12 @@ impl Publishing {
         } else if includes(latest) {
             Publishing::Withheld
         } else {
-            Publishing::NotYet(forms.map(|form| form.schema).chain([table, own.database]).collect())
+            Publishing::NotYet(
+                forms
+                    .flat_map(|form| form.ancestors.iter().copied().chain([form.schema]))
+                    .chain([table, own.database])
+                    .collect(),
+            )
         }
     }
 }

@@ -20,6 +20,9 @@ impl Execution<'_> {
         new: Vec<Value>,
         is_in_domain: &dyn Fn(usize) -> bool,
     ) -> Outcome<Option<Change>> {
+        if let Some(family) = &write.layout.family {
+            return self.routed_change(write, family, old, new).await;
+        }
         let event = if old.is_some() { Event::Update } else { Event::Insert };
         let unwatched = Operation { layout: write.layout.clone(), event, assigned: write.assigned() };
         self.before_row(operation.unwrap_or(&unwatched), old, Some(new), is_in_domain, Some(write)).await
@@ -42,7 +45,7 @@ impl Execution<'_> {
         self.assert_of(write, row, &checks.in_views).await
     }
 
-    async fn assert_of(&self, write: &Write, row: &[Value], assertions: &[Expr]) -> Outcome<()> {
+    pub(super) async fn assert_of(&self, write: &Write, row: &[Value], assertions: &[Expr]) -> Outcome<()> {
         if !assertions.is_empty() {
             let found = self.frame.borrow()[write.layout.slots(write.first)].to_vec();
             self.set_row(write.first, row);

@@ -432,9 +432,11 @@ impl<'a> Validation<'a> {
 
 fn require_all_parents(context: &Context, transaction: &Transaction, key: &ForeignKey) {
     let catalog = context.catalog();
-    let mut indexes = catalog.table(key.parent).indexes.iter();
-    let index = indexes.find(|index| index.oid == key.parent_index).expect("it cannot be dropped");
-    transaction.require_table(TableId(index.storage));
+    for table in catalog.family(key.parent) {
+        let own = catalog.copy_in(table, key.parent, key.parent_index);
+        let index = table.indexes.iter().find(|index| Some(index.oid) == own).expect("it cannot be dropped");
+        transaction.require_table(TableId(index.storage));
+    }
 }
 
 fn put_off_children(
@@ -539,14 +541,33 @@ fn parent_keys<'k>(
     let keys = keys.into_iter();
     assert!(!keys.clone().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
     let catalog = context.catalog();
-    let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
+    let parent = Binder::new(context, &catalog).layout_for_statement(catalog.table(key.parent))?;
     let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
-    let index = &parent.indexes[index.expect("it cannot be dropped")];
+    let position = index.expect("it cannot be dropped");
+    let index = &parent.indexes[position];
     let place_in_key =
         |part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == part.as_slot());
     let (order, mut scratch): (Vec<_>, _) =
         (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
-    Ok(keys.map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
+    let Some(family) = &parent.family else {
+        return Ok(keys
+            .map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch))
+            .collect());
+    };
+    let mut row = vec![Value::Null; parent.width()];
+    let in_leaf = |values: &Vec<Value>| {
+        key.parent_columns.iter().zip(values).for_each(|(&place, value)| row[place].clone_from(value));
+        let index = match family.route(&row, context) {
+            Ok(leaf) => {
+                &leaf.layout.indexes[leaf.indexes[position].expect("a key refers only to a complete index")]
+            }
+            // It has no partition, and the table's own storage is empty.
+            Err(error) if error.code == code::CHECK_VIOLATION => index,
+            Err(error) => return Err(error),
+        };
+        Ok(index.key(order.iter().map(|&place| &values[place]), &mut scratch))
+    };
+    keys.map(in_leaf).collect()
 }
 
 /// An action's error may show a row of `child`, as its owner sees it.

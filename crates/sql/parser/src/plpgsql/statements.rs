@@ -56,7 +56,12 @@ impl Parser<'_> {
             "execute" => self.execute(),
             "get" => self.diagnostics(),
             "open" | "fetch" | "move" | "close" => Err(Error::unsupported("a cursor in PL/pgSQL")),
-            "commit" | "rollback" => Err(Error::unsupported("ending a transaction within a procedure")),
+            word @ ("commit" | "rollback") => {
+                let has_chain = self.accept("and");
+                let chains = has_chain && !self.accept("no");
+                has_chain.then(|| self.expect("chain")).transpose()?;
+                Ok(Action::EndTransaction { commits: word == "commit", chains })
+            }
             _ => {
                 self.next -= 1;
                 self.plain_sql()

@@ -90,6 +90,13 @@ impl Binder<'_> {
     /// The query behind `COPY table TO`.
     pub fn copy_out(mut self, layout: &Rc<Layout>, places: &[usize]) -> Result<Program> {
         let table = &layout.table;
+        if table.partitioning.is_some() {
+            return Err(Error::new(
+                types::code::WRONG_OBJECT_TYPE,
+                format!("cannot copy from partitioned table \"{}\"", table.name),
+            )
+            .with_hint("Try the COPY (SELECT ...) TO variant."));
+        }
         self.require_on_columns(self.role, Privileges::SELECT, (table.oid, true), places)?;
         let (plan, relation) = self.read_table(layout.clone(), &table.name)?;
         let column =

@@ -24,10 +24,13 @@ pub fn make_deltas(
     let slots: Vec<Slot> = update.assignments.iter().map(|(place, _)| first + place).collect();
     let reads_assigned = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
     let indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
-    let mut structural = indexed.chain(layout.generated.iter().map(|(_, value)| value));
+    let forks = layout.family.iter().flat_map(|family| family.root.forks());
+    let routed = forks.flat_map(|fork| &fork.keys).chain(layout.lineage.iter().flat_map(|it| &it.keys));
+    let mut structural = indexed.chain(routed).chain(layout.generated.iter().map(|(_, value)| value));
     let included = layout.table.indexes.iter().flat_map(|index| index.stored_columns());
     let mut copied = layout.table.foreign_keys.iter().flat_map(|key| &key.columns).chain(included);
     if structural.any(|expr| reads_assigned(&expr.shifted(first)))
+        || layout.family.as_ref().is_some_and(|family| !family.allows_deltas())
         || copied.any(|place| slots.contains(&(first + place)))
         || observers.iter().any(|observer| reads_assigned(observer))
     {

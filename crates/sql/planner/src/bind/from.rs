@@ -112,7 +112,8 @@ impl<'a> Binder<'a> {
         };
         let oid = known.map(|known| known.0).or_else(|| looked_up().filter(|_| !self.is_resolved()));
         let oid = oid.ok_or_else(|| undefined_relation(name)).map_err(at(written.location))?;
-        let (plan, mut relation, columns) = self.relation_by_oid(oid, name).map_err(at(written.location))?;
+        let (plan, mut relation, columns) =
+            self.relation_by_oid(oid, name, written.inh).map_err(at(written.location))?;
         // A view knows the columns by the names that they had for it, and knows none that came later.
         if let Some((_, names)) = known.filter(|_| !columns.is_empty()) {
             let places = (0..columns.len()).filter(|&place| columns[place].state == ColumnState::Visible);
@@ -132,7 +133,12 @@ impl<'a> Binder<'a> {
     }
 
     /// Also returns the columns of a table or a view.
-    fn relation_by_oid(&mut self, oid: u32, name: Name) -> Result<(Plan, Relation, &'a [Column])> {
+    fn relation_by_oid(
+        &mut self,
+        oid: u32,
+        name: Name,
+        has_partitions: bool,
+    ) -> Result<(Plan, Relation, &'a [Column])> {
         let relation = |columns| Relation { name: name.name.into(), columns, ..Relation::default() };
         let Some(object) = self.catalog.get(oid) else {
             let table = system::TABLES.iter().find(|table| table.oid == oid);
@@ -168,7 +174,9 @@ impl<'a> Binder<'a> {
         let (plan, relation, columns): (_, _, &[Column]) = match object {
             Object::Table(table) => {
                 self.require_up_to_date(table)?;
-                let (layout, first) = (self.layout(table)?, self.slots.len());
+                let layout =
+                    if has_partitions { self.layout_for_statement(table)? } else { self.layout(table)? };
+                let first = self.slots.len();
                 let (plan, relation) = match self.written_views.pop_if(|_| is_written) {
                     Some(_) => (Plan::scan(layout.clone(), first), self.table_relation(layout, name.name)),
                     None => self.read_table(layout, name.name)?,
@@ -196,14 +204,23 @@ impl<'a> Binder<'a> {
     /// Gives each of a table's columns a slot.
     pub(super) fn table_relation(&mut self, layout: Rc<Layout>, name: &str) -> Relation {
         let first = self.slots.len();
-        self.tables.push(layout.clone());
-        let mut indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
+        let known = self.tables.len();
+        match &layout.family {
+            Some(family) => {
+                self.tables.extend(family.root.forks().iter().map(|fork| fork.layout.clone()));
+                self.tables.extend(family.leaves.iter().map(|leaf| leaf.layout.clone()));
+            }
+            None => self.tables.push(layout.clone()),
+        }
+        let indexes = self.tables[known..].iter().flat_map(|layout| &layout.indexes);
+        let mut indexed = indexes.flat_map(|index| index.keys.iter().chain(&index.predicate));
         self.needs_literals |= indexed.any(|expr| expr.any(&mut |part| part.as_constant().is_some()));
         let columns = self.column_slots(&layout.table, name);
         Relation {
             name: name.into(),
             columns,
             row_type: Some(Type::composite(layout.table.oid)),
+            hidden_column: super::partition::table_oid(&layout, first),
             table: Some((layout, first)),
             ..Relation::default()
         }
@@ -259,6 +276,12 @@ impl<'a> Binder<'a> {
             output.name = column.name.as_str().into();
         }
         Ok(query)
+    }
+
+    /// The query that fills a materialized view.
+    pub fn refresh(mut self, view: &View) -> Result<crate::plan::Program> {
+        let query = self.view(view)?;
+        self.finish(query, "SELECT")
     }
 
     /// A sequence, read as a table of one row.

@@ -99,7 +99,7 @@ impl Binder<'_> {
             }
             cascades |= view.security.check == Some(CheckOption::Cascaded);
         }
-        let has_any = checks.expressions().next().is_some();
+        let has_any = checks.expressions().next().is_some() || table.partitioning.is_some();
         Ok(has_any.then(|| Box::new(checks)))
     }
 

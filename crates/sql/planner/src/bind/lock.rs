@@ -313,7 +313,8 @@ impl Binder<'_> {
         let locked: Slots = lock.tables.iter().map(|table| table.1).collect();
         lock.has_calm_input = !plan.is_volatile();
         plan.walk(&mut |plan| lock.is_ordered |= matches!(plan.node, Node::Sort { .. }));
-        lock.may_test_again = may_test_again(plan, &locked);
+        lock.may_test_again =
+            may_test_again(plan, &locked) && lock.tables.iter().all(|it| it.0.family.is_none());
         if lock.may_test_again && !lock.has_calm_input {
             plan.walk(&mut |plan| self.add_carried(plan, &locked, &mut lock.carried));
         }

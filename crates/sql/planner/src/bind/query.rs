@@ -370,7 +370,9 @@ impl Binder<'_> {
         let level = self.levels.last_mut().expect("a SELECT has a level");
         let tables = level.relations.iter().filter_map(|relation| relation.table.as_ref());
         let is_key = |slot| keys.contains(&slot) && !cast_columns.contains(&slot);
-        let determined = tables.filter(|(layout, first)| layout.key_slots(*first).all(is_key));
+        let determined = tables.filter(|(layout, first)| {
+            layout.indexes[0].keys.iter().filter_map(|key| Some(first + key.as_slot()?)).all(is_key)
+        });
         let determined: Slots = determined.flat_map(|(layout, first)| layout.slots(*first)).collect();
         if let Some(&slot) = uncast.difference(&determined).next() {
             return Err(ungrouped(&self.slots[slot].name));

@@ -50,7 +50,8 @@ fn parts(plan: &Plan) -> Option<(&Write, &[Expr])> {
         _ => (input, &[][..]),
     };
     let changes_old_rows = matches!(write.action, Action::Update(_) | Action::Delete);
-    let has_all_rows = matches!(&source.node, Node::Scan(scan) if !scan.hides_rows) && write.checks.is_none();
+    let has_all_rows = matches!(&source.node, Node::Scan(scan) if !scan.hides_rows && scan.layout.family.is_none())
+        && write.checks.is_none();
     (changes_old_rows && has_all_rows).then_some((write, filter))
 }
 

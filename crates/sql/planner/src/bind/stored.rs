@@ -105,6 +105,12 @@ impl Binder<'_> {
                 }
                 refuse([(!binder.parameters.is_empty(), "a parameter in a policy")]).map(|()| Vec::new())
             }
+            (Object::Table(table), Holder::PartitionKey) => {
+                Ok(self.router(table)?.map(|it| it.keys.clone()).unwrap_or_default())
+            }
+            (Object::Table(table), Holder::Query) => {
+                self.expressions_of(&table.as_view().ok_or_else(malformed)?.into(), holder)
+            }
             (Object::View(view), _) => {
                 let outputs = unrestricted().view(view)?.outputs;
                 let is_alike = outputs.iter().map(|it| it.value.ty).eq(view.columns.iter().map(|it| it.ty));
@@ -272,6 +278,9 @@ impl Binder<'_> {
             generated,
             trigger_conditions,
             key,
+            router: self.router(table)?,
+            family: None,
+            lineage: self.lineage(table)?,
             is_referenced,
             definitions,
             routines,
@@ -449,7 +458,7 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    fn immutable(&mut self, clause: &'static str, sql: &Sql) -> Result<Expr> {
+    pub(super) fn immutable(&mut self, clause: &'static str, sql: &Sql) -> Result<Expr> {
         let value = self.stored_expression(clause, sql)?;
         if value.volatility() != Volatility::Immutable {
             return Err(Error::new(

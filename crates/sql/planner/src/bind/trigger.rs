@@ -5,8 +5,8 @@ use types::{Error, Result, Type, code};
 
 use super::Binder;
 use super::scope::Relation;
-use crate::plan::Write;
 use crate::plan::expression::Expr;
+use crate::plan::{Layout, Write};
 
 impl Binder<'_> {
     /// A trigger's WHEN, over the old row followed by the new one.
@@ -37,14 +37,34 @@ impl Binder<'_> {
     pub(super) fn note_triggers(&mut self, write: &Write) -> Result<()> {
         let assigned = write.assigned();
         for event in write.events() {
-            self.require_routines_of(&write.layout, event, &assigned)?;
-            for trigger in write.layout.table.triggers.iter().filter(|it| it.fires_on(event, &assigned)) {
-                self.has_before_triggers |= trigger.timing == Timing::Before;
-                self.fires_stable |=
-                    self.catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile());
-                // A delta never learns the row that it makes, and the trigger must be shown that.
-                self.shows_updated_rows |= trigger.for_each_row && event == Event::Update;
+            self.note_triggers_of(&write.layout, event, &assigned)?;
+            for leaf in write.layout.family.iter().flat_map(|family| &family.leaves) {
+                let own = Vec::from_iter(assigned.iter().filter_map(|&place| leaf.own_place(place)));
+                self.note_triggers_of(&leaf.layout, event, &own)?;
+                // A row that moves is deleted and inserted.
+                if leaf
+                    .layout
+                    .lineage
+                    .iter()
+                    .flat_map(|it| &it.keys)
+                    .any(|key| key.reads(|it| own.contains(&it)))
+                {
+                    [Event::Delete, Event::Insert]
+                        .into_iter()
+                        .try_for_each(|it| self.note_triggers_of(&leaf.layout, it, &[]))?;
+                }
             }
+        }
+        Ok(())
+    }
+
+    fn note_triggers_of(&mut self, layout: &Layout, event: Event, assigned: &[usize]) -> Result<()> {
+        self.require_routines_of(layout, event, assigned)?;
+        for trigger in layout.table.triggers.iter().filter(|it| it.fires_on(event, assigned)) {
+            self.has_before_triggers |= trigger.timing == Timing::Before;
+            self.fires_stable |= self.catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile());
+            // A delta never learns the row that it makes, and the trigger must be shown that.
+            self.shows_updated_rows |= trigger.for_each_row && event == Event::Update;
         }
         Ok(())
     }

@@ -51,7 +51,12 @@ impl Binder<'_> {
         let mut depth = 0;
         let scan = loop {
             match plan.node {
-                Node::Scan(scan) => break scan,
+                Node::Scan(scan)
+                    if scan.layout.table.materialized.is_none()
+                        && scan.layout.router.is_some() == scan.layout.family.is_some() =>
+                {
+                    break scan;
+                }
                 Node::Filter(conjuncts) if conjuncts.is_empty() => depth += 1,
                 Node::Filter(conjuncts) => layers[depth - 1].1.splice(..0, conjuncts).for_each(drop),
                 Node::Project(values) => {

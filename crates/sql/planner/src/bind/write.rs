@@ -27,7 +27,14 @@ impl Binder<'_> {
         match self.catalog.find(catalog::Among::Relations, name, &self.search_path) {
             Some(Object::Table(table)) if table.name == name.name => {
                 self.require_on_columns(self.role, purpose, (table.oid, true), &[])?;
-                let layout = self.layout(table)?;
+                if table.materialized.is_some() && purpose != Privileges::SELECT {
+                    return Err(Error::new(
+                        code::WRONG_OBJECT_TYPE,
+                        format!("cannot change materialized view \"{name}\""),
+                    ));
+                }
+                refuse([(!written.inh && table.partitioning.is_some(), "writing ONLY a partitioned table")])?;
+                let layout = self.layout_for_statement(table)?;
                 if purpose == Privileges::INSERT {
                     self.require_routines_of(&layout, catalog::Event::Insert, &[])?;
                 } else if purpose == Privileges::SELECT {
@@ -95,7 +102,9 @@ impl Binder<'_> {
             let xmax = on_conflict
                 .as_ref()
                 .map_or(Expr::constant(0, Type::XID), |it| Expr::slot(it.xmax, Type::XID));
-            binder.level().relations[0].hidden_column = Some(Output { name: "xmax".into(), value: xmax });
+            if layout.family.is_none() {
+                binder.level().relations[0].hidden_column = Some(Output { name: "xmax".into(), value: xmax });
+            }
             let outputs = binder.returning(&insert.returning_clause)?;
             if insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some()) {
                 binder.level().relations[0].note_read();
@@ -260,7 +269,13 @@ impl Binder<'_> {
         }
         let (xmax, excluded) = (self.new_slot("xmax"), self.slots.len());
         if !updates {
-            return Ok(OnConflict { arbiters, excluded, xmax, update: None });
+            return Ok(OnConflict {
+                arbiters,
+                names_no_key: clause.infer.is_none(),
+                excluded,
+                xmax,
+                update: None,
+            });
         }
         let relation = self.table_relation(layout.clone(), "excluded");
         self.note_unreadable_in_target(layout.table.oid, &relation);
@@ -270,6 +285,7 @@ impl Binder<'_> {
         self.level().relations.pop();
         Ok(OnConflict {
             arbiters,
+            names_no_key: clause.infer.is_none(),
             excluded,
             xmax,
             update: Some(Update { assignments, condition, ..Update::default() }),
@@ -314,6 +330,7 @@ impl Binder<'_> {
             // It then fails the write, and tells the reason.
             let is_stale = self.catalog.stale_storage.contains(&indexes[index].storage);
             indexes[index].ready
+                && (layout.family.is_none() || self.catalog.is_complete(layout.table.oid, indexes[index].oid))
                 && within(&own, &keys)
                 && within(&keys, &own)
                 && (is_stale || predicate.iter().all(|needed| follows(&condition, needed)))

@@ -175,7 +175,8 @@ pub(super) fn rows_on_trial(plan: &Plan, conjuncts: &[Expr]) -> f64 {
 }
 
 pub(super) fn size(plan: &Plan) -> usize {
-    1 + plan.inputs.iter().map(size).sum::<usize>()
+    // No trial nests within a leaf.
+    if let Node::Partitions(_) = plan.node { 1 } else { 1 + plan.inputs.iter().map(size).sum::<usize>() }
 }
 
 /// Roughly how many rows an input gives, without the cost of optimizing it.
@@ -195,6 +196,9 @@ fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
         }
         Node::Join(_) | Node::Project(_) | Node::With { .. } => {
             guess(&plan.inputs[0], conjuncts, wish, is_first)
+        }
+        Node::Partitions(_) if let Some(leaf) = plan.inputs.first() => {
+            guess(leaf, conjuncts, wish, is_first).max(super::UNCERTAIN_ROWS)
         }
         Node::Filter(own) => guess(&plan.inputs[0], &[own, conjuncts].concat(), wish, is_first),
         node => {

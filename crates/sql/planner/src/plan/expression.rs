@@ -388,13 +388,18 @@ impl Expr {
 
     /// Moves an expression over a table's columns to where a statement keeps that table's row.
     pub(crate) fn shifted(&self, first: Slot) -> Expr {
-        let mut shifted = self.clone();
-        shifted.rewrite(&mut |expr| {
+        self.moved(|slot| slot + first)
+    }
+
+    /// A copy that reads other slots. No subquery in it may read those that change.
+    pub(crate) fn moved(&self, new_slot: impl Fn(Slot) -> Slot) -> Expr {
+        let mut moved = self.clone();
+        moved.rewrite(&mut |expr| {
             if let Op::Slot(slot) = &mut expr.op {
-                *slot += first;
+                *slot = new_slot(*slot);
             }
         });
-        shifted
+        moved
     }
 
     pub fn volatility(&self) -> Volatility {

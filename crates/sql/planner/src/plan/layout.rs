@@ -16,7 +16,7 @@ use types::key::Order;
 use types::{Collation, Environment, Error, Result, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Calendar, Pinned, PinnedSettings};
+use crate::plan::{Calendar, Family, Membership, Pinned, PinnedSettings, Router};
 
 /// Longer keys would slow every checker that holds them.
 pub const MAX_KEY_BYTES: usize = 8191;
@@ -34,6 +34,12 @@ pub struct Layout {
     pub trigger_conditions: Vec<Option<Expr>>,
     /// The places of the primary key's columns.
     pub key: Vec<usize>,
+    /// Present if the table is partitioned.
+    pub router: Option<Rc<Router>>,
+    /// Present in the layout by which a statement reads or writes a partitioned table.
+    pub family: Option<Rc<Family>>,
+    /// Empty unless it is a partition.
+    pub lineage: Vec<Membership>,
     /// Whether any foreign key refers to this table.
     pub is_referenced: bool,
     /// The definitions by which its rows are read: its own, and those of its columns' types.
@@ -155,6 +161,9 @@ impl Layout {
     }
 
     pub fn row_key(&self, row: &[Value], scratch: &mut Vec<u8>) -> Key {
+        if let Some(family) = &self.family {
+            return family.row_key(row, scratch);
+        }
         self.indexes[0].key(self.key.iter().map(|&place| &row[place]), scratch)
     }
 

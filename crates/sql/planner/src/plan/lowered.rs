@@ -170,6 +170,7 @@ fn stages_of(plan: &Plan, depth: usize) -> Option<Vec<Stage>> {
         | Node::Window(_)
         | Node::Distinct(_)
         | Node::Append(_)
+        | Node::Partitions(_)
         | Node::Compare { .. }
         | Node::Lock(_)
         | Node::Write(_) => return None,

@@ -60,6 +60,15 @@ impl Node {
                 writes.extend(&union.slots);
                 expressions.extend(union.branches.iter_mut().flatten());
             }
+            Node::Partitions(it) => {
+                writes.extend(it.layout.slots(it.first));
+                reads.extend(it.order.iter().map(|key| key.slot));
+                reads.extend(
+                    it.family.leaves.iter().flat_map(|leaf| leaf.moves()).map(|(_, own)| it.first + own),
+                );
+                expressions
+                    .extend(it.policy.iter_mut().chain(it.tests.iter_mut().map(|test| &mut test.value)));
+            }
             Node::Filter(conjuncts) => expressions.extend(conjuncts),
             Node::Project(values) => {
                 writes.extend(values.iter().map(|value| value.0));

@@ -143,7 +143,9 @@ impl Output for PgOutput<'_> {
         self.names.iter().zip(&self.publications).any(|(name, last)| {
             let named = changed().find(|it| it.name == *name);
             let then = named.or_else(|| changed().find(|it| it.oid == last.oid)).unwrap_or(last);
-            then.actions.contains(&action) && then.sends(table)
+            then.actions.contains(&action)
+                && then.sends(table)
+                && (action != PublishedAction::Truncate || then.names(table))
         })
     }
 
@@ -197,6 +199,18 @@ impl Output for PgOutput<'_> {
     }
 
     fn row(&mut self, Row { table, lsn, old, new, action }: Row, link: &mut Link) -> Result<()> {
+        let roots = self.publications.iter().filter(|it| it.sends(table)).filter_map(|it| it.root_for(table));
+        if let Some(root) = roots.max_by_key(|root| table.ancestors.iter().position(|it| it == root))
+            && let Some(Object::Table(root)) = self.context.catalog().get(root)
+        {
+            let value = |row: &[Value], column: &Column| {
+                table.place_of(&column.name).map(|it| row[it].clone()).unwrap_or_default()
+            };
+            let [old, new] = [old, new]
+                .map(|row| row.map(|row| Vec::from_iter(root.columns.iter().map(|it| value(row, it)))));
+            return self
+                .row(Row { table: root, lsn, old: old.as_deref(), new: new.as_deref(), action }, link);
+        }
         self.describe(table, link)?;
         link.send(lsn, |out| {
             out.put_u8(match action {

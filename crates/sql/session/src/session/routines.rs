@@ -4,6 +4,7 @@
 //! is put back, and it is planned afresh under the catalog that goes with its new snapshot.
 
 use context::failure::{Failure, Outcome};
+use context::suspension::Frames;
 use context::{Context, settings};
 use futures_util::future::LocalBoxFuture;
 use parser::{Syntax, ast, refuse, required};
@@ -18,6 +19,79 @@ use super::{Call, Session, Status};
 impl Session {
     /// Returns how many rows there were.
     pub(super) async fn query_with_routines(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<u64> {
+        match self.run_with_routines(call, &Frames::new(), sink).await {
+            Err(Failure::EndsTransaction { commits, chains }) => {
+                let frames = self.context.suspended.take();
+                // Until this has succeeded, whoever runs the statement may run all of it again.
+                self.begin_next_transaction(commits, chains).await?;
+                let rows = Box::pin(self.resume_procedure(call, frames, sink)).await;
+                rows.map_err(|failure| Failure::Sql(failure.into_error(&self.context)))
+            }
+            rows => rows,
+        }
+    }
+
+    /// Runs the rest of a procedure that has ended a transaction, and commits its last. One that loses a conflict is run again by itself.
+    async fn resume_procedure(
+        &mut self,
+        call: Call<'_>,
+        mut frames: Frames,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<u64> {
+        let (mut mark, mut attempt, mut level) = (self.context.mark(), 0, self.context.isolation.get());
+        loop {
+            let failure = match self.run_with_routines(call, &frames, sink).await {
+                Ok(rows) => match self.commit().await {
+                    Ok(()) => return Ok(rows),
+                    Err(failure) => failure,
+                },
+                Err(Failure::EndsTransaction { commits, chains }) => {
+                    let next = self.context.suspended.take();
+                    let Err(failure) = self.begin_next_transaction(commits, chains).await else {
+                        (frames, mark, attempt, level) =
+                            (next, self.context.mark(), 0, self.context.isolation.get());
+                        continue;
+                    };
+                    failure
+                }
+                Err(failure) => failure,
+            };
+            let notices = self.context.notices.take();
+            let may_retry = self.has_lost(&failure, attempt) && self.make_way(&mut attempt).await;
+            self.context.notices.replace(notices);
+            if !may_retry {
+                return Err(failure);
+            }
+            self.context.go_back_between_transactions(&mark);
+            self.begin().is_fresh = false;
+            self.context.isolation.set(level);
+        }
+    }
+
+    async fn begin_next_transaction(&mut self, commits: bool, chains: bool) -> Outcome<()> {
+        let (level, read_only) = (self.context.isolation.get(), self.context.state.borrow().read_only);
+        self.context.give_back_numbers();
+        if commits {
+            self.commit().await?
+        } else {
+            self.rollback()
+        }
+        self.context.forget_effects();
+        self.begin().is_fresh = false;
+        if chains {
+            self.context.isolation.set(level);
+            self.context.state.borrow_mut().read_only = read_only;
+        }
+        Ok(())
+    }
+
+    /// With `frames`, a procedure goes on from where they lead.
+    async fn run_with_routines(
+        &mut self,
+        call: Call<'_>,
+        frames: &Frames,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<u64> {
         self.context.routines_may_change_schema.set(true);
         self.context.is_in_block.set(self.status != Status::Idle || self.is_in_script);
         let run = async |session: &Session, transaction: &Transaction| {
@@ -32,10 +106,14 @@ impl Session {
             sink.start_over()?;
             // A newer catalog may have made the routines stable, and so have allowed deltas.
             let program = program.without_deltas.as_deref().unwrap_or(&program);
+            context.suspended.replace(frames.clone());
             stream(context, transaction, program, call.parameters, &|_| {}, sink).await
         };
         let rows = self.edit_catalog(run).await;
         self.context.routines_may_change_schema.set(false);
+        if !matches!(rows, Err(Failure::EndsTransaction { .. })) {
+            self.context.suspended.take();
+        }
         rows
     }
 }
@@ -82,6 +160,9 @@ async fn change_schema(
     statement: &Syntax,
 ) -> Outcome<Option<u64>> {
     match statement {
+        Syntax::CreateTableAsStmt(create) if create.objtype() == ast::ObjectType::ObjectMatview => {
+            Ok(ddl::create_materialized_view(context, transaction, create).await?.rows)
+        }
         Syntax::CreateTableAsStmt(create) => {
             let program = match bind::compile(required(&required(&create.query)?.node)?, &[], context) {
                 Ok(program) if program.parameters.is_empty() => program,

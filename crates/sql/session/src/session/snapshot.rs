@@ -80,6 +80,7 @@ impl Session {
             Failure::CounterMatters
             | Failure::OidsReserved
             | Failure::TooManyRows
+            | Failure::EndsTransaction { .. }
             | Failure::LiteralsOutdated => false,
         };
         if may_be_stale {

@@ -78,7 +78,9 @@ impl Statement {
             | Syntax::DoStmt(_) => Some(&self.syntax),
             Syntax::ExplainStmt(explain) => explain.query.as_ref()?.node.as_ref(),
             Syntax::DeclareCursorStmt(declare) => declare.query.as_ref()?.node.as_ref(),
-            Syntax::CreateTableAsStmt(create) => create.query.as_ref()?.node.as_ref(),
+            Syntax::CreateTableAsStmt(create) if create.objtype() == parser::ast::ObjectType::ObjectTable => {
+                create.query.as_ref()?.node.as_ref()
+            }
             _ => None,
         }
     }

@@ -140,6 +140,9 @@ impl Session {
             Syntax::CreateTableAsStmt(create) => {
                 self.run_portals_ahead().await?;
                 let created = self.edit_catalog(async |session, transaction| {
+                    if create.objtype() == ast::ObjectType::ObjectMatview {
+                        return ddl::create_materialized_view(&session.context, transaction, create).await;
+                    }
                     let (context, program) = (&session.context, session.program(call)?);
                     ddl::create_table_as(context, transaction, create, &program, call.parameters).await
                 });

@@ -53,7 +53,12 @@ pub(super) fn define(table: &mut Table) {
         (number[0].int() == UTF8_NUMBER).then(|| "UTF8".into()).ok_or_else(other_encoding)
     });
     table.scalar("pg_size_pretty(int8) text", |bytes, _| Ok(pretty_size(bytes[0].int()).into()));
-    table.set("pg_partition_ancestors(regclass) regclass stable relid:regclass", |_, _| rows([]));
+    table.set("pg_partition_ancestors(regclass) regclass stable relid:regclass", |table, call| {
+        rows(inquire(table, call)?.elements())
+    });
+    table.set("pg_partition_tree(regclass) record stable relid:regclass parentrelid:regclass isleaf:bool level:int4", |table, call| {
+rows(Vec::from_iter(inquire(table, call)?.elements().as_chunks::<4>().0.iter().map(|row| call.record(row.clone()))))
+});
     table.set(
         "pg_options_to_table(_text) record stable option_name:text option_value:text",
         |options, call| {
@@ -120,6 +125,8 @@ const INQUIRIES: &[&str] = &[
     "current_setting(text, bool?) text stable",
     "set_config(text, text, bool) text lax volatile",
     "pg_backend_pid() int4 stable",
+    "pg_get_partkeydef(oid) text stable",
+    "pg_partition_root(regclass) regclass stable",
     "row_security_active(T) bool stable | text oid",
     "pg_my_temp_schema() oid stable",
     "pg_is_other_temp_schema(oid) bool stable",
@@ -164,7 +171,7 @@ const INQUIRIES: &[&str] = &[
 /// Tools ask these about kinds of object that we have none of.
 const UNANSWERED: &[&str] = &[
     "pg_get_ruledef(oid, bool?) text stable",
-    "pg_get_partkeydef,pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
+    "pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
     "pg_get_function_sqlbody(oid) text stable",
     "pg_last_wal_receive_lsn,pg_last_wal_replay_lsn() pg_lsn volatile",
     "shobj_description(oid, name) text stable",

@@ -33,6 +33,7 @@ pub use self::assignments::with_element;
 pub use self::extensions::Extension;
 pub use self::function::{Accumulator, Function, Kind, Rows};
 use self::function::{Call, Table};
+pub use self::hashes::{has_partition_hash, partition_hash};
 use crate::large::check_size;
 use crate::{Error, Field, Result, Type, Value, to_text};
 

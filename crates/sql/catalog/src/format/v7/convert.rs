@@ -19,7 +19,10 @@ structs! {
     v7::Table => crate::Table {
         oid, schema, name, columns, indexes, checks, foreign_keys, triggers, has_full_identity, loaded_over, successor,
         constraint_comments, comment
-    } with { options: Default::default(), row_security: Default::default() };
+    } with {
+        options: Default::default(), row_security: Default::default(), partitioning: None, ancestors: Vec::new(),
+        inherited: Default::default(), materialized: None
+    };
     v7::Successor => crate::Successor { oid, table, retyped, copies };
     v7::Column => crate::Column { name, ty, modifier, domain, collation, not_null, default, generated, state, comment }
         without { missing }

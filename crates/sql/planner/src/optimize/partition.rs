@@ -1,0 +1,86 @@
+//! Turns the scan of a partitioned table into a scan of each leaf, and finds the conditions that rule leaves out.
+//!
+//! Leaves are ruled out as the plan runs, so one plan serves any parameters, and a join prunes for each outer row.
+
+use super::{Optimized, Wish, each_operator, optimize};
+use crate::plan::expression::{Expr, Op};
+use crate::plan::{KeyTest, Leaf, Node, Partitions, Plan, Program, SortKey};
+
+pub fn expand_partitions(program: &mut Program) {
+    each_operator(program, &mut |plan| {
+        let Node::Scan(scan) = &mut plan.node else { return };
+        let Some(family) = scan.layout.family.clone() else { return };
+        let (layout, first, policy) = (scan.layout.clone(), scan.first, std::mem::take(&mut scan.policy));
+        let inputs = family.leaves.iter().map(|leaf| Plan::scan(leaf.layout.clone(), first)).collect();
+        let partitions = Partitions { layout, family, first, policy, tests: Vec::new(), order: Vec::new() };
+        *plan = Plan::new(Node::Partitions(Box::new(partitions)), inputs);
+    });
+}
+
+pub(super) fn optimize_partitions(
+    mut node: Box<Partitions>,
+    inputs: Vec<Plan>,
+    mut conjuncts: Vec<Expr>,
+    wish: &Wish,
+) -> Optimized {
+    let (mut policy, mut above) = (std::mem::take(&mut node.policy), Vec::new());
+    let (slots, hides_rows) = (node.layout.slots(node.first), !policy.is_empty());
+    node.tests = policy.iter().chain(&conjuncts).filter_map(|it| key_test(&node, it)).collect();
+    // A subquery's plan cannot be made to read a leaf's columns in other places.
+    let is_pinned = |it: &Expr| {
+        it.any(&mut |part| matches!(part.op, Op::Subquery(_)) && part.reads(|slot| slots.contains(&slot)))
+    };
+    if node.family.leaves.iter().any(|leaf| !leaf.is_in_place)
+        && policy.iter().chain(&conjuncts).any(is_pinned)
+    {
+        above = [std::mem::take(&mut policy), conjuncts].concat();
+        conjuncts = above.extract_if(.., |it| it.is_leakproof()).collect();
+    }
+    let (mut rows, mut ordered, mut scans) = (0.0, !wish.order.is_empty(), Vec::new());
+    for (mut input, leaf) in inputs.into_iter().zip(&node.family.leaves) {
+        let moved =
+            |all: &[Expr]| all.iter().map(|it| it.moved(|slot| own_slot(&node, leaf, slot))).collect();
+        if let Node::Scan(scan) = &mut input.node {
+            (scan.policy, scan.hides_rows) = (moved(&policy), hides_rows);
+        }
+        let order =
+            wish.order.iter().map(|key| SortKey { slot: own_slot(&node, leaf, key.slot), ..*key }).collect();
+        let scan = optimize(input, moved(&conjuncts), &Wish { order, ..wish.clone() });
+        rows = if node.tests.is_empty() { rows + scan.rows } else { scan.rows.max(rows) };
+        ordered &= scan.ordered;
+        scans.push(scan.plan);
+    }
+    ordered &= wish.order.iter().all(|key| key.collation.is_none());
+    if ordered {
+        node.order.clone_from(&wish.order);
+    }
+    Optimized { plan: Plan::new(Node::Partitions(node), scans), ordered, rows: f64::max(rows, 1.0) }
+        .filter(above)
+}
+
+fn own_slot(node: &Partitions, leaf: &Leaf, slot: usize) -> usize {
+    slot.checked_sub(node.first).and_then(|place| leaf.own_place(place)).map_or(slot, |own| node.first + own)
+}
+
+fn key_test(node: &Partitions, conjunct: &Expr) -> Option<KeyTest> {
+    let is_known = |value: &Expr| {
+        !value.is_volatile() && !value.reads(|slot| node.layout.slots(node.first).contains(&slot))
+    };
+    node.family.root.forks().into_iter().flat_map(|fork| &fork.keys).find_map(|key| {
+        let shifted = key.shifted(node.first);
+        let (comparison, value, is_list) = match (&conjunct.op, &conjunct.arguments[..]) {
+            (Op::IsNull, [own]) if own.is_same(&shifted) => (None, Expr::null(key.ty), false),
+            (Op::Quantified { test, all: false, .. }, [own, list])
+                if let Op::Compare(comparison) = **test
+                    && own.is_same(&shifted)
+                    && key.ty.element().is_none() =>
+            {
+                (Some(comparison), list.clone(), true)
+            }
+            _ => conjunct
+                .as_comparison(|side| side.is_same(&shifted))
+                .map(|it| (Some(it.1), it.2.clone(), false))?,
+        };
+        is_known(&value).then(|| KeyTest { key: key.clone(), comparison, value, is_list })
+    })
+}
