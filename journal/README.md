@@ -93,6 +93,9 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Collations as sort keys](sort-keys.md): Unicode, with nothing below the binder knowing of it
 - [Text search](text-search.md): PostgreSQL's stems from two releases of Snowball
 - [Inverted indexes](inverted-indexes.md): an entry for each term and row, in sixteen buckets
+- [Row security](row-security.md): a policy is part of the scan
+- [Partitions](partitions.md): each is an ordinary table
+- [COMMIT in procedures](commit-in-procedures.md): the call is suspended, and resumed as a new statement
 - [Temporary tables](temporary-tables.md): ordinary tables, in a schema that is held by a lease
 - [Ranges as records](ranges-as-records.md): a new type with no new kind of value, and what PostgreSQL's own scripts say of us
 - [What a value forgets](what-a-value-forgets.md): the wrong answers among those, which had one cause, and the differences that remain

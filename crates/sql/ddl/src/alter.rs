@@ -157,7 +157,7 @@ impl Editor<'_> {
         table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
         table.columns.iter_mut().for_each(|column| column.missing_value = None);
         // Writing the rows afresh fills every index, and tests all but foreign keys.
-        self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
+        self.tasks.retain(|task| matches!(task, Task::Validate { .. }) || task.table() != oid);
         self.online = false;
         if !(is_alone && self.rewrite_online(alter, commands[0], &old, &mut table)?) {
             self.tasks.insert(0, Task::Rewrite { old, values });

@@ -51,6 +51,8 @@ impl Editor<'_> {
         const TAG: &str = "REFRESH MATERIALIZED VIEW";
         self.context.check_writable(TAG)?;
         let name = Name::of(required(&refresh.relation)?);
+        let is_table = matches!(self.find(name), Some(Object::Table(table)) if table.materialized.is_none());
+        refuse([(is_table, "REFRESH of a table")])?;
         let Some(Object::Table(table)) = self.object(ast::ObjectType::ObjectMatview, name)? else {
             return Err(catalog::undefined_relation(name).into());
         };

@@ -56,8 +56,8 @@ impl Binder<'_> {
         let command = match action {
             Action::Insert { .. } => {
                 let inserted = self.row_assertions(secured, &[PolicyCommand::Insert], Judged::NewRow)?;
-                *checks =
-                    (!inserted.is_empty()).then(|| Box::new(RowChecks { inserted, ..RowChecks::default() }));
+                *checks = (!inserted.is_empty() || layout.family.is_some())
+                    .then(|| Box::new(RowChecks { inserted, ..RowChecks::default() }));
                 return Ok(());
             }
             Action::Update(_) => {

@@ -195,6 +195,7 @@ impl Binder<'_> {
         let test = self.within_level(|binder| {
             let node = binder.enter_policy(sql, first, row.clone())?;
             binder.add_relation(row)?;
+            binder.level().first_slot = first;
             let test = binder.scalar("policy expressions", &node)?;
             binder.coerce_argument(test, Type::BOOL, "POLICY")
         });
