@@ -60,5 +60,5 @@ A scan with [rival paths](../crates/sql/planner/src/optimize/rivals.rs) is not l
 - The first run of `make test-sql TEST=lowering` failed all four tests. The tests' client forgot a header that had not been taken back.
 - Two tests of `round_trips`, and later two of `sizes`, failed for reasons that other changes had brought, and have mended.
 - `simulator 110 -s on-sale` failed with and without the second step: two replicas never get rid of their damage. The cause was not looked into here.
-- The mutant "a single read joins a snapshot that has been requested" survived about ten minutes of `on-sale` on three cores. The one that ignores the snapshot's schema was caught by seed 128 of `rights`.
+- The mutant "a single read joins a snapshot that has been requested" survived about ten minutes of `on-sale` on three cores, whose single reads seldom overlap. Seed 38 of `scores`, which was written for it, catches it. The one that ignores the snapshot's schema was caught by seed 128 of `rights`.
 - The test of allocations failed once it met 67912df5, which boxes each pending lookup. That is one more allocation for each lookup that a session starts.

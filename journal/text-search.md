@@ -3,8 +3,8 @@
 **Problem.** A marketplace's schema, and half of the other applications that could not move in, needed `tsvector`. Rows store stems, and applications store ranks,
 so "nearly PostgreSQL's" would mean searches that silently miss rows after an import.
 
-**Decision.** A crate of our own, `search`, with Snowball's stemmers from two pinned libraries. Of 1,509,428 words from Snowball's vocabularies, three get another stem than in PostgreSQL 18.
-All three have an apostrophe at an end, which the parser never passes on.
+**Decision.** A crate of our own, `search`, with Snowball's stemmers from two pinned libraries. Of 1,509,428 words from Snowball's vocabularies, three got another stem than in PostgreSQL 18.
+All three had an apostrophe at an end, and [have been mended](bugs/three-small-differences-from-postgresql.md).
 
 ## Stems
 
@@ -13,7 +13,7 @@ PostgreSQL 18 has Snowball as it was between releases 2.2 and 3.0, so no library
 | | of | `rust-stemmers` 1.3 | `waken_snowball` (3.0) | taken |
 |---|---|---|---|---|
 | English | 29,290 | 7 | 24 | 2.2, and one rule: "added" |
-| French | 20,667 | 79 | 33 | 2.2 |
+| French | 20,667 | 79 | 33 | 2.2, and one rule: "l'avion" |
 | German | 34,807 | 350 | 897 | 2.2, after respelling the word |
 | Norwegian, Spanish | 48,647 | 0 | 11 | 2.2 |
 | Swedish | 30,509 | 18 | 506 | 2.2, and one rule |

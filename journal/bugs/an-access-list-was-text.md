@@ -16,7 +16,7 @@ There was no type `aclitem`. PostgreSQL casts the empty `"char"` to a zero byte 
 - The empty `"char"` is not padded.
 
 Two exotic differences remain. An `aclitem` that is copied into a table keeps its roles' names through a rename, since it has no oids.
-And no text here can hold a zero byte, so it is missing from `=` and `||` of that cast, and from a stored or selected copy of it.
+And no text here can hold a zero byte, so it is missing from a stored or selected copy of that cast. [Comparisons and functions](three-small-differences-from-postgresql.md) of the cast itself were mended later.
 
 ## Tests
 

@@ -18,6 +18,7 @@ mod grouping;
 mod guard;
 mod inline;
 mod key;
+mod letter;
 mod lock;
 mod merge;
 mod object_name;

@@ -1,7 +1,7 @@
 //! Stems and stop words.
 //!
 //! PostgreSQL 18 has Snowball's stemmers as they were between its releases 2.2 and 3.0. Each language here takes the
-//! release that agrees with it. Three need a rule or two on top of 2.2. See journal/text-search.md.
+//! release that agrees with it. Four need a rule or two on top of 2.2. See journal/text-search.md.
 
 use std::collections::HashSet;
 use std::sync::LazyLock;
@@ -69,7 +69,7 @@ pub(crate) fn stem(language: usize, word: &str) -> String {
     let newer = |algorithm| snowball_3::stem(algorithm, word).into_owned();
     match LANGUAGES[language] {
         "english" => with_english_double(older(English, word), word),
-        "french" => older(French, word),
+        "french" => older(French, without_french_elision(word)),
         "german" => older(German, &respelled_german(word)),
         "norwegian" => older(Norwegian, word),
         "spanish" => older(Spanish, word),
@@ -82,11 +82,22 @@ pub(crate) fn stem(language: usize, word: &str) -> String {
 
 /// "Added" comes from "add", while "hopped" comes from "hop".
 fn with_english_double(stem: String, word: &str) -> String {
+    let word = word.strip_prefix('\'').unwrap_or(word);
     match (stem.as_bytes(), word.as_bytes()) {
-        ([b'a' | b'e' | b'o', last], [_, second, third, ..]) if last == second && last == third => {
+        ([b'a' | b'e' | b'o', last], [_, second, third, ..])
+            if last == second && last == third && b"bdfgmnprt".contains(last) =>
+        {
             word[..3].into()
         }
         _ => stem,
+    }
+}
+
+/// "L'avion" is a form of "avion".
+fn without_french_elision(word: &str) -> &str {
+    match word.split_once('\'') {
+        Some(("c" | "d" | "j" | "l" | "m" | "n" | "s" | "t" | "qu", rest)) if !rest.is_empty() => rest,
+        _ => word,
     }
 }
 

@@ -121,6 +121,26 @@ fn copy_reads_back_what_it_wrote_however_the_data_is_cut() {
 }
 
 #[test]
+fn copy_needs_the_header_that_it_is_to_check() {
+    let mut world = World::new();
+    world.set_up("CREATE TABLE t (id int, note text)");
+    for (options, data, expected) in [
+        ("HEADER MATCH", "", Some("22P04")),
+        ("HEADER MATCH", "\\.\n", Some("22P04")),
+        ("HEADER MATCH, FORMAT csv", "", Some("22P04")),
+        ("FORMAT binary", "", Some("22P04")),
+        ("HEADER MATCH", "id\tnote", None),
+        ("HEADER", "", None),
+    ] {
+        let (mut connection, mut input) = (world.connect(), Transcript::default());
+        input.copy_input = data.bytes().map(|byte| Bytes::from(vec![byte])).collect();
+        let copy = format!("COPY t FROM STDIN ({options})");
+        let error = world.cluster.block_on(connection.session.simple(&copy, &mut input)).err();
+        assert_eq!(error.as_ref().map(|error| error.code.as_str()), expected, "{options}: {data:?}");
+    }
+}
+
+#[test]
 fn an_exported_snapshot_and_a_transaction_id_mean_the_same_at_any_gateway() {
     let mut world = World::new();
     let (mut first, mut second) = (world.set_up("CREATE TABLE t (id int)"), world.connect());

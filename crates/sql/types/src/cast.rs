@@ -87,6 +87,36 @@ impl Cast {
         applies.then(|| Cast { convert: Some(convert), ..self.clone() })
     }
 
+    /// For one side of a comparison with a cast [of a letter](Self::is_of_letter). It puts a digit before the string, so
+    /// that an empty one which stands for a zero byte sorts between the empty string and all others.
+    pub fn ranking(ty: Type, empty_is_zero_byte: bool) -> Cast {
+        fn rank(value: &Value, of_empty: &str, cast: &Cast, environment: &dyn Environment) -> Result<Value> {
+            let text =
+                if cast.to == Type::BPCHAR { value.text().trim_end_matches(' ') } else { value.text() };
+            let digit = if text.is_empty() { of_empty } else { "2" };
+            crate::parse_text(cast.to, &format!("{digit}{text}"), environment)
+        }
+        let convert: Convert = match empty_is_zero_byte {
+            true => |value, cast, environment| rank(&value, "1", cast, environment),
+            false => |value, cast, environment| rank(&value, "0", cast, environment),
+        };
+        Cast::within(ty, convert)
+    }
+
+    /// Fails where a cast [of a letter](Self::is_of_letter) would have given a zero byte, and passes all else on.
+    pub fn refusing_empty_letter() -> Cast {
+        Cast::within(Type::BPCHAR, |value, _, _| match value.text() {
+            "" => Err(Error::unsupported("computing with an empty \"char\" that is cast to character")
+                .with_hint("Cast it to text.")),
+            _ => Ok(value),
+        })
+    }
+
+    fn within(ty: Type, convert: Convert) -> Cast {
+        let (coercion, convert) = (Coercion::Implicit, Some(convert));
+        Cast { from: ty, to: ty, modifier: NO_MODIFIER, coercion, convert, is_of_letter: false }
+    }
+
     /// Whether every value comes out as it went in.
     pub fn is_noop(&self) -> bool {
         self.convert.is_none() && self.modifier < 0

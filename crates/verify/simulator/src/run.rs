@@ -56,6 +56,8 @@ pub enum Scenario {
     Rights,
     /// That on-sale, among deltas that set times or come before locks, and queries with a choice of indexes
     Gates,
+    /// That on-sale, among crowds whose lone queries overlap, and must see every commit that anybody was told of
+    Scores,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// One loss, with the settings as shipped: commits must resume within a second
@@ -98,6 +100,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 | Scenario::Zones
                 | Scenario::Loads
                 | Scenario::Gates
+                | Scenario::Scores
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Failover => run.fail_over(),
@@ -161,6 +164,7 @@ impl Run {
             | Scenario::Loads
             | Scenario::Serials
             | Scenario::Gates
+            | Scenario::Scores
             | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
@@ -204,6 +208,7 @@ impl Run {
                 Scenario::Migrations => Some(Rc::new(Sale::among_migrations())),
                 Scenario::Loads => Some(Rc::new(Sale::among_loads())),
                 Scenario::Gates => Some(Rc::new(Sale::among_gates())),
+                Scenario::Scores => Some(Rc::new(Sale::among_scores())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,

@@ -84,6 +84,11 @@ fn racing_changes_of_schema_leave_the_catalog_whole() {
 }
 
 #[test]
+fn overlapping_single_reads_are_never_stale() {
+    check(Scenario::Scores, 0..12);
+}
+
+#[test]
 fn serial_ids_rise_in_real_time() {
     check(Scenario::Serials, 0..12);
 }

@@ -8,10 +8,10 @@ use types::{
 };
 
 use super::Binder;
+use super::letter::bytes_of_empty_letter;
 use super::operator::types_of;
 use super::query::sort_key;
 use super::scope::{AGGREGATES_ARGUMENTS, Allows};
-use super::typing::bytes_of_empty_letter;
 use super::typing::check_comparable;
 use crate::plan::expression::{AdvisoryRequest as Request, Effect, Expr, Op, SizeOf};
 use crate::plan::{AggregateCall, SetCall};
@@ -404,9 +404,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply(&mut self, mut function: Function, arguments: Vec<Expr>) -> Result<Expr> {
-        let coerce = |(argument, &ty)| self.coerce_for(&function, argument, ty).map(Expr::without_noop_casts);
-        let arguments: Vec<_> =
-            arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
+        let arguments = self.coerce_arguments(&function, arguments)?;
         if function.collation.is_some() {
             function.collation = Some(self.collation_of(&arguments)?);
         }

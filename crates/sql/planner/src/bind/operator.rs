@@ -252,6 +252,7 @@ impl Binder<'_> {
             let types: Vec<_> = std::iter::once(value.ty).chain(types_of(&values)).collect();
             let common =
                 common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && !ty.is_record());
+            let common = common.filter(|_| !super::letter::comes_from_letter(&value));
             let Some(ty) = common.filter(|_| !values.iter().any(|value| value.reads(|_| true))) else {
                 self.spend_on_copies(self.operators - spent, values.len())?;
                 if let (Some(Syntax::AConst(literal)), Type::UNKNOWN) = (&left.node, value.ty)

@@ -11,6 +11,7 @@ use types::{
 };
 
 use super::Binder;
+use super::letter::comes_from_letter;
 use super::query::is_widening;
 use super::scope::Grouping;
 use crate::plan::TimeLiterals;
@@ -333,21 +334,4 @@ pub fn array_of(element: Type) -> Result<Type> {
 pub fn check_comparable(ty: Type) -> Result<()> {
     let message = || format!("could not identify an equality operator for type {ty}");
     if ty.is_comparable() { Ok(()) } else { Err(Error::new(code::UNDEFINED_FUNCTION, message())) }
-}
-
-/// For a `"char"` that has been cast to `character`: how many bytes PostgreSQL has if it is empty. That is a zero byte,
-/// and a whole length of padding for each cast.
-pub(super) fn bytes_of_empty_letter(expr: &Expr) -> Option<i32> {
-    let Op::Cast(cast) = &expr.op else { return None };
-    let before = bytes_of_empty_letter(&expr.arguments[0]).unwrap_or(1);
-    cast.is_of_letter.then(|| before.saturating_add(cast.to.unpack(cast.modifier).0.unwrap_or(0)))
-}
-
-/// Whether `expr` is a `"char"` that has been cast to `character`, or an array of such.
-fn comes_from_letter(expr: &Expr) -> bool {
-    match &expr.op {
-        Op::Cast(cast) => cast.is_of_letter,
-        Op::Array => !expr.arguments.is_empty() && expr.arguments.iter().all(comes_from_letter),
-        _ => false,
-    }
 }

@@ -133,3 +133,20 @@ SELECT octet_length(c::bpchar), octet_length(c::char(3)), octet_length(c::char(3
 --> octet_length:int4 | octet_length:int4 | octet_length:int4 | octet_length:int4
 --> 1 | 3 | 5 | 1
 --> 1 | 4 | 9 | 0
+SELECT w, ts_lexize('english_stem', w), ts_lexize('french_stem', w) FROM unnest(ARRAY['''aa', '''aa''', 'a''''', '''added', 'l''avion', 'qu''il', 'l''', 'x''y']) w;
+--> w:text | ts_lexize:text[] | ts_lexize:text[]
+--> 'aa | {aa} | {'a}
+--> 'aa' | {aa} | {'aa'}
+--> 'added | {add} | {'added}
+--> a'' | {a'} | {a''}
+--> l' | {l'} | {l'}
+--> l'avion | {l'avion} | {avion}
+--> qu'il | {qu'il} | {il}
+--> x'y | {x'i} | {x'y}
+SELECT c, c::bpchar = '', c::char(3) = c::char(2), c::char > '', c::char < 'a', c::char = 'r'::text, c::char IN ('', 'r'), c::char IS DISTINCT FROM '', length(c::char) FROM unnest('{"",r}'::"char"[]) c;
+--> c:char | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | length:int4
+-->  | f | t | t | t | f | f | t | 0
+--> r | f | t | t | f | t | t | t | 1
+SELECT ''::"char"::char(3) = '', 'r'::"char"::char(3) || 'x';
+--> ?column?:bool | ?column?:text
+--> f | rx

@@ -9,6 +9,7 @@ mod loads;
 mod migrations;
 mod rewrites;
 mod rights;
+mod scores;
 mod serials;
 
 use super::{Connection, Engines, Rows, engine_with};
@@ -77,6 +78,7 @@ enum Errand {
     NumberStubs,
     VisitOrRevoke,
     Gates,
+    FollowTheMatch,
 }
 
 const ERRANDS: &[Errand] = {
@@ -107,6 +109,7 @@ pub struct Sale {
     /// What the buyers have been told about their orders: that it is placed, that it is not, or nothing.
     orders: RefCell<BTreeMap<i64, Option<bool>>>,
     numbers: serials::Shown,
+    scores: scores::Shown,
     guests: rights::Guests,
     engines: Engines,
 }
@@ -143,6 +146,10 @@ impl Sale {
 
     pub fn among_gates() -> Sale {
         Sale { speciality: Some(Errand::Gates), ..Sale::default() }
+    }
+
+    pub fn among_scores() -> Sale {
+        Sale { speciality: Some(Errand::FollowTheMatch), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -232,8 +239,12 @@ impl Buyer {
             Err(error) if error.code == "42P01" => {}
             found => return found.map(drop),
         }
-        let gates = if self.sale.speciality == Some(Errand::Gates) { gates::SCHEMA } else { "" };
-        match self.say(&format!("{gates}{SCHEMA}")).await {
+        let special = match self.sale.speciality {
+            Some(Errand::Gates) => gates::SCHEMA,
+            Some(Errand::FollowTheMatch) => scores::SCHEMA,
+            _ => "",
+        };
+        match self.say(&format!("{special}{SCHEMA}")).await {
             Err(error) if error.code == "42P07" => Ok(()),
             created => created.map(drop),
         }
@@ -254,6 +265,7 @@ impl Buyer {
             Errand::NumberStubs => self.number_stubs().await,
             Errand::VisitOrRevoke => self.visit_or_revoke().await,
             Errand::Gates => self.tend_gates().await,
+            Errand::FollowTheMatch => self.follow_the_match().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,

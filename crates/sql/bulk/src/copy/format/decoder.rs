@@ -109,7 +109,7 @@ impl<'a> Decoder<'a> {
             self.saw_end = self.is_at_end(input);
             row.clear();
             let is_whole = match self.format.style {
-                _ if self.saw_end => return Ok(false),
+                _ if self.saw_end => break,
                 Style::Binary if self.expects_header => binary_header(&mut input)?,
                 Style::Binary => self.binary_row(&mut input, row, environment)?,
                 _ => self.line(&mut input, row, environment)?,
@@ -136,6 +136,13 @@ impl<'a> Decoder<'a> {
             if !std::mem::take(&mut self.expects_header) {
                 return Ok(true);
             }
+        }
+        let lacks_header = self.expects_header && (self.saw_end || self.is_complete);
+        if lacks_header && self.format.is_binary() {
+            return Err(bad_data("COPY file signature not recognized"));
+        }
+        if lacks_header && self.format.checks_header && !self.columns.is_empty() {
+            return Err(bad_data("COPY data has no header line"));
         }
         Ok(false)
     }

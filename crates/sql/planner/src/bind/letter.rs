@@ -1,0 +1,62 @@
+//! A `"char"` that has been cast to `character`.
+//!
+//! PostgreSQL turns the empty one into a zero byte, which no string here can hold. So it stays empty, and the binder
+//! makes up for that where the byte would show. What it cannot make up for is refused when such a value comes.
+
+use std::rc::Rc;
+
+use types::{Cast, Category, Function, Result, Type};
+
+use super::Binder;
+use crate::plan::expression::{Comparison, Expr, Op};
+
+/// These give the same with a zero byte as without, since they stop at it. `octet_length` is corrected where it is bound.
+const UNAFFECTED: &[&str] =
+    &["concat", "concat_ws", "format", "length", "char_length", "character_length", "octet_length"];
+
+/// How many bytes PostgreSQL has if `expr` is empty. That is a zero byte, and a whole length of padding for each cast.
+pub(super) fn bytes_of_empty_letter(expr: &Expr) -> Option<i32> {
+    let Op::Cast(cast) = &expr.op else { return None };
+    let before = bytes_of_empty_letter(&expr.arguments[0]).unwrap_or(1);
+    cast.is_of_letter.then(|| before.saturating_add(cast.to.unpack(cast.modifier).0.unwrap_or(0)))
+}
+
+/// Whether `expr` is such a cast, or an array of them.
+pub(super) fn comes_from_letter(expr: &Expr) -> bool {
+    match &expr.op {
+        Op::Cast(cast) => cast.is_of_letter,
+        Op::Array => !expr.arguments.is_empty() && expr.arguments.iter().all(comes_from_letter),
+        _ => false,
+    }
+}
+
+fn is_letter(expr: &Expr) -> bool {
+    expr.ty == Type::BPCHAR && comes_from_letter(expr)
+}
+
+fn through(cast: Cast, expr: Expr) -> Expr {
+    let ty = expr.ty;
+    Expr::new(Op::Cast(Rc::new(cast)), vec![expr], ty)
+}
+
+impl Binder<'_> {
+    /// Gives each argument the type that `function` takes.
+    pub(super) fn coerce_arguments(
+        &mut self,
+        function: &Function,
+        arguments: Vec<Expr>,
+    ) -> Result<Vec<Expr>> {
+        let compares_letter = arguments.iter().any(is_letter)
+            && Comparison::from_symbol(function.name).is_some()
+            && function.arguments.iter().all(|ty| ty.category() == Category::String);
+        let coerce = |(mut argument, &ty): (Expr, _)| {
+            let has_zero_byte = is_letter(&argument);
+            if has_zero_byte && !compares_letter && !UNAFFECTED.contains(&function.name) {
+                argument = through(Cast::refusing_empty_letter(), argument);
+            }
+            let argument = self.coerce_for(function, argument, ty)?.without_noop_casts();
+            Ok(if compares_letter { through(Cast::ranking(ty, has_zero_byte), argument) } else { argument })
+        };
+        arguments.into_iter().zip(&function.arguments).map(coerce).collect()
+    }
+}
