@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, IndexKind, KeySource, Table};
 use protocol::Key;
+use transaction::{Isolation, Transaction};
 use types::{Environment, Error, to_text};
 
 pub type Outcome<T> = Result<T, Failure>;
@@ -44,6 +45,21 @@ pub fn stoppable<T>(code: impl FnOnce() -> Result<T, Error>) -> Result<T, Error>
 }
 
 impl Failure {
+    /// `error`, unless it may come from rows that a lock should have kept from changing, and a fault has taken a lock
+    /// away. Only READ COMMITTED sees such rows. The client is then told of the loss, which a retry mends.
+    pub async fn confirmed(error: Error, transaction: &Transaction) -> Failure {
+        // The classes of connections, missing features, syntax and rights, limits, and cancels.
+        let is_about_rows = !["08", "0A", "42", "53", "54", "57"].contains(&&error.code.as_str()[..2]);
+        if is_about_rows
+            && transaction.isolation() == Isolation::ReadCommitted
+            && transaction.has_locks()
+            && let Err(lost) = Box::pin(transaction.confirm_locks_so_far()).await
+        {
+            return lost.into();
+        }
+        error.into()
+    }
+
     pub fn is_rerun(&self) -> bool {
         matches!(self, Failure::Transaction(error) if **error == transaction::Error::Rerun)
     }

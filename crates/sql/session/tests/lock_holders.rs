@@ -96,6 +96,48 @@ fn whoever_has_lost_a_lock_to_a_rival_does_not_commit() {
 }
 
 #[test]
+fn a_lost_lock_is_not_reported_as_a_broken_rule() {
+    let setup = format!(
+        "CREATE TABLE parts (job int REFERENCES jobs, later int REFERENCES jobs INITIALLY DEFERRED);
+        CREATE TABLE stock (n int CHECK (n >= 0)); INSERT INTO stock VALUES (1); {READ_COMMITTED}"
+    );
+    let (share, delete) = ("SELECT FROM jobs WHERE id = 1 FOR SHARE", "DELETE FROM jobs WHERE id = 1");
+    let take = "SELECT pg_advisory_xact_lock(1); UPDATE stock SET n = n - 1 RETURNING n";
+    let raise = "DO $$ BEGIN IF (SELECT count(*) FROM jobs) < 2 THEN RAISE 'gone'; END IF; END $$";
+    for (lock, rival, after) in [
+        (share, delete, "INSERT INTO parts VALUES (1, NULL)"),
+        (share, delete, "INSERT INTO parts VALUES (NULL, 1); COMMIT"),
+        (share, delete, "SELECT 1 / count(*) FROM jobs WHERE id = 1"),
+        (share, delete, raise),
+        ("SELECT pg_advisory_xact_lock(1)", take, "UPDATE stock SET n = n - 1 RETURNING n"),
+    ] {
+        assert_eq!(after_silence(&setup, lock, rival, after), "ERROR 40001", "{lock}; {after}");
+    }
+}
+
+#[test]
+fn a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child() {
+    let mut world = World::new();
+    world.set_up(&format!(
+        "{SETUP}; CREATE TABLE parts (id int PRIMARY KEY, job int REFERENCES jobs ON DELETE CASCADE);
+        CREATE TABLE notes (part int REFERENCES parts ON DELETE CASCADE);
+        INSERT INTO parts VALUES (1, 1); {READ_COMMITTED}"
+    ));
+    let (mut holder, mut other) = (world.connect(), world.connect());
+    let probe = holder.database.begin(Isolation::Snapshot);
+    world.cluster.block_on(probe.snapshot()).unwrap();
+    // The cascade has found the children, and waits for the only one.
+    world.ask(&mut other, "BEGIN; SELECT FROM parts FOR UPDATE");
+    world.ask(&mut holder, "BEGIN");
+    let mut delete = Box::pin(holder.ask("DELETE FROM jobs WHERE id = 1"));
+    world.cluster.block_on(select(delete.as_mut(), Box::pin(other.wait(100))));
+    disturb(&mut world, vec![probe.id().gateway], Effect::Lose { percent: 100 }, 1000);
+    let adopt = other.ask("INSERT INTO parts VALUES (2, 1); COMMIT");
+    let answers = world.cluster.block_on(futures_util::future::join(delete, adopt));
+    assert_eq!(answers, ("ERROR 40001".into(), "COMMIT".into()));
+}
+
+#[test]
 fn silence_costs_no_lock_that_nobody_wants() {
     let rival = "UPDATE jobs SET note = 'other' WHERE id = 2";
     for lock in [TRY, "UPDATE jobs SET note = 'mine' WHERE id = 1"] {

@@ -319,6 +319,7 @@ pub async fn check_deferred(
     loop {
         match check_obligations(context, transaction, &still_deferred).await {
             Err(failure) if failure.is_rerun() => {}
+            Err(Failure::Sql(error)) => return Err(Failure::confirmed(error, transaction).await),
             done => return done,
         }
     }

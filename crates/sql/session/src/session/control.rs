@@ -91,6 +91,7 @@ impl Session {
             let mark = self.context.mark();
             match self.interruptible(edit(self, &transaction)).await {
                 Err(failure) if failure.is_rerun() => {}
+                Err(Failure::Sql(error)) => break Err(Failure::confirmed(error, &transaction).await),
                 done => break done,
             }
             self.context.go_back_to(&mark);

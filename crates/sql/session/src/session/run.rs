@@ -341,6 +341,7 @@ impl Session {
                         Box::pin(transaction.confirm_earlier_statements()).await?;
                         return Err(error.into());
                     }
+                    (Err(Failure::Sql(error)), _) => return Err(Failure::confirmed(error, transaction).await),
                     (done, _) => return done,
                 }
                 self.context.go_back_to(&mark);
