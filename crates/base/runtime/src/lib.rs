@@ -41,7 +41,7 @@ pub use listener::{listen, register};
 pub use metrics::{note_crashes, resident_bytes, watch_disk};
 pub use nearby::Nearby;
 pub use protocols::NoCommonProtocol;
-pub use security::{Security, tls_for_clients};
+pub use security::{Certificates, Pem, Security, Tls};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;
 pub use vanished::hang_up_if_vanished;

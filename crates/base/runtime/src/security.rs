@@ -1,33 +1,112 @@
-//! Mutual TLS between nodes. Whoever holds a certificate from the cluster's authority is trusted,
-//! unless the authority has revoked it.
+//! TLS between nodes, and for clients. A peer is trusted if the cluster's authority has certified it under
+//! [`Security::NODE_NAME`], and has not revoked that.
+
+mod renewal;
 
 use crate::transport::Stream;
-use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use std::error::Error;
+use sha2::{Digest, Sha256, Sha384, Sha512};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+pub use self::renewal::Certificates;
+
+type Error = Box<dyn std::error::Error + Send + Sync>;
+
 /// How connections between nodes are protected. By default they are not.
 #[derive(Clone, Default)]
 pub struct Security {
-    tls: Option<(TlsConnector, TlsAcceptor)>,
+    certificates: Option<Certificates>,
+}
+
+/// The texts that a node's TLS is made from.
+#[derive(PartialEq)]
+pub struct Pem {
+    /// All that are trusted.
+    pub authorities: String,
+    /// The node's own certificate, and then any intermediates.
+    pub chain: String,
+    pub key: String,
+    /// Any number of revocation lists.
+    pub revoked: String,
+}
+
+/// What one version of the [`Pem`] gives.
+pub struct Tls {
+    to_peers: TlsConnector,
+    from_peers: TlsAcceptor,
+    /// For those who prove who they are in another way, such as a password.
+    pub from_clients: TlsAcceptor,
+    /// The certificate's `tls-server-end-point` of RFC 5929, if its kind of signature has one.
+    pub channel_binding: Option<Vec<u8>>,
+    /// Why a peer with the same authorities would refuse this node.
+    pub flaw: Option<rustls::Error>,
 }
 
 /// The date, but never one before 1976. Our certificates begin in 1975, and a clock that has lost its battery in 1970.
 #[derive(Debug)]
 struct Calendar;
 
+impl Calendar {
+    fn now() -> UnixTime {
+        const EARLIEST: Duration = Duration::from_secs(6 * 366 * 24 * 3600);
+        UnixTime::since_unix_epoch(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(EARLIEST))
+    }
+}
+
 impl TimeProvider for Calendar {
     fn current_time(&self) -> Option<UnixTime> {
-        const EARLIEST: Duration = Duration::from_secs(6 * 366 * 24 * 3600);
-        Some(UnixTime::since_unix_epoch(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(EARLIEST)))
+        Some(Calendar::now())
+    }
+}
+
+impl Tls {
+    pub fn new(pem: &Pem) -> Result<Tls, Error> {
+        let mut roots = RootCertStore::empty();
+        sections(&pem.authorities)?.into_iter().try_for_each(|authority| roots.add(authority))?;
+        let (roots, provider) = (Arc::new(roots), provider());
+        let chain: Vec<CertificateDer> = sections(&pem.chain)?;
+        let (own, intermediates) = chain.split_first().ok_or("the node has no certificate")?;
+        let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())?;
+        let revoked: Vec<CertificateRevocationListDer> = sections(&pem.revoked)?;
+        // An authority that has no list has revoked nothing.
+        let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(revoked.clone())
+            .allow_unknown_revocation_status()
+            .build()?;
+        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(revoked)
+            .allow_unknown_revocation_status()
+            .build()?;
+        let as_callee = callees.verify_server_cert(own, intermediates, &node_name(), &[], Calendar::now());
+        let flaw = as_callee.and(callers.verify_client_cert(own, intermediates, Calendar::now())).err();
+        let channel_binding = channel_binding(own);
+        let to_peers = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
+            .with_safe_default_protocol_versions()?
+            .with_webpki_verifier(callees)
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let server = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
+            .with_safe_default_protocol_versions()?;
+        let from_peers = server
+            .clone()
+            .with_client_cert_verifier(callers)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let from_clients = server.with_no_client_auth().with_single_cert(chain, key)?;
+        Ok(Tls {
+            to_peers: Arc::new(to_peers).into(),
+            from_peers: Arc::new(from_peers).into(),
+            from_clients: Arc::new(from_clients).into(),
+            channel_binding,
+            flaw,
+        })
     }
 }
 
@@ -35,60 +114,51 @@ impl Security {
     /// The name that a node's certificate must carry, whatever its host is called.
     pub const NODE_NAME: &str = "node.ledgerline.invalid";
 
-    /// All are in PEM form. `revoked` is the authority's revocation list, or empty.
-    pub fn mutual_tls(
-        authority: &[u8],
-        certificate: &[u8],
-        key: &[u8],
-        revoked: &[u8],
-    ) -> Result<Security, Box<dyn Error + Send + Sync>> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(authority)?)?;
-        let roots = Arc::new(roots);
-        let chain = vec![CertificateDer::from_pem_slice(certificate)?];
-        let key = PrivateKeyDer::from_pem_slice(key)?;
-        let revoked: Vec<_> =
-            CertificateRevocationListDer::pem_slice_iter(revoked).collect::<Result<_, _>>()?;
-        let provider = provider();
-        let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
-            .with_safe_default_protocol_versions()?
-            .with_webpki_verifier(callees.with_crls(revoked.clone()).build()?)
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(callers.with_crls(revoked).build()?)
-            .with_single_cert(chain, key)?;
-        Ok(Security { tls: Some((Arc::new(client).into(), Arc::new(server).into())) })
+    pub fn mutual_tls(certificates: Certificates) -> Security {
+        Security { certificates: Some(certificates) }
     }
 
     pub(crate) fn uses_tls(&self) -> bool {
-        self.tls.is_some()
+        self.certificates.is_some()
     }
 
     pub(crate) async fn as_caller(&self, socket: Stream) -> io::Result<Stream> {
-        let Some((connector, _)) = &self.tls else { return Ok(socket) };
-        let name = ServerName::try_from(Self::NODE_NAME).expect("a valid host name");
-        Ok(Box::new(TlsStream::from(connector.connect(name, socket).await?)))
+        let Some(tls) = self.certificates.as_ref().map(Certificates::current) else { return Ok(socket) };
+        Ok(Box::new(TlsStream::from(tls.to_peers.connect(node_name(), socket).await?)))
     }
 
     pub(crate) async fn as_callee(&self, socket: Stream) -> io::Result<Stream> {
-        let Some((_, acceptor)) = &self.tls else { return Ok(socket) };
-        Ok(Box::new(TlsStream::from(acceptor.accept(socket).await?)))
+        let Some(tls) = self.certificates.as_ref().map(Certificates::current) else { return Ok(socket) };
+        let stream = tls.from_peers.accept(socket).await?;
+        // A company's authority also certifies many who are no nodes.
+        let theirs = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let theirs =
+            theirs.ok_or(rustls::Error::NoCertificatesPresented).and_then(ParsedCertificate::try_from);
+        theirs.and_then(|theirs| verify_server_name(&theirs, &node_name())).map_err(io::Error::other)?;
+        Ok(Box::new(TlsStream::from(stream)))
     }
 }
 
-/// TLS for those who prove who they are in another way, such as a browser with a password.
-pub fn tls_for_clients(certificate: &[u8], key: &[u8]) -> Result<TlsAcceptor, Box<dyn Error + Send + Sync>> {
-    let server = ServerConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(
-            vec![CertificateDer::from_pem_slice(certificate)?],
-            PrivateKeyDer::from_pem_slice(key)?,
-        )?;
-    Ok(Arc::new(server).into())
+fn node_name() -> ServerName<'static> {
+    ServerName::try_from(Security::NODE_NAME).expect("a valid host name")
+}
+
+fn sections<T: PemObject>(text: &str) -> Result<Vec<T>, Error> {
+    Ok(T::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
+}
+
+/// The certificate's digest, by the function that its own signature uses.
+fn channel_binding(certificate: &[u8]) -> Option<Vec<u8>> {
+    use x509_parser::oid_registry::*;
+    let signature = x509_parser::parse_x509_certificate(certificate).ok()?.1.signature_algorithm.algorithm;
+    let is = |kinds: [Oid; 2]| kinds.contains(&signature);
+    if is([OID_PKCS1_SHA256WITHRSA, OID_SIG_ECDSA_WITH_SHA256]) {
+        Some(Sha256::digest(certificate).to_vec())
+    } else if is([OID_PKCS1_SHA384WITHRSA, OID_SIG_ECDSA_WITH_SHA384]) {
+        Some(Sha384::digest(certificate).to_vec())
+    } else {
+        is([OID_PKCS1_SHA512WITHRSA, OID_SIG_ECDSA_WITH_SHA512]).then(|| Sha512::digest(certificate).to_vec())
+    }
 }
 
 #[allow(deprecated, reason = "the other provider is a large C library, which takes minutes to build")]

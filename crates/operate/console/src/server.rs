@@ -19,7 +19,6 @@ use std::time::{Duration, Instant};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 /// Further connections wait in the kernel's backlog.
@@ -31,7 +30,7 @@ const ATTENTION_SPAN: Duration = Duration::from_secs(300);
 
 /// What keeps strangers out.
 pub struct Guard {
-    pub tls: TlsAcceptor,
+    pub certificates: runtime::Certificates,
     pub passwords: Box<dyn Passwords>,
     /// A bearer token that opens `/metrics` and nothing else.
     pub metrics_token: Option<String>,
@@ -108,7 +107,8 @@ impl Console {
     async fn converse(self: Rc<Self>, socket: TcpStream) -> io::Result<()> {
         let stream = match &self.guard {
             Some(guard) => {
-                Either::Left(tokio::time::timeout(GREETING_TIME, guard.tls.accept(socket)).await??)
+                let handshake = guard.certificates.current().from_clients.accept(socket);
+                Either::Left(tokio::time::timeout(GREETING_TIME, handshake).await??)
             }
             None => Either::Right(socket),
         };

@@ -14,21 +14,19 @@
 use crate::cluster_file::ClusterFile;
 use crate::durable;
 use crate::privacy;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod,
     KeyPair, KeyUsagePurpose, RevokedCertParams, date_time_ymd,
 };
-use runtime::Security;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use runtime::{Certificates, Pem, Security, Tls};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
-use tokio_rustls::TlsAcceptor;
+use x509_parser::pem::parse_x509_pem;
 
 const AUTHORITY: &str = "authority.pem";
 /// Needed only to issue certificates, so it stays off the machines.
@@ -70,6 +68,26 @@ pub struct Arguments {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials(PathBuf);
 
+/// The first certificate of [`AUTHORITY`], which may be the operator's own, with its key.
+struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    /// What follows a certificate that it has issued, so that clients who trust only a root above it can verify that.
+    intermediates: String,
+}
+
+impl Authority {
+    /// Makes a key, and a chain that is good for a node and for clients who know it by one of `names`.
+    fn certify(&self, owner: &str, names: &[String]) -> Result<(String, String)> {
+        let always = [Security::NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
+        let mut parameters = CertificateParams::new([names, &always].concat())?;
+        parameters.distinguished_name.push(DnType::CommonName, format!("Ledgerline {owner}"));
+        parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok((key.serialize_pem(), parameters.signed_by(&key, &self.issuer)?.pem() + &self.intermediates))
+    }
+}
+
 impl std::str::FromStr for Credentials {
     type Err = std::io::Error;
 
@@ -89,33 +107,36 @@ impl Credentials {
     }
 
     pub fn security(&self) -> Result<Security> {
-        let [authority, certificate, key, revoked] = self.files_for_peers()?;
-        Security::mutual_tls(authority.as_bytes(), certificate.as_bytes(), key.as_bytes(), revoked.as_bytes())
-            .map_err(|error| anyhow!("cannot use the certificates in {}: {error}", self.0.display()))
+        self.certificates().map(Security::mutual_tls)
+    }
+
+    fn certificates(&self) -> Result<Certificates> {
+        let files = self.clone();
+        Certificates::new(move || Ok(files.pem()?))
+            .map_err(|error| anyhow!("cannot use the certificates in {}: {error:#}", self.0.display()))
     }
 
     /// All that [`Self::security`] is made from.
-    pub fn files_for_peers(&self) -> Result<[String; 4]> {
-        let revoked = self.read_if_there(REVOCATION_LIST)?.unwrap_or_default();
-        Ok([self.read(AUTHORITY)?, self.read(CERTIFICATE)?, self.read(KEY)?, revoked])
-    }
-
-    fn tls_for_clients(&self) -> Result<TlsAcceptor> {
-        runtime::tls_for_clients(self.read(CERTIFICATE)?.as_bytes(), self.read(KEY)?.as_bytes())
-            .map_err(|error| anyhow!(error))
+    pub fn pem(&self) -> Result<Pem> {
+        Ok(Pem {
+            authorities: self.read(AUTHORITY)?,
+            chain: self.read(CERTIFICATE)?,
+            key: self.read(KEY)?,
+            revoked: self.read_if_there(REVOCATION_LIST)?.unwrap_or_default(),
+        })
     }
 
     pub fn console_guard(&self, passwords: impl console::Passwords + 'static) -> Result<console::Guard> {
         let token = self.read_if_there(METRICS_TOKEN)?.map(|token| token.trim_end().to_owned());
         Ok(console::Guard {
-            tls: self.tls_for_clients()?,
+            certificates: self.certificates()?,
             passwords: Box::new(passwords),
             metrics_token: token.filter(|token| !token.is_empty()),
         })
     }
 
     pub fn gateway_guard(&self, cluster: &protocol::Topology) -> Result<gateway::Guard> {
-        Ok(gateway::Guard::new(self.tls_for_clients()?, &self.password()?, cluster))
+        Ok(gateway::Guard::new(self.certificates()?, &self.password()?, cluster))
     }
 
     /// New ones in `path`, for a cluster that nobody is to reach but this process and its children.
@@ -161,7 +182,7 @@ impl Credentials {
         self.0.join(name).exists()
     }
 
-    fn authority(&self) -> Result<Issuer<'static, KeyPair>> {
+    fn authority(&self) -> Result<Authority> {
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -171,20 +192,32 @@ impl Credentials {
             self.write(AUTHORITY_KEY, &key.serialize_pem())?;
             self.write(AUTHORITY, &parameters.self_signed(&key)?.pem())?;
         }
-        Ok(Issuer::new(parameters, KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?))
+        let authorities = self.read(AUTHORITY)?;
+        let key = KeyPair::from_pem(&self.read(AUTHORITY_KEY)?).with_context(|| {
+            format!("{AUTHORITY_KEY} must be an unencrypted key in PKCS #8 form, as `openssl pkey` writes it")
+        })?;
+        let first = parse_x509_pem(authorities.as_bytes())?.1;
+        let is_root = first.parse_x509().map(|it| it.issuer() == it.subject())?;
+        let authority = Authority {
+            issuer: Issuer::from_ca_cert_der(&first.contents.into(), key)?,
+            intermediates: if is_root { String::new() } else { authorities.clone() },
+        };
+        // A trial, before any file is replaced.
+        let (key, chain) = authority.certify(OPERATOR, &[])?;
+        let trial = Tls::new(&Pem { authorities, chain, key, revoked: String::new() });
+        match trial.map_err(|error| anyhow!(error))?.flaw {
+            Some(flaw) => {
+                bail!("what {AUTHORITY_KEY} signs as the first of {AUTHORITY} does not verify: {flaw}")
+            }
+            None => Ok(authority),
+        }
     }
 
-    /// Makes a key, and a certificate that is good for a node and for clients who know it by one of `names`.
-    fn issue(&self, owner: &str, names: &[String], authority: &Issuer<KeyPair>) -> Result<()> {
-        let always = [Security::NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
-        let mut parameters = CertificateParams::new([names, &always].concat())?;
-        parameters.distinguished_name.push(DnType::CommonName, format!("Ledgerline {owner}"));
-        parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
-        parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+    fn issue(&self, owner: &str, names: &[String], authority: &Authority) -> Result<()> {
+        let (key, chain) = authority.certify(owner, names)?;
         // The certificate comes last, so an interrupted run leaves a key that the next one replaces.
-        self.write(KEY, &key.serialize_pem())?;
-        self.write(CERTIFICATE, &parameters.signed_by(&key, authority)?.pem())
+        self.write(KEY, &key)?;
+        self.write(CERTIFICATE, &chain)
     }
 
     /// Moves the certificate of `holder` among those that the revocation list is made from.
@@ -195,7 +228,7 @@ impl Credentials {
         Ok(durable::remove_file(&holder.0.join(CERTIFICATE))?)
     }
 
-    fn write_revocation_list(&self, authority: &Issuer<KeyPair>) -> Result<()> {
+    fn write_revocation_list(&self, authority: &Authority) -> Result<()> {
         // Like the certificates it is valid at any date, so a wrong clock can neither cut a machine off nor let one in.
         let (always, never) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
         let mut revoked_certs = Vec::new();
@@ -215,7 +248,13 @@ impl Credentials {
             revoked_certs,
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        self.write(REVOCATION_LIST, &list.signed_by(authority)?.pem()?)
+        self.write(
+            REVOCATION_LIST,
+            &list
+                .signed_by(&authority.issuer)
+                .context("the authority cannot sign a revocation list")?
+                .pem()?,
+        )
     }
 
     fn entries(&self, folder: &str) -> Result<Vec<String>> {
@@ -229,9 +268,7 @@ impl Credentials {
 }
 
 fn serial_number(certificate: &str) -> Result<Vec<u8>> {
-    let der = CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(|error| anyhow!("{error:?}"))?;
-    let parsed = webpki::EndEntityCert::try_from(&der).map_err(|error| anyhow!("{error:?}"))?;
-    Ok(parsed.serial().to_vec())
+    Ok(parse_x509_pem(certificate.as_bytes())?.1.parse_x509()?.raw_serial().to_vec())
 }
 
 pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<()> {
@@ -292,7 +329,7 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
             "The {PASSWORD} and the {METRICS_TOKEN} are new, and each machine takes them when it restarts."
         );
         println!(
-            "A revoked key works until every machine has its new {REVOCATION_LIST}, and has been restarted."
+            "A machine refuses a revoked key once it has its new {REVOCATION_LIST}. Open connections last until it restarts."
         );
     }
     Ok(())

@@ -45,7 +45,6 @@ struct Listed {
     context: Rc<Context>,
     canceller: Canceller,
     key: CancelKey,
-    client: Option<SocketAddr>,
     started: i64,
 }
 
@@ -57,13 +56,19 @@ pub struct Listing {
 
 impl Drop for Listing {
     fn drop(&mut self) {
-        self.sessions.listed.borrow_mut().remove(&self.key.process_id);
+        let listed = self.sessions.listed.borrow_mut().remove(&self.key.process_id);
+        listed.inspect(|listed| listed.context.audit_logout());
     }
 }
 
 /// As much of a statement as others are shown.
 pub fn shown_query(text: &str) -> Rc<str> {
     text[..text.floor_char_boundary(SHOWN_QUERY_BYTES)].into()
+}
+
+/// Whether [`shown_query`] has surely cut nothing from the text that gave `shown`.
+pub fn is_shown_whole(shown: &str) -> bool {
+    shown.len() + char::MAX.len_utf8() <= SHOWN_QUERY_BYTES
 }
 
 impl Listed {
@@ -89,7 +94,7 @@ impl Listed {
             role: context.login,
             user: context.user.clone(),
             application: application.unwrap_or_default().to_string(),
-            client: self.client,
+            client: context.activity.client.get(),
             started: self.started,
             transaction_started: known(context.transaction_time.get()).filter(|_| is_in_transaction),
             query_started: known(context.statement_time.get()),
@@ -137,11 +142,11 @@ impl Sessions {
     ) -> Listing {
         let key = CancelKey { process_id: context.process_id, secret: context.services.host.random() as i32 };
         let started = context.services.host.now_micros();
+        context.activity.client.set(client);
         context.activity.await_client(Status::Idle, started);
-        let known = self
-            .listed
-            .borrow_mut()
-            .insert(key.process_id, Listed { context, canceller, key, client, started });
+        context.audit_login();
+        let known =
+            self.listed.borrow_mut().insert(key.process_id, Listed { context, canceller, key, started });
         assert!(known.is_none(), "two sessions have the process id {}", key.process_id);
         Listing { sessions: self.clone(), key }
     }

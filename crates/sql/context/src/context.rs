@@ -129,6 +129,8 @@ pub struct Revocable {
 /// What a transaction has done to storage, beside its writes.
 #[derive(Clone, Default)]
 pub struct Staged {
+    /// Its changes of the catalog, if the audit log is on.
+    pub(crate) audited: Vec<Rc<crate::audit::Change>>,
     /// The storage that it has brought into the catalog, and which no other transaction can know of.
     pub own_storage: Vec<Oid>,
     /// Likewise the incarnations of sequences.
@@ -153,6 +155,7 @@ pub(crate) type Growth = BTreeMap<Oid, isize>;
 
 impl Vacant for Staged {
     const VACANT: &'static Staged = &Staged {
+        audited: Vec::new(),
         own_storage: Vec::new(),
         own_incarnations: BTreeSet::new(),
         own_objects: BTreeSet::new(),

@@ -7,6 +7,7 @@
 //! This is the lowest layer of SQL that knows `transaction`. It must never run a plan.
 
 pub mod activity;
+pub mod audit;
 pub mod catalog_store;
 pub mod client;
 mod context;

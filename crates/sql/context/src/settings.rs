@@ -104,6 +104,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     (READ_COMMITTED, "snapshot", Kind::Text),
     ("lock_timeout", "0", Kind::Text),
     ("log_min_duration_statement", "-1", Kind::Text),
+    ("log_statement", "none", Kind::Text),
     ("maintenance_work_mem", "64MB", Kind::Text),
     ("max_identifier_length", "63", Kind::ReadOnly),
     ("max_index_keys", "32", Kind::ReadOnly),
@@ -190,6 +191,15 @@ pub struct Identity {
     pub is_borrowed: bool,
 }
 
+/// `log_statement`. Each level logs what those before it do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Logged {
+    Nothing,
+    Definitions,
+    Writes,
+    All,
+}
+
 #[derive(Clone)]
 pub struct Settings {
     pub identity: Identity,
@@ -215,6 +225,7 @@ pub struct Settings {
     pub lock_timeout: Option<Duration>,
     /// `log_min_duration_statement`: a statement that takes this long is logged.
     pub slow_statement_time: Option<Duration>,
+    pub logged: Logged,
     pub statement_memory_bytes: usize,
     pub temporary_file_bytes: u64,
     pub isolation: &'static str,
@@ -243,6 +254,7 @@ impl Settings {
             has_patient_reads: false,
             lock_timeout: None,
             slow_statement_time: None,
+            logged: Logged::Nothing,
             idle_timeout: None,
             statement_memory_bytes: 1 << 30,
             temporary_file_bytes: 16 << 30,
@@ -435,7 +447,19 @@ impl Settings {
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
             "ledgerline.patient_reads" => self.has_patient_reads = value == "on",
-            "ledgerline.lowering" => self.lowers = value == "on",
+            "ledgerline.lowering" => self.lowers = value == "on" && self.logged < Logged::Writes,
+            "log_statement" => {
+                value.make_ascii_lowercase();
+                self.logged = match value.as_str() {
+                    "none" => Logged::Nothing,
+                    "ddl" => Logged::Definitions,
+                    "mod" => Logged::Writes,
+                    "all" => Logged::All,
+                    _ => return Err(invalid(&name, &value)),
+                };
+                // Only the general way logs.
+                self.lowers = self.get("ledgerline.lowering")? == "on" && self.logged < Logged::Writes;
+            }
             "ledgerline.trace" => self.traces = value == "on",
             "wal_sender_timeout" => _ = timeout()?,
             "lock_timeout" => self.lock_timeout = timeout()?,
@@ -504,9 +528,15 @@ impl Settings {
 
 /// Whether only a superuser may change this setting, or its default.
 pub fn is_limit(name: &str) -> bool {
-    ["log_min_duration_statement", "statement_memory_limit", "statement_time_limit", "temp_file_limit"]
-        .iter()
-        .any(|limit| limit.eq_ignore_ascii_case(name))
+    [
+        "log_min_duration_statement",
+        "log_statement",
+        "statement_memory_limit",
+        "statement_time_limit",
+        "temp_file_limit",
+    ]
+    .iter()
+    .any(|limit| limit.eq_ignore_ascii_case(name))
 }
 
 pub(crate) fn not_allowed_to_set(name: &str) -> Error {

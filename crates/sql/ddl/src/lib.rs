@@ -225,6 +225,7 @@ pub async fn run(
     };
     let before = context.catalog();
     editor.publish().await?;
+    context.audit_change(tag, || statement.clone());
     context.state.borrow_mut().staged.new_labels.extend(editor.new_label);
     editor.check_new_body()?;
     later.iter().try_for_each(|task| editor.require_homes_for(task, &before))?;

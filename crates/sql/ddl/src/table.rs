@@ -297,6 +297,7 @@ pub async fn create_table_as(
     let oid = table.oid;
     editor.catalog.put(table);
     editor.publish().await?;
+    context.audit_change("CREATE TABLE AS", || Syntax::CreateTableAsStmt(Box::new(create.clone())));
     if into.skip_data {
         return Ok(without_rows);
     }

@@ -29,8 +29,7 @@ use std::time::Duration;
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology, timing};
 use router::Proxy;
-use runtime::Endpoint;
-pub use tokio_rustls::TlsAcceptor;
+use runtime::{Certificates, Endpoint};
 
 use crate::balancing::{Reach, Weight};
 pub use crate::connections::MOST_SESSIONS;
@@ -66,15 +65,15 @@ pub struct Config {
 
 #[derive(Clone)]
 pub struct Guard {
-    tls: TlsAcceptor,
+    certificates: Certificates,
     initial: session::Verifier,
 }
 
 impl Guard {
     /// `password` is the first superuser's, until it is changed in SQL.
-    pub fn new(tls: TlsAcceptor, password: &str, cluster: &Topology) -> Guard {
+    pub fn new(certificates: Certificates, password: &str, cluster: &Topology) -> Guard {
         Guard {
-            tls,
+            certificates,
             initial: session::Verifier::new(password, format!("{:016x}", cluster.cluster).into_bytes()),
         }
     }

@@ -17,11 +17,11 @@ use futures_util::future::poll_immediate;
 use runtime::Transport;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
+use tokio_rustls::{TlsAcceptor, TlsStream};
 use types::{Error, Result, code};
 
+use crate::frontend;
 use crate::unfinished::{Place, Unfinished};
-use crate::{TlsAcceptor, frontend};
 
 /// Once this much output is waiting, the session stops until the client has taken it.
 const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;

@@ -30,7 +30,7 @@ pub async fn greet(
     slot: &mut Slot,
     worker: &Worker,
 ) -> Option<(Socket, Session)> {
-    let mut asked = Vec::new();
+    let (mut asked, mut binding) = (Vec::new(), None);
     let outcome = loop {
         let body = match socket.receive_untagged(MAX_STARTUP_BYTES).await {
             Ok(body) => body,
@@ -41,7 +41,9 @@ pub async fn greet(
             (Ok(TLS_REQUEST), Some(guard)) if !socket.is_private => {
                 socket.output.push(b'S');
                 socket.flush().await.ok()?;
-                socket = socket.encrypt(&guard.tls).await.ok()?;
+                let tls = guard.certificates.current();
+                socket = socket.encrypt(&tls.from_clients).await.ok()?;
+                binding.clone_from(&tls.channel_binding);
             }
             (Ok(TLS_REQUEST | GSS_REQUEST), _) => socket.output.push(b'N'),
             (Ok(CANCEL_REQUEST), _) => {
@@ -59,7 +61,7 @@ pub async fn greet(
             (Ok(version), _) => match parameters(version, body, &mut socket) {
                 Ok(parameters) => {
                     asked = parameters;
-                    break open(&asked, address, slot, &mut socket, worker).await;
+                    break open(&asked, address, binding.as_deref(), slot, &mut socket, worker).await;
                 }
                 Err(error) => break Err(error),
             },
@@ -93,6 +95,7 @@ fn log_refusal(parameters: &[(String, String)], address: Option<SocketAddr>, err
 async fn open(
     parameters: &[(String, String)],
     address: Option<SocketAddr>,
+    binding: Option<&[u8]>,
     slot: &mut Slot,
     socket: &mut Socket,
     worker: &Worker,
@@ -105,7 +108,9 @@ async fn open(
     }
     let mut session = Session::new(worker.engine.clone(), slot.process_id(), parameters)?;
     if let Some(guard) = &worker.crew.guard {
-        session.log_in(&guard.initial, async |verifier| scram::challenge(socket, verifier).await).await?;
+        session
+            .log_in(&guard.initial, async |verifier| scram::challenge(socket, verifier, binding).await)
+            .await?;
     }
     socket.authentication(Authentication::Ok, &[]);
     let login = session.enter_database(parameters, address).await?;

@@ -6,6 +6,7 @@
 //! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
 
 pub mod plpgsql;
+mod printing;
 mod spans;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use types::{Error, Result, code};
 pub use pg_query::NodeEnum as Syntax;
 pub use pg_query::protobuf as ast;
 
+pub use self::printing::{print, without_strings};
 pub use self::spans::{Tokens, replace_spans};
 
 /// How far the locations in a tree from [`parse_expression`] are ahead of those in its text.

@@ -28,6 +28,7 @@ mod sink;
 mod snapshot;
 mod spill;
 mod statement;
+mod statement_log;
 mod template;
 mod trace;
 mod utility;
@@ -40,7 +41,7 @@ use std::rc::Rc;
 use context::activity::{Listing, shown_query};
 use context::failure::{Failure, Outcome};
 use context::services::TIMEOUTS;
-use context::settings::{REPORTED, Settings};
+use context::settings::{Logged, REPORTED, Settings};
 use context::survey::{Runner, Status};
 use context::{Context, Mark, Termination};
 use governor::boxed;
@@ -305,6 +306,11 @@ impl Session {
     }
 
     async fn run_text(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
+        if self.context.settings().logged != Logged::Nothing
+            && let Err(error) = self.log_script(text)
+        {
+            return self.conclude(Err(error.into())).map_err(|error| in_characters(error, text));
+        }
         let mark = self.context.mark();
         let mut done = self.run_script(text, client).await;
         if done.as_ref().is_err_and(|failure| self.start_afresh_after(failure)) {

@@ -41,6 +41,7 @@ spec:
           env: &env
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST, value: "$(POD).{{ .Release.Name }}"}
+            - {name: LEDGERLINE_LOG, value: "warn,audit=info"}
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -93,8 +93,8 @@ impl Target {
     }
 
     /// An address of the cluster, and the files of our credentials.
-    fn way_in(&self) -> Option<(String, Option<[String; 4]>)> {
+    fn way_in(&self) -> Option<(String, Option<runtime::Pem>)> {
         let site = self.directory.running().ok()?.site;
-        Some((site.route().locate("127.0.0.1:1"), site.credentials.and_then(|it| it.files_for_peers().ok())))
+        Some((site.route().locate("127.0.0.1:1"), site.credentials.and_then(|it| it.pem().ok())))
     }
 }

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 
@@ -19,6 +20,8 @@ use crate::survey::{Progress, Status, Work};
 /// The part of a session that is kept only so that others can see it or stop it.
 #[derive(Default)]
 pub struct Activity {
+    /// None for a Unix socket.
+    pub client: Cell<Option<SocketAddr>>,
     /// The statement that is running, or else the last.
     pub(crate) query: RefCell<Option<Rc<str>>>,
     /// While it waits for the client's next exchange: in which state, and since when.

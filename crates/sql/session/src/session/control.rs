@@ -152,6 +152,7 @@ impl Session {
         let checked = checked.await;
         // They must not be deleted while the transaction may commit, even if the session ends meanwhile.
         let own_positions = self.context.own_positions.take();
+        let is_audited = checked.is_ok() && self.context.audit_commit();
         let committed = match checked {
             Err(failure) => Err(failure),
             Ok(()) if self.context.state.borrow().staged.has_rows() => {
@@ -166,6 +167,9 @@ impl Session {
                 committed => committed,
             },
         };
+        if is_audited {
+            self.context.audit_outcome(committed.as_ref().err());
+        }
         let open = self.open.as_ref().expect("it has not been rolled back");
         let began = open.transaction.id().began;
         let has_new_catalog = !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog);

@@ -167,6 +167,11 @@ impl Session {
             return Ok(());
         };
         self.context.activity.begin_statement(statement.shown.get().cloned());
+        if self.context.settings().logged != context::settings::Logged::Nothing
+            && let Progress::Bound(parameters) = &self.portals[place].progress
+        {
+            self.log_execution(&prepared, parameters)?;
+        }
         self.check_not_failed(statement)?;
         let is_last = matches!(self.portals[place].progress, Progress::Bound(_))
             && match &statement.syntax {

@@ -1,0 +1,81 @@
+//! The audit log: logins, changes of schema and changes of rights, each with who and from where.
+//!
+//! Invariant: a change is logged before its commit is sent, so a crash leaves none without a line.
+
+use std::rc::Rc;
+
+use parser::Syntax;
+use tracing::Level;
+
+use crate::Context;
+use crate::failure::Failure;
+
+/// Writes a line that names the session, its user and its client. Strings are quoted, so nobody can forge a line.
+#[macro_export]
+macro_rules! log_for_session {
+    ($target:literal, $level:expr, $context:expr, $($rest:tt)*) => {
+        tracing::event!(
+            target: $target,
+            $level,
+            pid = $context.process_id,
+            user = $context.user.as_str(),
+            database = $context.database_name.as_str(),
+            client = $context.activity.client.get().map_or("local".into(), |it| it.to_string()),
+            $($rest)*
+        )
+    };
+}
+
+/// A statement that has changed the transaction's catalog.
+pub struct Change {
+    /// Whose rights it used. Differs from the user after `SET ROLE`, and in a `SECURITY DEFINER` routine.
+    role: String,
+    command: &'static str,
+    statement: String,
+}
+
+impl Context {
+    /// Keeps a change for the log until the commit, so that one which is undone or run again leaves no trace.
+    pub fn audit_change(&self, command: &'static str, statement: impl FnOnce() -> Syntax) {
+        if tracing::enabled!(target: "audit", Level::INFO) {
+            // A string may be a password.
+            let text = parser::print(statement()).and_then(|text| parser::without_strings(&text));
+            let role = self.settings().identity.current;
+            let role = self.catalog().role(role).map_or_else(|| role.to_string(), |it| it.name.clone());
+            let change = Change { role, command, statement: text.unwrap_or_default() };
+            self.state.borrow_mut().staged.audited.push(Rc::new(change));
+        }
+    }
+
+    /// Logs the changes that are about to be committed. Returns whether there are any.
+    #[inline]
+    pub fn audit_commit(&self) -> bool {
+        let changes = &self.state.borrow().staged.audited;
+        changes.iter().for_each(|change| self.log_change(change));
+        !changes.is_empty()
+    }
+
+    #[cold]
+    fn log_change(&self, Change { role, command, statement }: &Change) {
+        log_for_session!("audit", Level::INFO, self, role, command, statement, "committing a change");
+    }
+
+    #[cold]
+    pub fn audit_outcome(&self, failure: Option<&Failure>) {
+        let outcome = match failure {
+            None => "committed",
+            Some(failure) if failure.is_in_doubt() => "unknown",
+            Some(_) => "failed",
+        };
+        log_for_session!("audit", Level::INFO, self, outcome, "ended a commit of changes");
+    }
+
+    pub(crate) fn audit_login(&self) {
+        let (application, password) = (self.show("application_name").unwrap_or_default(), self.gave_password);
+        log_for_session!("audit", Level::INFO, self, application, password, "logged in");
+    }
+
+    pub(crate) fn audit_logout(&self) {
+        log_for_session!("audit", Level::INFO, self, "logged out");
+    }
+}

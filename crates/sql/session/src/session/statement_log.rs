@@ -1,0 +1,108 @@
+//! `log_statement`: a line for each statement that a client sends, before it runs.
+
+use context::log_for_session;
+use context::settings::Logged;
+use parser::{Syntax, ast};
+use tracing::Level;
+use types::Value;
+
+use super::{Prepared, Session};
+
+impl Session {
+    /// For a Query message. As in PostgreSQL, one that cannot be parsed is not logged.
+    #[cold]
+    pub(super) fn log_script(&self, text: &str) -> types::Result<()> {
+        context::failure::stoppable(|| {
+            if self.engine.parse(text)?.iter().any(|statement| self.is_logged(&statement.syntax)) {
+                self.log_statement(text, None);
+            }
+            Ok(())
+        })
+    }
+
+    /// For the first Execute message of a portal.
+    #[cold]
+    pub(super) fn log_execution(&self, prepared: &Prepared, parameters: &[Value]) -> types::Result<()> {
+        let Some(statement) = prepared.statement.as_ref().filter(|it| self.is_logged(&it.syntax)) else {
+            return Ok(());
+        };
+        context::failure::stoppable(|| {
+            let text = match statement.shown.get() {
+                Some(text) if context::activity::is_shown_whole(text) => text.to_string(),
+                _ => parser::print(statement.syntax.clone())?,
+            };
+            let show = |(value, &ty): (&Value, _)| match value {
+                Value::Null => "NULL".to_owned(),
+                _ => format!("'{}'", context::failure::show(value, ty, &*self.context).replace('\'', "''")),
+            };
+            let shown: Vec<_> = parameters.iter().zip(&prepared.parameters).map(show).collect();
+            self.log_statement(&text, (!shown.is_empty()).then(|| shown.join(", ")));
+            Ok(())
+        })
+    }
+
+    fn log_statement(&self, text: &str, parameters: Option<String>) {
+        let (statement, parameters) = match text.to_ascii_lowercase().contains("password") {
+            true => (parser::without_strings(text).unwrap_or_default(), None),
+            false => (text.to_owned(), parameters),
+        };
+        log_for_session!(
+            "statement",
+            Level::WARN,
+            self.context,
+            statement,
+            parameters,
+            "running a statement"
+        );
+    }
+
+    fn is_logged(&self, statement: &Syntax) -> bool {
+        self.least_that_logs(statement) <= self.context.settings().logged
+    }
+
+    fn least_that_logs(&self, statement: &Syntax) -> Logged {
+        use Syntax::*;
+        let of_inner = |inner: &Option<Box<ast::Node>>| {
+            inner.as_ref().and_then(|it| it.node.as_ref()).map_or(Logged::All, |it| self.least_that_logs(it))
+        };
+        match statement {
+            InsertStmt(_) | UpdateStmt(_) | DeleteStmt(_) | MergeStmt(_) | TruncateStmt(_) => Logged::Writes,
+            CopyStmt(copy) if copy.is_from => Logged::Writes,
+            SelectStmt(select) => {
+                let ctes = select.with_clause.iter().flat_map(|with| &with.ctes).flat_map(|cte| &cte.node);
+                ctes.map(|cte| self.least_that_logs(cte)).min().unwrap_or(Logged::All)
+            }
+            CommonTableExpr(cte) => of_inner(&cte.ctequery),
+            ExplainStmt(explain) => of_inner(&explain.query),
+            PrepareStmt(prepare) => of_inner(&prepare.query),
+            ExecuteStmt(execute) => match self.find_prepared(&execute.name).map(|it| it.statement.clone()) {
+                // A Parse message can make statements that execute each other.
+                Ok(Some(inner)) if matches!(inner.syntax, ExecuteStmt(_) | ExplainStmt(_)) => {
+                    Logged::Definitions
+                }
+                Ok(Some(inner)) => self.least_that_logs(&inner.syntax),
+                _ => Logged::All,
+            },
+            TransactionStmt(_)
+            | VariableSetStmt(_)
+            | VariableShowStmt(_)
+            | CallStmt(_)
+            | DoStmt(_)
+            | CopyStmt(_)
+            | DeclareCursorStmt(_)
+            | FetchStmt(_)
+            | ClosePortalStmt(_)
+            | DeallocateStmt(_)
+            | DiscardStmt(_)
+            | ListenStmt(_)
+            | UnlistenStmt(_)
+            | NotifyStmt(_)
+            | LockStmt(_)
+            | ConstraintsSetStmt(_)
+            | VacuumStmt(_)
+            | ReindexStmt(_)
+            | CheckPointStmt(_) => Logged::All,
+            _ => Logged::Definitions,
+        }
+    }
+}
