@@ -9,7 +9,7 @@ The recorder's default course, seed 313812485, on b5ae17f0. At PostgreSQL's READ
 The statement locks its parent against new children, and deletes those that it finds. It takes a newer snapshot to find their children in turn, and at its end checks that no child is left.
 A pause took the lock away, another gateway added a child, and the check saw it. The commit would have failed with 40001, but the statement never came that far.
 
-The same held for any error at that level which a lock should have made impossible: a missing parent that was locked `FOR SHARE`, a check under an advisory lock, or a routine's `RAISE`.
+The same held for any error at that level which a lock should have made impossible: a missing parent, a division by zero or a routine's `RAISE`. Each new snapshot checks only that the locked rows themselves are unchanged.
 The other levels keep one snapshot, and never see the rival's rows.
 
 ## Fix

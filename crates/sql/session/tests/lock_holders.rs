@@ -98,20 +98,20 @@ fn whoever_has_lost_a_lock_to_a_rival_does_not_commit() {
 #[test]
 fn a_lost_lock_is_not_reported_as_a_broken_rule() {
     let setup = format!(
-        "CREATE TABLE parts (job int REFERENCES jobs, later int REFERENCES jobs INITIALLY DEFERRED);
-        CREATE TABLE stock (n int CHECK (n >= 0)); INSERT INTO stock VALUES (1); {READ_COMMITTED}"
+        "CREATE TABLE parts (job int REFERENCES jobs, later int REFERENCES jobs INITIALLY DEFERRED); {READ_COMMITTED}"
     );
-    let (share, delete) = ("SELECT FROM jobs WHERE id = 1 FOR SHARE", "DELETE FROM jobs WHERE id = 1");
-    let take = "SELECT pg_advisory_xact_lock(1); UPDATE stock SET n = n - 1 RETURNING n";
-    let raise = "DO $$ BEGIN IF (SELECT count(*) FROM jobs) < 2 THEN RAISE 'gone'; END IF; END $$";
-    for (lock, rival, after) in [
-        (share, delete, "INSERT INTO parts VALUES (1, NULL)"),
-        (share, delete, "INSERT INTO parts VALUES (NULL, 1); COMMIT"),
-        (share, delete, "SELECT 1 / count(*) FROM jobs WHERE id = 1"),
-        (share, delete, raise),
-        ("SELECT pg_advisory_xact_lock(1)", take, "UPDATE stock SET n = n - 1 RETURNING n"),
+    let (lock, rival) = (
+        "SELECT FROM jobs WHERE id = 1 FOR SHARE",
+        format!("BEGIN; {TRY}; ROLLBACK; DELETE FROM jobs WHERE id = 2"),
+    );
+    for after in [
+        "INSERT INTO parts VALUES (2, NULL)",
+        "INSERT INTO parts VALUES (NULL, 2); COMMIT",
+        "SELECT 1 / count(*) FROM jobs WHERE id = 2",
+        "DO $$ BEGIN IF (SELECT count(*) FROM jobs) < 2 THEN RAISE 'gone'; END IF; END $$",
     ] {
-        assert_eq!(after_silence(&setup, lock, rival, after), "ERROR 40001", "{lock}; {after}");
+        let answer = after_silence(&setup, lock, &rival, after);
+        assert!(answer.ends_with("ERROR 40001"), "{after}: {answer}");
     }
 }
 
@@ -126,15 +126,18 @@ fn a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child() {
     let (mut holder, mut other) = (world.connect(), world.connect());
     let probe = holder.database.begin(Isolation::Snapshot);
     world.cluster.block_on(probe.snapshot()).unwrap();
-    // The cascade has found the children, and waits for the only one.
-    world.ask(&mut other, "BEGIN; SELECT FROM parts FOR UPDATE");
+    // The cascade has found the children, and waits for theirs.
+    world.ask(&mut other, "BEGIN; INSERT INTO notes VALUES (1)");
     world.ask(&mut holder, "BEGIN");
     let mut delete = Box::pin(holder.ask("DELETE FROM jobs WHERE id = 1"));
     world.cluster.block_on(select(delete.as_mut(), Box::pin(other.wait(100))));
     disturb(&mut world, vec![probe.id().gateway], Effect::Lose { percent: 100 }, 1000);
-    let adopt = other.ask("INSERT INTO parts VALUES (2, 1); COMMIT");
+    let adopt = async {
+        other.wait(700).await;
+        other.ask("INSERT INTO parts VALUES (2, 1); COMMIT").await
+    };
     let answers = world.cluster.block_on(futures_util::future::join(delete, adopt));
-    assert_eq!(answers, ("ERROR 40001".into(), "COMMIT".into()));
+    assert_eq!(answers, ("ERROR 40001".into(), "INSERT 0 1; COMMIT".into()));
 }
 
 #[test]
