@@ -9,7 +9,7 @@
 | rule | reason |
 |---|---|
 | Own figures are compared as of the moment when the peers were asked, and starvation takes two reviews in a row | A step of load reaches some gateways' figures first |
-| Weight returns over four times as long as the starvation lasted, or 20 s, and only as far as its clients' waits allow | A dip of a second should not cost twenty. A gateway that its own clients starve still comes back ever more slowly |
+| Weight returns over as long as the starvation lasted, with a relapse counting four times, or over 20 s, and only as far as its clients' waits allow | A dip of a second should not cost twenty. A gateway that its own clients starve still comes back ever more slowly |
 | Waits over the median by 10% and by 1 ms wear the weight down, to half at the least | The slowest gateway is often not starved. But its clients may just ask for more, so load never empties it |
 | Readers go by lookups, and writers by the wait for a verdict | Neither includes a queue for a lock. We first took the wait for checks, which is under 1 ms since most are granted early |
 | Each gateway publishes what it would withhold, and all scale that to a quarter of the whole | A stock balancer cannot cap a share, so the weights must. Among three gateways one may still go to nothing |
@@ -40,7 +40,8 @@ Two pools save a sixth of the packets and 7% of the processor time, since half o
 
 **Weights swung.** Some of these hosts did starve a machine only under load: one withheld 6% from a full gateway and 1% from an empty one. Weight came back by the clock, over as long as the starvation had lasted.
 So four of ten buying gateways went from nothing to 70 or 100 and back every 5 to 20 s, and most slow seconds came at the crests. Weight now stops returning as its clients' waits near the limit, which fell from 15% to 10%.
-Three of the model's tests failed on that change, for their guesses of how soon and how high a weight returns, and we changed those figures. The model's gateway stops at 59 and sinks to 50. We have no clean comparison on real machines.
+Three of the model's tests failed on that change, for their guesses of how soon and how high a weight returns, and we changed those figures. That hid a real loss: a first, short dip took four times as long to mend.
+The three have their first figures again, and the code meets them. Only a relapse now counts four times, and load too takes two reviews in a row. The model's gateway swings once more, and stays at 56. We have no clean comparison on real machines.
 
 **The cap kept buyers on the worst gateway.** It was shared in proportion, so five mildly starved gateways left one that lost half of its time with a weight of 19 to 46. The p99 was 160 to 250 ms.
 While that gateway had been the only bad one, its weight was 0 and the p99 92. The allowance now goes to the clearly worse first. **That has run only in the model.**

@@ -29,8 +29,9 @@ const MEMORY: Duration = timing::LEASE;
 const ATTENTION_SPAN: Duration = Duration::from_secs(60);
 /// This much delay is always tolerated, and so is a wait that is this much over the median.
 const HARMLESS_DELAY: Duration = Duration::from_millis(1);
-/// After starvation, weight returns over this many times as long as that lasted. It may have been its clients that starved it.
-const RISE_PER_STARVATION: u32 = 4;
+/// After starvation, weight returns over as long as that lasted. A relapse counts this many times, since it suggests that
+/// the gateway's own clients starve it.
+const RISE_PER_RELAPSE: u32 = 4;
 const MAX_RISE_TIME: Duration = Duration::from_secs(20);
 /// Waits of this multiple of the median neither take weight nor give it back.
 const TOLERATED_WAIT: f64 = 1.1;
@@ -88,8 +89,12 @@ struct Penalty {
     load: f64,
     /// What the probes deserved at the last review.
     last_deserved: f64,
-    /// For how long they have deserved anything, since the weight was last full.
+    /// By how much the waits were too long at the last review.
+    last_excess: f64,
+    /// For how long the probes have deserved anything, since the weight was last full.
     starved_for: Duration,
+    /// They have also deserved nothing in that time.
+    has_recovered: bool,
 }
 
 impl Penalty {
@@ -98,7 +103,10 @@ impl Penalty {
         // It takes two reviews in a row, because a step of load may reach one gateway's figure before its peers'.
         let deserved = deserved.min(std::mem::replace(&mut self.last_deserved, deserved));
         if deserved > 0.0 {
-            self.starved_for = (self.starved_for + elapsed * RISE_PER_STARVATION).min(MAX_RISE_TIME);
+            let counted = if self.has_recovered { elapsed * RISE_PER_RELAPSE } else { elapsed };
+            self.starved_for = (self.starved_for + counted).min(MAX_RISE_TIME);
+        } else {
+            self.has_recovered = !self.starved_for.is_zero();
         }
         // Some hosts starve a machine only once it is busy. So clients stop returning as their waits near the limit.
         let room = (-excess / (1.0 - 1.0 / TOLERATED_WAIT)).clamp(0.0, 1.0);
@@ -111,7 +119,9 @@ impl Penalty {
     }
 
     fn follow_waits(&mut self, excess: f64, elapsed: Duration) {
-        let change = excess.clamp(-MAX_EXCESS, MAX_EXCESS) * LOAD_GAIN * elapsed.as_secs_f64();
+        // As with the probes, it takes two reviews in a row to lose weight.
+        let most = if std::mem::replace(&mut self.last_excess, excess) > 0.0 { MAX_EXCESS } else { 0.0 };
+        let change = excess.clamp(-MAX_EXCESS, most) * LOAD_GAIN * elapsed.as_secs_f64();
         self.load = (self.load + change).clamp(0.0, MAX_LOAD_PENALTY);
     }
 }
@@ -334,7 +344,7 @@ mod tests {
 
     #[test]
     fn weight_returns_as_quickly_as_the_starvation_was_short() {
-        for (starved_reviews, expected) in [(3, [50, 100, 100]), (60, [10, 50, 100])] {
+        for (starved_reviews, expected) in [(3, [100, 100, 100]), (60, [10, 50, 100])] {
             let mut fleet = Fleet::of(3);
             assert_eq!(fleet.run(starved_reviews, |index, _| ([5.0, 0.1, 0.1][index], 5.0)), [0, 100, 100]);
             assert_eq!([4, 16, 20].map(|reviews| fleet.run(reviews, |_, _| (0.1, 5.0))[0]), expected);
@@ -345,7 +355,7 @@ mod tests {
     fn weight_returns_when_the_calm_peers_fall_silent() {
         let mut fleet = Fleet::of(3);
         assert_eq!(fleet.run(4, |index, _| ([5.0, 0.1, 0.1][index], 5.0))[0], 0);
-        (8..40).for_each(|review| fleet.gateways[0].review(Time::ZERO + REVIEW_EVERY * review));
+        (8..20).for_each(|review| fleet.gateways[0].review(Time::ZERO + REVIEW_EVERY * review));
         assert_eq!(fleet.gateways[0].percent(Clients::Writers), 100);
     }
 
@@ -354,7 +364,7 @@ mod tests {
         let mut fleet = Fleet::of(9);
         fleet.run(4, |_, _| (0.5, 3.0));
         fleet.run(1, |index, _| if index < 3 { (3.0, 9.0) } else { (0.5, 3.0) });
-        assert_eq!(fleet.run(6, |_, _| (3.0, 9.0)), [100; 9]);
+        assert_eq!(fleet.run(4, |_, _| (3.0, 9.0)), [100; 9]);
         assert!(fleet.history.iter().flatten().all(|weight| *weight >= 90), "{:?}", fleet.history);
     }
 
@@ -365,7 +375,7 @@ mod tests {
         let mut fleet = Fleet::of(9);
         fleet.run(120, queue);
         for weights in &fleet.history[30..] {
-            assert!((73..=77).contains(&weights[0]) && weights[1..] == [100; 8], "{weights:?}");
+            assert!((75..=77).contains(&weights[0]) && weights[1..] == [100; 8], "{weights:?}");
         }
     }
 
