@@ -63,6 +63,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
 - [Resting beside traffic](resting-beside-traffic.md): long work takes small steps and rests, for the sake of a sale's p99
 - [When the redesigns met](when-the-redesigns-met.md): the failed runs of the whole suite, and their causes
+- [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
+- [Earlier figures](earlier-figures.md): the headline figures of 0.2 and 0.3
 - [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 
 ## Storage

@@ -1,0 +1,190 @@
+# Earlier checks
+
+What the recorders, the simulator and the fuzzers found on commits up to e0bd83f0.
+
+## The promises
+
+### After the fixes of release 0.3
+
+Several of the reproductions below have since been mended. [The known issues](../docs/known-issues.md) are those that remain.
+
+[The second recorder](../tests/promises) ran against fd00f39a: 6 runs, with 189 faults and 2,417,427 operations.
+**No acknowledged commit was lost, and no answer was wrong. One run failed,** since a `CREATE INDEX` had no answer after 40 s. The longest gap in commits was 0.69 s.
+The longest read took 2.02 s, of which the rule allows 0.5 s for the journey.
+The ids are those of [the full list of promises](../tests/promises/PROMISES.md), and [every run is recorded](../tests/promises/RESULTS.md).
+
+Three fixes of loads and scans followed. So the default scenario was run once more, on d2cb5c53, with 57 faults and 963,428 operations, and **every promise that it exercised held.**
+Its longest gap was 0.63 s, and its longest read 2.03 s. It did not exercise B10, B12 or B14, whose verdicts are of fd00f39a alone.
+
+A promise counts as broken if a reproduction breaks it, although it held in the records. Those reproductions are [the known issues](../docs/known-issues.md).
+
+| promise | verdict on fd00f39a and d2cb5c53 |
+|---|---|
+| B3 to B5, B7 to B12, B14, D1, D4 to D7, D10 to D12, D20 to D26, D28 to D34, D37, D38, D40, D42, D51 to D56, D58, D59, D62, D75, D76, D82, D90 to D92, D94 to D96, D98, D99, D114, D120 | **Held** in every record that exercised them |
+| B2, D2, D3, D124, commits survive | B2, D2 and D3 held in the records. **Broken** if [a machine is put back with its memory](../tests/bugs/cluster/three_faults_that_leave_no_witness_lose_no_commit.py) while a second is out of touch, and a third dies |
+| D116, D127, a statement that has waited keeps to its rows | **Held** in the records |
+| B6, a read ends within 2 s | Held in the records. **Broken** by [one scan of a few long rows](../tests/bugs/outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py), which has 2 s for each exchange |
+| D8, a machine that loses packets is gone around | Held in the records, for seven such faults. **Broken** now and then [if that is the leaders' machine](../tests/bugs/cluster/commits_go_around_a_leaders_machine_that_loses_packets.py): one round in 494 had a gap of 1.06 s |
+| D9, nothing hangs | **Broken in one record,** at 48 journals and 300 subscribers. [While commits are slow](../tests/bugs/schema/a_small_table_is_rewritten_soon_beside_writers_while_commits_are_slow.py), building on a small table beside its writers can take over 40 s |
+| D27, only a fault takes a lock | Held in the records. **Broken** by [a lock that is taken after `scale` in a very busy table](../tests/bugs/locks/a_late_lock_outlasts_a_change_of_checkers_in_a_very_busy_table.py) |
+| D35, large transactions commit | Held in the records. **Broken** by three kinds of load of very many rows: [one that begins with wide rows](../tests/bugs/schema/a_load_of_very_many_rows_that_begins_with_wide_ones_commits_beside_a_writer.py), [one into a published table that has rows](../tests/bugs/schema/a_load_into_a_published_table_with_rows_fits_in_memory.py), and [two in one transaction](../tests/bugs/schema/a_narrow_load_leaves_room_for_another_published_table.py) |
+| D36, no needless retry | Held in the records. **Broken** by a read straight after the commit of [a long row](../tests/bugs/limits/a_read_of_a_new_long_row_needs_no_retry.py) or of [millions of narrow ones](../tests/bugs/limits/a_read_after_a_load_of_narrow_rows_needs_no_retry.py). A long row over a slow link may also get 40001 if that [drops packets](../tests/bugs/outcomes/a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets.py) or [is reset twice](../tests/bugs/outcomes/a_read_of_a_long_row_outlasts_two_lost_connections.py) |
+| D39, PostgreSQL's READ COMMITTED | Held in the records. **Broken** by a needless 40001 after 128 waits, for [a loop](../tests/bugs/locks/a_loop_that_waits_for_many_rows_and_takes_their_advisory_locks_succeeds.py) or [a statement](../tests/bugs/locks/a_statement_with_an_advisory_lock_for_each_row_succeeds_beside_a_stream_of_new_rows.py) that takes an advisory lock for each row |
+| D41, D130, a load outlasts a process | Not exercised. **Broken** at PostgreSQL's READ COMMITTED by [a load after `TRUNCATE`](../tests/bugs/schema/a_load_after_a_truncate_outlasts_another_machine.py), if a checker and another gateway die together |
+| D50, D97, D134, PostgreSQL's answer or a refusal | D50 held in the records. **Broken** by sixteen reproductions: rare statements that are run, rejected or locked otherwise than there, and [a few rare values](../tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py) with another type or length. A view with a query that PostgreSQL rejects does not restore there |
+| D60, a gateway keeps to its memory | Not exercised. **Broken** by [locking or changing thousands of wide rows by key](../tests/bugs/limits/locking_thousands_of_wide_rows_by_key_stays_within_the_gateways_memory.py), by [reading them beside a range](../tests/bugs/limits/keys_beside_a_range_stay_within_the_gateways_memory.py) and by [reading hundreds of very long rows](../tests/bugs/limits/a_first_piece_of_very_long_rows_stays_within_the_gateways_memory.py), which can take it far past its limit |
+| D93, a replaced machine does no harm | Held in the records. **Broken** [without IPv6](../tests/bugs/cluster/one_of_two_machines_at_one_address_stops_without_ipv6.py), by two machines without a log that answer for one address |
+| D115, a row is locked when it is fetched | Held in the records. **Broken** by [a cursor with a volatile query](../tests/bugs/locks/a_volatile_cursor_and_nextval_lock_as_in_postgresql.py) |
+| D70 to D72, D77, D78, D109 | **No verdict,** since no run had backups, exports or imports. They last held on 4f9b8974 |
+| D17, D88, D105 | **No verdict,** since no run had damaged disks, maintenance or `force-rejoin`. They last held on 4f9b8974, and so did D124, for ten machines that were put back while their peers were well |
+| B1, B13, B15, D13 to D16, D18, D57, D61, D73, D74, D80, D81, D83 to D87, D89, D100 to D104, D106 to D108, D110 to D113, D117 to D119, D121 to D123, D125, D126, D128, D129, D131 to D133 | **No verdict of their own** from this recorder, on any commit. No open reproduction breaks them. The list names what checks each |
+
+**Not checked on these commits:** backups, exports, imports and bulk loads under faults, damaged disks, adya, separate machines, real losses of power, clock jumps, and TLS under faults.
+The code of loads and of replication has changed since the recorder last ran the first four. The recorder is not aimed at most of the latest fixes, which have tests of their own.
+
+**Three runs failed shortly before, on 4f9b8974, beside rows of 40 MB.** On saturated processors, committing such a row and reading it back stopped everybody for up to 3 s.
+Together those runs broke B6, D6, D9, D11, D27, D28, D35, D36, D39, D40, D92 and D114, each by a delay or a 40001. [That is not mended](bugs/a-read-of-a-new-long-row-timed-out.md), and the records above had no row of over 1 MB.
+
+One failed on 8e3e0cce too. It had 48 journals and 300 subscribers on four saturated cores, where the recorder needs eight, and broke B10, B12, D9 and D28.
+Commits stopped for up to 1.87 s, and four statements had no answer after 40 s. The same seed held on eight cores, with a later build. Starvation is likely, but not proved.
+
+The records of earlier commits had two wrong answers. Both are fixed:
+
+- On 18dfe327, a locking cursor that had lost its locks [showed half of a payment](bugs/a-cursor-showed-half-of-a-transfer.md).
+- On 782cca0b, a locking query that had waited [gave its rows in another order](bugs/a-waiting-statement-saw-its-rivals-other-rows.md) than PostgreSQL's.
+
+### Release 0.3
+
+Somebody who wrote none of the code checked `47ce4ed`, of release 0.3, on one machine with a load average of 55 to 270. **No answer was wrong, and no commit was lost.
+One read took 3.05 s**, which failed its run.
+
+| record | faults | operations |
+|---|--:|--:|
+| Two runs of `ledgerline faults` in five network namespaces, with the stock drivers. One had a continuous backup, and the on-sale at 200 commits a second | 215 | 396,095 |
+| A second recorder and checker, through asyncpg, beside those runs | the same | 226,773 |
+| That recorder and a third in four runs, killing or freezing gateways, journals' leaders, checkers and other roles within milliseconds of a lock holder's commit, while checkers or storage were rescaled 328 times | 1,127 | 1,084,720 |
+
+The other recorders share no code with the first, and are not in this repository. The second hands a few rows from holder to waiter across three gateways, reads
+cached tables straight after another gateway's commit, and replaces tables. The third holds row and advisory locks, rewrites a table beside its writers, commits 290 MB
+in 29 statements, and sends 48 clients after one row. One run had TLS and passwords (457 faults), and one was at PostgreSQL's `READ COMMITTED`. The third's checker found each of ten breaches that were planted in its records.
+
+| promise | verdict |
+|---|---|
+| 1, durable | Held. All 139,092 commits that the on-sale was told of were found |
+| 2, whole and with no lost update | Held in every record |
+| 3, fresh | Held in every record |
+| 3, or failed within 2 s | **Missed once.** A read through an index gave the right answer after 3.05 s, two seconds after a router was killed, at a load average of about 180. Starvation is likely, but not proved |
+| 4, one order | Held in every record, and `verify` agreed after each run |
+| 5, never half applied | Held in every record |
+| Locks have one holder, and a free one is granted | Held for 14,597 holders that committed, and 11,194 tries of a free advisory lock |
+| Rewrites, large transactions, and copies as sorted files | Held. 23 of 64 rewrites were acknowledged. Only 3 of 20 large transactions committed: twelve got "snapshot too old". With no faults, 6 of 9 did, and one was rolled back on purpose |
+| A slot outlasts nodes that seem dead | Held. Three of six storage nodes were paused until their ranges had moved, and all 845 transactions were then sent, once and in order |
+| Empty and old disks, and the other rows above | Held. 12 backups were restored and checked, and so were 154,473 published transactions |
+| A transaction that has only locked rows survives a change of checkers | **Not shown.** With `scale` and no fault, on the overloaded machine, 17 of 288 got 40001 |
+| A gap of less than a second | **Not shown.** The machine was overloaded |
+
+Earlier commits of the same day (`7199b39`, `0394b26` and `9a957bf`) met 407 faults, at load averages of 160 to 470. `pg_try_advisory_lock` refused a free lock in up to a third of its calls, which `111f91d` mended.
+**Three of their runs broke `ReadLimit`**, with eight reads in all. Those that were examined took 2.6 to 3.1 s. None of these runs was repeated.
+
+**Not checked on this commit:** adya, separate machines, real losses of power, clock jumps, TLS under partitions or lost disks, and `import`, `export` and temporary tables under faults.
+Release 0.2 (`0a64f55`) passed 677 faults, adya, and 17 faults on separate machines with nine real losses of power. Its worst gap at half of capacity was 370 ms.
+
+## Seeds and mutants
+
+On 0a64f55, 100,000 fresh seeds passed, from 13,000,000, and so did [677 faults](#release-03) on one machine. On 7614e4e, just before,
+100,000 passed from 12,000,000, but the faults found bugs in `scale`, which are fixed.
+
+Release 0.3 has not had such a run on one commit. Of 70,000 fresh seeds on its last commits, 16 failed, all for want of progress or of time and none with a wrong answer.
+[The causes](a-laggard-that-never-caught-up.md) are mended. Over 16,000 passed before the last of those fixes, and after the others.
+**On `2ad25aa`, two of 9,000 fresh storms fail.** In 1543585570 a copy that was called safe is not found on its disk. Placement had taken that range from the node 150 ms earlier, so the check is probably at fault.
+In 1543589702 a lost machine's nodes are never removed. Bugs of both kinds have since been [mended](bugs).
+
+On 79ec866, with most of the fixes since 0.3, 12,000 fresh storms passed.
+Of 5,000 fresh storms with switches, just before ef224de3, one failed, and [its bug is fixed](bugs/two-empty-voters-wait-for-each-other.md).
+
+We aim for 50,000 storms and 10,000 each of `loads` and `migrations` without a failure. The storms have reached that, and the other two have not.
+
+| commit | `storm` | `loads` and `migrations`, each |
+|---|---|---|
+| just before dda157ee, with the same roles | 9,000 passed, from 61,000,000 | |
+| dda157ee | Of 7,000 from 62,000,000, one failed for want of progress. [Its bug is fixed](bugs/a-lost-snapshot-was-asked-for-again-and-again.md) | 700 passed, from 3,600,000,000 |
+| 19909059 with that fix | 7,000 passed, from 63,000,000 | 150 passed, from 3,700,000,000 |
+| d7c49732 | Of 50,000 from 64,000,000, one failed for want of progress. [Its bug is fixed](bugs/a-reader-asked-only-dead-nodes.md) | |
+| eaac8eb4 | 50,000 passed, from 81,000,000 | 2,500 `migrations` passed, from 82,000,000, and 300 `loads`, from 83,000,000. A sweep of `loads` from 81,000,000 was stopped on an overloaded machine, where three seeds had outrun the limit of 300 s. Each passes alone, in 20 to 33 s of processor time |
+| 8e3e0cce | | 2,900 `loads` passed, from 84,000,000 |
+| 95d1de0c | 50,000 passed, from 91,000,000 | |
+| 4f9b8974 | | 1,000 passed, from 101,000,000 and 102,000,000 |
+| d2cb5c53 | 50,000 passed, from 141,000,000 | |
+
+On 4f9b8974 all 243 mutants were run, each for up to 1,500 seeds where `make mutants` allows 50,000. The simulator caught 236. **These seven survived,** so it is not shown to guard their rules:
+
+- journals are trimmed past what only one replica has made durable
+- a copied file outlives a crash that its bookkeeping did not
+- a refresh passes changes of schema that the gateway has not heard of
+- a storage node that seems dead is removed while a slot needs its row log
+- a lock that was lost and taken again counts as held
+- a transaction that has only locked does not ask whether it still holds its locks
+- a batch has the same index entry twice
+
+On separate machines 17 faults passed on 0a64f55, and 37 on 8055956. A smaller run of that older commit failed the limit on
+reads once, as a gateway lost its power. We have since reproduced that, and [the test's client was at fault](the-fault-test.md#the-read-that-outlived-its-gateway).
+
+## Fuzzers and slow reproductions
+
+On 60753cf3 three fuzzers ran for 20 minutes each, and found nothing:
+
+| fuzzer | what it did |
+|---|---|
+| `scripts/fuzz-outcomes` | 1,166,878 steps of pipelines, and 2,325,766 numbers across 3,196 settings of a sequence |
+| `scripts/fuzz-stored-sql --seed 270102` | 381 rounds |
+| `tests/bugs/_lib/_integrity_fuzzer.py --seed 270100 --stalls` | 15,911 commits and 698 migrations, with paused gateways and replaced checkers |
+
+`scripts/fuzz-outcomes` does find the bugs that it was written for. At two gateways of 95cb781, 45 seconds gave these:
+
+| fault | how often |
+|---|---|
+| An acknowledged write is missing | 76 of 33,504 steps |
+| A write is there, and was not acknowledged | 284. In a second run, 67 such writes were of a lone `INSERT … RETURNING` that was reported as cancelled |
+| Updates are lost | in all four wallets |
+| A number comes twice | 1,957 of 240,263 |
+| A number is from before a `setval` or a `RESTART` that had returned, or from none that counted | 62,802 |
+
+On 95cb781, `scripts/fuzz-stored-sql --seed 270102` differed from PostgreSQL in 132 of 133 rounds.
+
+The integrity fuzzer does find the bugs that it was written for. On 95cb781, with the same seed and `--keep-going`, 15 rounds failed in ten minutes.
+Four more runs began at seeds whose round only adds a foreign key, since orphans had not shown by then.
+
+| bug of 95cb781 | what the audit found | seeds |
+|---|---|---|
+| A migration that copies a table loses a concurrent write | Deleted orders were in the copy | 270156 |
+| A batch of a rewrite or an index build commits deleted rows | Deleted orders came back, or an index had entries for no row | 270138, 270117 |
+| A foreign key commits over an orphan | About 800 orphans under a valid key | 270150, 270165, 270192, 270201 |
+| A foreign key that fails to be added has already cascaded | Acknowledged orders were gone | 270108 |
+
+[Ten transactions of 290 MB](../tests/bugs/schema/ten_large_transactions_commit_while_checkers_are_killed_and_scaled.py) each meet kills of checkers and a `scale`.
+All ten committed on 60753cf3, and again just after 47efdbda, in 10 to 27 s each.
+
+All 196 slow reproductions of 95d1de0c held, or showed the bug that they are marked for. Two of them could fail by chance: `a_read_of_long_rows_outlasts_a_slow_link`, through [a bug that has since been mended](bugs/every-replica-sent-each-long-row.md),
+and `commits_go_around_a_leaders_machine_that_loses_packets`, whose bug does not show in every run.
+On 37e087bd the fuzzers of outcomes and of stored SQL found nothing in nine minutes each, and the seven applications passed, with their dumps. On 60753cf3, with its cores shared by fuzzers and builds, pretix had failed two carts in a retry of its own, which follows three seconds of waiting for a lock.
+
+Of the 223 slow reproductions of fd00f39a, on eight cores of a busy machine, 220 held or showed the bug that they are marked for. **Three did neither,** and were not run again:
+
+- `no_single_fault_gives_a_gap_of_a_second` could not tell. It saw a gap of 1.27 s while the leaders' machine was frozen, and found its own machine starved.
+- `commits_go_around_a_leaders_machine_that_loses_packets` and `a_read_of_a_new_long_row_needs_no_retry` held, though they are marked. Their bugs depend on chance or on the machine's speed, and no fix was aimed at them.
+
+On d2cb5c53 the seven applications passed again, with their dumps. The fuzzers' long runs were not repeated there.
+
+Three randomised reproductions compare the copies of the data with a real PostgreSQL. `SEED` chooses a run, and `ROUNDS` or `TURNS` its length.
+
+| in `tests/bugs` | what it does | last runs, none of which failed |
+|---|---|---|
+| `import/an_import_under_faults_ends_equal_or_refuses` | Imports a source that is being written and altered, while importers and processes are killed | On f785ab8, seed 4: 35 imports in 271 s. Shortly before, seeds 2 and 3: 60 in 451 s. All were cut over with equal sides |
+| `feed/subscribers_end_equal_to_those_of_postgresql` | The same writes, loads and rewrites on both, with stock subscribers for all 15 sets of `publish` options, while storage is resized and processes are killed | On f785ab8, seed 104: 2,000 transactions and 11 resizings in 291 s. Shortly before, seeds 101 to 103: 3,000 and 37 in 366 s |
+| `feed/random_migrations_are_sent_as_postgresql_sends_them` | Mixes writes with changes of tables and publications, and compares the two streams | Just before f785ab8, seeds 1 to 12: 7,200 transactions. Earlier runs [found two faults](bugs/a-change-was-sent-although-it-was-left-out.md) |
+
+## SQL beside PostgreSQL
+
+At `1c7e6c0`, `scripts/compare-with-postgres` found no wrong answer
+and no refusal in 108,600 statements, and `scripts/sqlsmith` no crash in 50,000. The first writes only what we mean to
+support. Of the statements in PostgreSQL's own regression scripts, which try everything, [78% get the same answer and 20% are refused](the-rest-of-the-regression-scripts.md).
