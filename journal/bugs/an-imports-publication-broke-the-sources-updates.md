@@ -53,7 +53,8 @@ Four sessions then created and dropped tables side by side, over 2,600 statement
 | 2,000 partitions, writes stopped | 1.8 s | not reached | 3.4 s |
 
 The last two columns are of less optimized builds. The tests are `an_import_holds_up_no_migration_of_its_source.py` and `an_imports_event_trigger_looks_only_at_the_altered_table.py`.
-Until the poll, a table that the trigger has missed still refuses updates: `a_migration_with_an_old_snapshot_leaves_its_table_updatable.py` is expected to fail.
+The trigger reads the catalog at its transaction's snapshot, which may show a key that has since been replaced. So for the tables that its transaction has locked, it asks `pg_get_replica_identity_index`, which goes by the present.
+The test is `a_migration_with_an_old_snapshot_leaves_its_table_updatable.py`. A user who is no superuser can have no trigger, and that window stays open.
 
 ## Cost
 

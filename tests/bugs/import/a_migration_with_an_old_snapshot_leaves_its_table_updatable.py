@@ -2,7 +2,6 @@
 
 Seen on a87005ed. The event trigger reads the catalog at that snapshot, where the table still has its earlier key.
 """
-# Expected to fail until its bug is fixed.
 from _import import Import
 from rig import Session, cluster, expect, postgres
 

@@ -5,7 +5,7 @@
 //! can bring that about at any time. The table is then *released* from the publication, and copied again at the cut-over.
 //!
 //! An event trigger releases it in the same transaction as the change. Only a superuser may create one, and it sees
-//! only its transaction's snapshot, so the running importer also polls.
+//! most of the catalog only at its transaction's snapshot, so the running importer also polls.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -20,12 +20,13 @@ use crate::sql::{self, literal};
 pub const PREFIX: &str = "ledgerline_import_";
 /// Ends the name of a second publication, which needs no replica identity because it has only inserts.
 const INSERTS: &str = "_inserts";
+const NONE_LOCKED: &str = "NULL::oid[]";
 const POLL: Duration = Duration::from_millis(200);
 const POLL_BESIDE_TRIGGER: Duration = Duration::from_secs(2);
 
 /// The FROM and WHERE that find each table or partition `c` whose updates `publication` breaks, by its member `m`.
-/// It locks none of them.
-fn broken_by(publication: &str) -> String {
+/// It locks none of them. The replica identity of those in the array `locked` is taken as it is now, whatever the snapshot.
+fn broken_by(publication: &str, locked: &str) -> String {
     format!(
         "FROM pg_publication p, pg_class c
          LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
@@ -33,7 +34,8 @@ fn broken_by(publication: &str) -> String {
          LATERAL (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) above (oid), pg_publication_rel m
          WHERE p.pubname = '{publication}' AND m.prpubid = p.oid AND m.prrelid = above.oid
            AND c.relkind = 'r' AND c.relpersistence = 'p'
-           AND (c.relreplident <> 'f' AND i.indrelid IS NULL
+           AND (c.relreplident <> 'f'
+                AND CASE WHEN c.oid = ANY ({locked}) THEN pg_get_replica_identity_index(c.oid)::oid ELSE i.indrelid END IS NULL
                 OR EXISTS (SELECT FROM pg_attribute a
                             WHERE a.attrelid = c.oid AND a.attgenerated <> '' AND NOT a.attisdropped
                               AND a.attgenerated::text <> to_jsonb(p) ->> 'pubgencols'
@@ -42,7 +44,7 @@ fn broken_by(publication: &str) -> String {
 }
 
 /// The statement of PL/pgSQL that releases them, or else runs `fallback`. It never fails, since it may be part of the application's transaction.
-fn release(publication: &str, fallback: &str) -> String {
+fn release(publication: &str, locked: &str, fallback: &str) -> String {
     format!(
         "BEGIN
            EXECUTE coalesce((SELECT 'ALTER PUBLICATION {publication} DROP TABLE '
@@ -50,7 +52,7 @@ fn release(publication: &str, fallback: &str) -> String {
          EXCEPTION WHEN OTHERS THEN RAISE WARNING 'a table could not be taken out of {publication}: %', SQLERRM;
            {fallback}
          END;",
-        broken_by(publication)
+        broken_by(publication, locked)
     )
 }
 
@@ -59,7 +61,7 @@ fn release(publication: &str, fallback: &str) -> String {
 /// A release locks the publication until its transaction ends. To wait for that lock could time out or deadlock another
 /// of the application's migrations. So a table that cannot be released at once is given `REPLICA IDENTITY FULL` instead.
 fn event_trigger(name: &str) -> String {
-    let broken = broken_by(name);
+    let broken = broken_by(name, "locked");
     let make_full = |condition: &str| {
         format!(
             "FOR part IN SELECT DISTINCT c.oid {broken} AND {condition} LOOP
@@ -70,14 +72,20 @@ fn event_trigger(name: &str) -> String {
     let inherit = make_full(
         "c.relreplident = 'd' AND (SELECT relreplident FROM pg_class WHERE oid = pg_partition_root(c.oid)) = 'f'",
     );
-    let release = release(name, &make_full("c.relreplident <> 'f'"));
+    let release = release(name, "locked", &make_full("c.relreplident <> 'f'"));
     format!(
         "CREATE SCHEMA {name};
          CREATE FUNCTION {name}.keep_updatable() RETURNS event_trigger LANGUAGE plpgsql
            SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET lock_timeout = '100ms' AS $$
-         DECLARE part regclass; changed oid[];
+         DECLARE part regclass; changed oid[]; locked oid[];
          BEGIN
            IF tg_tag !~ '^(ALTER|DROP|CREATE (TABLE|SCHEMA)$)' OR tg_tag = 'ALTER PUBLICATION' THEN RETURN; END IF;
+           -- The snapshot may still show a key that another transaction replaced, and this one has dropped.
+           IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+             SELECT array_agg(relation) INTO locked FROM pg_locks
+              WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+                AND pg_relation_filenode(relation) IS NOT NULL;
+           END IF;
            -- Most commands name their tables, which spares a look at all the others.
            IF (SELECT bool_and(classid = 'pg_class'::regclass) FROM pg_event_trigger_ddl_commands()) THEN
              WITH RECURSIVE tree (oid) AS (SELECT objid FROM pg_event_trigger_ddl_commands()
@@ -136,7 +144,7 @@ pub async fn create(source: &mut Connection, name: &str, tables: &[&String]) -> 
     }
     statements.extend(has_trigger.then(|| event_trigger(name)));
     // A table may have changed since the check, above all if the copy is starting again.
-    statements.push(format!("DO $$ {} $$", release(name, "")));
+    statements.push(format!("DO $$ {} $$", release(name, NONE_LOCKED, "")));
     source.run(&statements.join("; ")).await?;
     Ok(())
 }
@@ -146,7 +154,7 @@ pub async fn keep_updatable(arguments: &Arguments, name: &str) -> Infallible {
     let statement = format!(
         "SET LOCAL synchronous_commit = local; SET LOCAL jit = off; DO $$ {} $$;
          SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '{name}' AND evtenabled = 'A')",
-        release(name, "")
+        release(name, NONE_LOCKED, "")
     );
     loop {
         // The import's own connection reports an outage of the source.
