@@ -41,3 +41,9 @@ pub const LEASE: Duration = RENEWAL_INTERVAL.saturating_add(MAX_DELAY);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long something is kept for a client that may come back for it: an outcome, a snapshot, or the changes for a slot.
 pub const CLIENT_ABSENCE: Duration = Duration::from_secs(24 * 3600);
+
+/// About how long a megabyte takes over a round trip of `distance`, since a circuit has only a quarter of that under way.
+/// Whoever asks again sooner only puts a second answer in the queue behind the first.
+pub fn transfer_time(distance: Duration) -> Duration {
+    5 * distance.min(STEP_TIMEOUT)
+}

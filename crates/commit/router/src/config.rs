@@ -33,6 +33,8 @@ pub struct Config {
     pub retry_interval: Duration,
     /// How long a replica of a journal or of the sequencer may be silent before we turn to another.
     pub replica_timeout: Duration,
+    /// The router keeps this equal to its topology's [`Topology::distance`].
+    pub distance: Duration,
 }
 
 impl Default for Config {
@@ -52,11 +54,17 @@ impl Default for Config {
             repair_delay: timing::ROUND_TRIP,
             retry_interval: timing::RETRY_INTERVAL,
             replica_timeout: timing::FAILURE_TIMEOUT,
+            distance: Duration::ZERO,
         }
     }
 }
 
 impl Config {
+    /// How long a journal's replica has for a slice, which may be a large one.
+    pub(crate) fn slice_timeout(&self) -> Duration {
+        self.replica_timeout + timing::transfer_time(self.distance)
+    }
+
     pub(crate) fn ring_bytes(&self) -> u64 {
         self.memory_bytes / 4
     }

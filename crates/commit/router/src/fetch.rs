@@ -5,7 +5,7 @@ use crate::merge::Merger;
 use flow::Backoff;
 use protocol::message::cut::Cut;
 use protocol::message::tail::{Fetch, Missing, Slice, ToJournal};
-use protocol::{Context, JournalId, NodeId, Time};
+use protocol::{Context, JournalId, NodeId, Time, timing};
 use rand::Rng;
 use std::collections::BTreeMap;
 
@@ -104,7 +104,10 @@ impl Fetcher {
                 limit_bytes: config.fetch_bytes(cut.positions.len()),
             };
             context.send(sources[(first + pending.tries) % sources.len()], ToJournal::Fetch(fetch));
-            let backoff = Backoff { first: config.retry_interval, longest: config.replica_timeout };
+            let backoff = Backoff {
+                first: config.retry_interval + timing::transfer_time(config.distance) / 2,
+                longest: config.slice_timeout(),
+            };
             pending.retry_at = now + backoff.after_tries((pending.tries / sources.len()) as u32);
             pending.tries += 1;
         }

@@ -204,6 +204,10 @@ impl Router {
             }
             (FromJournal::Slice { session, slice }, Some(live)) => {
                 let (journal, before) = (slice.journal, live.merger.held(slice.journal));
+                let is_large = slice.cost_bytes() >= protocol::limits::FULL_BUFFER_BYTES as u64;
+                if is_large && !self.tails.has_session(journal, session) {
+                    self.tails.note_stray(journal, &self.config, context.now);
+                }
                 self.tails.receive(session, slice, &mut live.merger, context);
                 if live.merger.held(journal) != before {
                     self.uplink.note_news();
@@ -348,6 +352,7 @@ impl Node for Router {
         if self.saw_lost_commits {
             return Err(Fatal::saw_lost_commits());
         }
+        self.config.distance = self.topology.distance;
         self.snapshots.answer(context);
         let routers = self.topology.shards.values().map(Vec::len).sum();
         let snapshots = self.snapshots.tick(routers, &self.topology, &self.config, context);

@@ -182,7 +182,7 @@ impl Replay {
         // Two laggards in two large epochs would evict each other's chunk, and build it again for every batch.
         let is_being_read = |chunk: &&Run| {
             let mut readers = sessions.laggards(ring).filter(|it| chunk.has_next(it.place.epoch, &it.span));
-            readers.any(|reader| reader.is_reading(config.replica_timeout, context.now))
+            readers.any(|reader| reader.is_reading(config.slice_timeout(), context.now))
         };
         let busy_bytes: u64 = self.chunks.iter().filter(is_being_read).map(|chunk| chunk.size_bytes).sum();
         if busy_bytes > config.replay_bytes() / 2 {
@@ -194,7 +194,7 @@ impl Replay {
         let after = if is_short && !self.oldest_next { newest } else { oldest };
         self.oldest_next = !self.oldest_next;
         self.sequencer += usize::from(matches!(self.state, State::AwaitingCuts { .. }));
-        let (request, give_up_at) = (context.random.random(), context.now + config.replica_timeout);
+        let (request, give_up_at) = (context.random.random(), context.now + config.slice_timeout());
         if let Some(&sequencer) = sources.sequencers.get(self.sequencer % sources.sequencers.len().max(1)) {
             context.send(sequencer, ToSequencer::GetCuts { request, after });
         }

@@ -56,6 +56,14 @@ impl Tails {
         self.due = Time::ZERO;
     }
 
+    /// A large slice has come for a session that is closed. The open one's slices may be queued behind more of those, and
+    /// to give it up too would add another window to that queue.
+    pub fn note_stray(&mut self, journal: JournalId, config: &Config, now: Time) {
+        if let Some(session) = self.sessions.get_mut(&journal) {
+            session.give_up_at = session.give_up_at.max(now + config.slice_timeout());
+        }
+    }
+
     pub fn receive(&mut self, number: u64, slice: Slice, merger: &mut Merger, context: &mut Context) {
         let session = self.sessions.get_mut(&slice.journal).filter(|session| session.number == number);
         let Some(session) = session else { return };
@@ -132,7 +140,7 @@ impl Tails {
                     credit,
                 };
                 context.send(session.replica, ToJournal::Tail(tail));
-                session.give_up_at = session.give_up_at.min(context.now + config.replica_timeout);
+                session.give_up_at = session.give_up_at.min(context.now + config.slice_timeout());
             }
             self.due = self.due.min(session.credit.renew_at).min(session.give_up_at);
         }

@@ -365,6 +365,9 @@ impl Leader {
             |(journal, _): &(JournalId, u64)| topology.journals.get(journal).is_some_and(|it| it.open);
         let wait = self.pacer.wait(self.watermark.journals_beyond(last).filter(is_open), tick, real_time);
         let earliest = wait.map_or(self.proposed_at + tick, |wait| now + wait);
+        // Between regions, cuts that came any faster would fill the pipeline, and the clock would mostly stand still.
+        let spacing = topology.distance.min(timing::FAILURE_TIMEOUT) / (MOST_CUTS_IN_FLIGHT as u32 - 2);
+        let earliest = earliest.max(self.proposed_at + spacing);
         if now < earliest {
             return earliest;
         }

@@ -51,6 +51,7 @@ impl Run {
     /// The gateways of the other zones must go on through the loss, the replacements, and the way back.
     pub fn lose_each_zone(&mut self) {
         self.get_busy();
+        self.check_pace_of_epochs();
         for zone in 0..crate::nemesis::zones::ZONES {
             let mut victims = self.lose_zone(zone, Time::NEVER);
             (0..7).for_each(|_| self.watch(&victims));
@@ -70,6 +71,15 @@ impl Run {
             }
             self.await_spread();
         }
+    }
+
+    /// Deadlines, leases and suspicions are counted in epochs, so those must keep up with time over any distance.
+    fn check_pace_of_epochs(&mut self) {
+        self.pass(5 * LIMIT);
+        let first = self.cluster.oracle.borrow().newest_epoch();
+        self.pass(LIMIT);
+        let passed = self.cluster.oracle.borrow().newest_epoch().since(first);
+        assert!(passed > LIMIT * 3 / 4, "slow failover: the epochs of {passed:?} take {LIMIT:?}");
     }
 
     fn watch(&mut self, victims: &[NodeId]) {
