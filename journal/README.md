@@ -60,6 +60,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk
 - [One history, whatever comes back](one-history.md): machines that were replaced, and disks of other clusters
 - [A second history is noticed](a-second-history.md): timelines, who shows which cut, and why the alarm is never false
+- [Outlines](outlines.md): a row of 40 MB travels beside the stream, and holds up nobody
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
 - [Resting beside traffic](resting-beside-traffic.md): long work takes small steps and rests, for the sake of a sale's p99
 - [When the redesigns met](when-the-redesigns-met.md): the failed runs of the whole suite, and their causes

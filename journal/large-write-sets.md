@@ -99,7 +99,7 @@ On 95166280, with five machines on eight idle cores and a slot, one `COPY` of su
 | switches | 0.6 s | 7 MB |
 | checkers, which are sent the rows | 0.2 s | 140 MB |
 
-So most of it is storage's copies. Huge pages changed nothing, because every process refuses them. **This is not mended.**
+So most of it is storage's copies. Huge pages changed nothing, because every process refuses them. But the bystanders were waiting for the stream, which [outlines](outlines.md) have mended.
 
 A commit of over 16 MiB now returns only once a replica of each bucket has applied it, so that its own client's next read need not wait. With one wait of 8 s, a lightly optimized build on a crowded core still failed
 `limits/a_read_after_a_load_of_narrow_rows_needs_no_retry.py`. The wait is now that long for each 16 MiB, and it held in one run.

@@ -1,7 +1,5 @@
 # A read of a new long row timed out
 
-**This bug is open.**
-
 ## How it showed
 
 With no fault, a read of a row of 60 MB that came straight after its commit failed with 40001. Three seconds later the same read worked.
@@ -16,7 +14,7 @@ So the wait for storage seems to use up the read's 2 s. Bystanders wait 0.3 s fo
 
 ## Fix
 
-None was tried. Such a reader can try again, or set `ledgerline.patient_reads`.
+A commit of over 16 MiB [returns only once storage has applied it](../large-write-sets.md#one-row-of-40-mb). Bystanders had been waiting behind the row in the stream, and it now [travels beside that](../outlines.md).
 
 ## Tests
 

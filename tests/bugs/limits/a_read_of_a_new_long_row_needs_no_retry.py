@@ -3,7 +3,6 @@
 Seen on 4f9b8974, first by tests/promises. The read waits until storage has applied the commit, which takes longer beside a slot, and then has too little of its 2 s left.
 It depends on the machine's speed, so the same reads are first tried three seconds after the commit.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, takes gigabytes.
 from rig import *
 

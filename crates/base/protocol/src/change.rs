@@ -95,6 +95,11 @@ impl<'a> Change<'a> {
         }
     }
 
+    /// Reads packed changes that have not been validated, without copying them. Stop at the first error.
+    pub fn read_all(mut packed: &'a [u8]) -> impl Iterator<Item = Result<Change<'a>, Malformed>> {
+        std::iter::from_fn(move || (!packed.is_empty()).then(|| Change::take(&mut packed)))
+    }
+
     #[inline]
     fn take(input: &mut &'a [u8]) -> Result<Change<'a>, Malformed> {
         let key = take_bytes(input)?;
@@ -237,6 +242,11 @@ impl ChangesBuilder {
         assert!(last_key <= change.key, "changes out of order: {last_key:?}, then {:?}", change.key);
         self.last_offset = self.bytes.len();
         change.write(&mut self.bytes);
+    }
+
+    /// Adds changes whose keys are no lower than those so far.
+    pub fn append(&mut self, changes: &Changes) {
+        self.bytes.extend_from_slice(changes.as_bytes());
     }
 
     /// The offset at which the next change will start.

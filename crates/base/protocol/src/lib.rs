@@ -16,6 +16,7 @@ pub mod limits;
 pub mod message;
 mod meter;
 mod node;
+mod outline;
 mod range_map;
 pub mod reduce;
 pub mod row;

@@ -201,7 +201,8 @@ impl Feeder {
                 self.tables.iter().map(move |table| whole_part(bucket, *table)).chain([emptying])
             };
             let ranges = every_bucket().flat_map(of_bucket).collect();
-            self.subscription = Some(self.subscriber.subscribe(ranges, Some(self.cache.position())));
+            self.subscription =
+                Some(self.subscriber.subscribe_to_outlines(ranges, Some(self.cache.position())));
         }
     }
 

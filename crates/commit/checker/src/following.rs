@@ -118,6 +118,6 @@ impl Checker {
     fn subscribe(&mut self) {
         self.subscription.take().into_iter().for_each(|old| self.subscriber.unsubscribe(old));
         let after = (!self.followed.is_empty()).then_some(self.history.position());
-        self.subscription = Some(self.subscriber.subscribe(self.followed.clone(), after));
+        self.subscription = Some(self.subscriber.subscribe_to_outlines(self.followed.clone(), after));
     }
 }

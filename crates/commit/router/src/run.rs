@@ -13,6 +13,8 @@ pub struct Merged {
     /// Where each change starts.
     offsets: Vec<usize>,
     throttled: Throttled,
+    /// The same without its very long rows, if it has any.
+    outline: Option<Box<Merged>>,
 }
 
 impl Merged {
@@ -21,15 +23,21 @@ impl Merged {
         changes.sort_by_key(|change| change.key);
         let mut builder = ChangesBuilder::with_capacity(capacity_bytes);
         let mut offsets = Vec::with_capacity(changes.len());
+        let mut has_pieces = false;
         for change in changes {
+            has_pieces |= change.operation.is_extension();
             offsets.push(builder.offset());
             builder.push(change);
         }
-        Merged { epoch: cut.epoch, changes: builder.finish(), offsets, throttled: cut.throttled.clone() }
+        let changes = builder.finish();
+        let outline = has_pieces.then(|| changes.outline()).flatten();
+        let outline = outline.map(|it| Merged::new(cut, it.iter().collect(), it.as_bytes().len()).into());
+        Merged { epoch: cut.epoch, changes, offsets, throttled: cut.throttled.clone(), outline }
     }
 
     pub fn size_bytes(&self) -> u64 {
         (2 * size_of::<Merged>() + self.changes.as_bytes().len() + size_of_val(&self.offsets[..])) as u64
+            + self.outline.as_ref().map_or(0, |outline| outline.size_bytes())
     }
 
     /// The index of the first change, from the index `from` on, whose key is not before `key`.
@@ -127,11 +135,12 @@ impl Run {
     }
 
     /// Extends an empty `batch`, by about `limit_bytes` at most.
-    pub fn fill(&self, batch: &mut Batch, ranges: &[KeyRange], limit_bytes: u64) {
+    pub fn fill(&self, batch: &mut Batch, ranges: &[KeyRange], as_outlines: bool, limit_bytes: u64) {
         assert!(self.after <= batch.after, "a run after {} cannot continue {}", self.after, batch.after);
         let first = self.epochs.partition_point(|merged| merged.epoch <= batch.through);
         let (mut skip, mut room) = (batch.skipped_bytes as usize, limit_bytes as usize);
         for merged in self.epochs.range(first..) {
+            let merged = merged.outline.as_deref().filter(|_| as_outlines).unwrap_or(merged);
             let (changes, is_all) = merged.within(ranges, std::mem::take(&mut skip), room);
             room = room.saturating_sub(changes.as_bytes().len());
             if !changes.is_empty() {

@@ -27,6 +27,7 @@ pub struct Cursor {
     credit: credit::Sender,
     may_replay: bool,
     stride: Stride,
+    wants_outlines: bool,
     is_storage: bool,
     topology_version: u64,
     expires: Time,
@@ -67,8 +68,17 @@ impl Sessions {
         config: &Config,
         now: Time,
     ) {
-        let Subscribe { session, ranges, after, mut credit, may_replay, topology_version, stride, seen } =
-            subscribe;
+        let Subscribe {
+            session,
+            ranges,
+            after,
+            mut credit,
+            may_replay,
+            topology_version,
+            stride,
+            wants_outlines,
+            seen,
+        } = subscribe;
         let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return };
         let is_full = self.len() >= MOST_SESSIONS && !self.cursors.contains_key(&(node, session));
         if is_full || !ranges.iter().flat_map(|range| [&range.start, &range.end]).is_sorted() {
@@ -88,6 +98,7 @@ impl Sessions {
             is_storage,
             may_replay,
             stride,
+            wants_outlines,
             topology_version,
             expires: now,
             unchecked: None,
@@ -170,7 +181,7 @@ impl Sessions {
                     exhausted: false,
                     cut: ancestry.newest(),
                 };
-                run.fill(&mut batch, &cursor.ranges, cursor.credit.available_bytes());
+                run.fill(&mut batch, &cursor.ranges, cursor.wants_outlines, cursor.credit.available_bytes());
                 assert!(cursor.place < batch.end(), "a batch would leave {node} at {:?}", cursor.place);
                 (cursor.place, cursor.served_at) = (batch.end(), context.now);
                 cursor.credit.note_sent(batch.cost_bytes());

@@ -74,7 +74,7 @@ struct Request<E: Engine> {
 }
 
 /// The longest wait for a page, as a multiple of the first.
-const MAX_TIMEOUT_FACTOR: u32 = 32;
+pub const MAX_TIMEOUT_FACTOR: u32 = 32;
 
 struct Asked {
     id: u64,

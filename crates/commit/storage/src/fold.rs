@@ -54,6 +54,7 @@ pub fn fold<'a>(
     let mut further_bytes: usize = operations.iter().map(length).sum();
     operations.into_iter().try_fold(Outcome::Unchanged, |outcome, operation| match operation {
         Operation::Put(row) | Operation::Load(row) => Ok(Outcome::Row(row.into())),
+        Operation::Extend([]) => Err(Error::Failed(format!("{:?} is only outlined", Key::from(key)))),
         Operation::Extend(piece) => match outcome {
             Outcome::Row(mut row) => {
                 row.to_mut().reserve_exact(further_bytes);

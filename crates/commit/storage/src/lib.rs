@@ -24,6 +24,7 @@ mod holds;
 mod index;
 mod load;
 mod log_copier;
+mod long_rows;
 mod merge;
 mod node;
 mod quarantine;

@@ -7,6 +7,7 @@
 //! the same epoch.
 
 use crate::Config;
+use crate::copier::MAX_TIMEOUT_FACTOR;
 use crate::engine::{Engine, Result};
 use crate::row_log::Hole;
 use crate::store::Store;
@@ -36,12 +37,18 @@ struct Pass {
 struct Asked {
     id: u64,
     peer: NodeId,
+    sent: Time,
+    /// Zero once the peer has answered, or is known to be gone.
     until: Time,
     page: Option<LogPage>,
 }
 
 pub struct LogCopier {
+    least_timeout: Duration,
+    /// How long the next page may take. It doubles whenever one is late, since a page may have two versions of a very long row.
     timeout: Duration,
+    /// The longest that a page has taken since there was last nothing to copy. One long row is seldom the only one.
+    slowest: Duration,
     pass: Option<Pass>,
     /// Those who did not answer when they were last asked. They are asked last.
     silent: BTreeSet<NodeId>,
@@ -51,7 +58,9 @@ pub struct LogCopier {
 impl LogCopier {
     pub fn new(config: &Config) -> LogCopier {
         LogCopier {
+            least_timeout: config.copy_timeout,
             timeout: config.copy_timeout,
+            slowest: Duration::ZERO,
             pass: None,
             silent: BTreeSet::new(),
             paused_until: Time::ZERO,
@@ -68,12 +77,15 @@ impl LogCopier {
     }
 
     /// Gives back a reply that is somebody else's.
-    pub fn receive(&mut self, reply: ProbeReply) -> Option<ProbeReply> {
+    pub fn receive(&mut self, reply: ProbeReply, now: Time) -> Option<ProbeReply> {
         let Some(asked) = self.asked().filter(|asked| asked.id == reply.id) else { return Some(reply) };
-        if let Some(Finding::RowLog(page)) = reply.finding {
-            asked.page = Some(page);
-        }
         asked.until = Time::ZERO;
+        let Some(Finding::RowLog(page)) = reply.finding else { return None };
+        // Nodes that lack the log answer at once, which says nothing of how long its next page takes.
+        if !asked.page.insert(page).keys.is_empty() {
+            self.slowest = (now - asked.sent).max(self.slowest).min(4 * self.least_timeout);
+            self.timeout = self.least_timeout.max(2 * self.slowest);
+        }
         None
     }
 
@@ -95,9 +107,13 @@ impl LogCopier {
             return Ok((self.paused_until, false));
         }
         let Some(mut pass) = self.pass.take().or_else(|| Pass::begin(store, context)) else {
+            (self.timeout, self.slowest) = (self.least_timeout, Duration::ZERO);
             return Ok((Time::NEVER, false));
         };
-        if let Some(Asked { peer, page, .. }) = pass.asked.take_if(|asked| asked.until <= now) {
+        if let Some(Asked { peer, page, until, .. }) = pass.asked.take_if(|asked| asked.until <= now) {
+            if until > Time::ZERO {
+                self.timeout = (2 * self.timeout).min(MAX_TIMEOUT_FACTOR * self.least_timeout);
+            }
             _ = if page.is_some() { self.silent.remove(&peer) } else { self.silent.insert(peer) };
             match page {
                 Some(page) if !page.keys.is_empty() => {
@@ -125,7 +141,12 @@ impl LogCopier {
                 }
                 return Ok((now, true));
             };
-            let question = ReadLog { keys: pass.keys.clone(), tables: Tables::All, from: pass.from.clone() };
+            let question = ReadLog {
+                keys: pass.keys.clone(),
+                tables: Tables::All,
+                from: pass.from.clone(),
+                wants_old_rows: true,
+            };
             let id = context.random.random();
             let question = Question::RowLog(question);
             context.send(
@@ -138,7 +159,7 @@ impl LogCopier {
                     question,
                 },
             );
-            pass.asked = Some(Asked { id, peer, until: now + self.timeout, page: None });
+            pass.asked = Some(Asked { id, peer, sent: now, until: now + self.timeout, page: None });
         }
         Ok((self.pass.insert(pass).asked.as_ref().map_or(now, |asked| asked.until), false))
     }

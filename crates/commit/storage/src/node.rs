@@ -6,6 +6,7 @@ use crate::engine::{Complaint, Engine, Error, Result, Space};
 use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
+use crate::long_rows::{Fetched, LongRows};
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Owner, PendingEpoch, Progress, Store};
@@ -57,6 +58,7 @@ pub struct Storage<E: Engine> {
     is_skipping: bool,
     /// What has been taken from the stream, and waits its turn: the rest of a batch, or all that the store has looked ahead at.
     backlog: VecDeque<Pending>,
+    long_rows: LongRows,
     store: Store<E>,
     reader: Reader,
     copier: Copier<E>,
@@ -95,6 +97,7 @@ impl<E: Engine> Storage<E> {
             subscription: None,
             is_skipping: false,
             backlog: VecDeque::new(),
+            long_rows: LongRows::default(),
             space: None,
             is_short_of_disk: false,
             next_space_poll: Time::ZERO,
@@ -271,6 +274,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn unsubscribe(&mut self) {
+        self.long_rows.close(&mut self.subscriber);
         if let Some((id, _)) = self.subscription.take() {
             self.subscriber.unsubscribe(id);
         }
@@ -282,7 +286,7 @@ impl<E: Engine> Storage<E> {
         if self.subscription.as_ref().is_none_or(|(_, subscribed)| *subscribed != keys) {
             self.unsubscribe();
             let after = (self.store.has_begun() && !self.is_skipping).then(|| self.store.applied());
-            let subscription = self.subscriber.subscribe(keys.ranges().to_vec(), after);
+            let subscription = self.subscriber.subscribe_to_outlines(keys.ranges().to_vec(), after);
             self.subscriber.let_doze(subscription);
             self.subscription = Some((subscription, keys));
         }
@@ -293,17 +297,12 @@ impl<E: Engine> Storage<E> {
         let Config { apply_bytes_per_turn: mut budget, large_epoch_bytes, retention, .. } = self.config;
         let slice_bytes = LEAST_BYTES_OF_A_TURN.max(large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
         while budget > 0 {
-            // The stream waits until a flush has begun, and reads go on.
-            if self.store.index.is_buffer_full() && matches!(self.backlog.front(), Some(Pending::Epoch(_))) {
+            if !self.prepare_next_epoch()? {
                 return Ok(Time::NEVER);
             }
             match self.backlog.pop_front() {
                 Some(Pending::Epoch(mut pending)) => {
                     let bytes = pending.changes.as_bytes().len();
-                    if bytes > large_epoch_bytes && self.store.ahead.is_none() {
-                        self.store.look_ahead(&mut pending)?;
-                        self.foresee_from(0)?;
-                    }
                     let was_amid_epoch = self.store.is_amid_epoch();
                     let progress = self.store.apply(&mut pending, slice_bytes)?;
                     if progress != Progress::Applied {
@@ -332,6 +331,43 @@ impl<E: Engine> Storage<E> {
             }
         }
         Ok(context.now)
+    }
+
+    /// Returns false if the backlog begins with an epoch that has to wait: for its long rows, or until a flush has
+    /// begun. The store looks ahead of any epoch that will take long, so that reads go on.
+    fn prepare_next_epoch(&mut self) -> Result<bool> {
+        let Some(Pending::Epoch(next)) = self.backlog.front_mut() else { return Ok(true) };
+        let (is_outline, is_buffer_full) = (next.omitted_bytes > 0, self.store.index.is_buffer_full());
+        let takes_long = is_outline
+            || next.changes.as_bytes().len() > self.config.large_epoch_bytes
+            || is_buffer_full && self.store.index.is_flushing();
+        if takes_long && self.store.ahead.is_none() {
+            self.store.look_ahead(next)?;
+            self.foresee_from(1)?;
+        }
+        Ok(!is_buffer_full && (!is_outline || self.fetch_long_rows()?))
+    }
+
+    /// Returns whether the backlog no longer begins with an outline.
+    fn fetch_long_rows(&mut self) -> Result<bool> {
+        let (Some(Pending::Epoch(next)), Some((_, keys))) = (self.backlog.front_mut(), &self.subscription)
+        else {
+            unreachable!("an outline has come by the subscription");
+        };
+        match self.long_rows.fetch(next.epoch, keys, &mut self.subscriber) {
+            Fetched::NotYet => return Ok(false),
+            Fetched::Whole(changes) => next.complete(changes),
+            Fetched::Trimmed => {
+                self.reader.abandon_jobs();
+                self.store.forget_foreseen()?;
+                self.start_over();
+                self.open()?;
+            }
+        }
+        if !self.backlog.iter().any(|it| matches!(it, Pending::Epoch(it) if it.omitted_bytes > 0)) {
+            self.long_rows.close(&mut self.subscriber);
+        }
+        Ok(true)
     }
 
     fn take_batch(&mut self, epochs: Vec<(Epoch, Changes)>, through: Epoch) {
@@ -603,7 +639,8 @@ impl<E: Engine> Node for Storage<E> {
             }
             Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
             Message::ProbeReply(reply) => {
-                if let Some(reply) = self.log_copier.receive(reply).and_then(|it| self.quarantine.receive(it))
+                if let Some(reply) =
+                    self.log_copier.receive(reply, context.now).and_then(|it| self.quarantine.receive(it))
                 {
                     self.copier.receive(reply.id, reply.finding.map(Delivery::Finding), context.now);
                 }

@@ -220,7 +220,8 @@ impl Search {
             let progress = self.log_read.entry(*peer).or_insert(LogRead { rest: start.clone(), deadline });
             let from = progress.rest.clone().max(start.clone());
             // With no table named, the peer reads the entries and sends none.
-            let question = ReadLog { keys: keys.clone(), tables: Tables::Only(Vec::new()), from };
+            let question =
+                ReadLog { keys: keys.clone(), tables: Tables::Only(Vec::new()), from, wants_old_rows: true };
             (question.from.epoch <= through).then_some((*peer, question))
         })
     }

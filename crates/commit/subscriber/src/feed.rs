@@ -14,7 +14,7 @@ use crate::routers::Routers;
 use crate::session::Session;
 use flow::Latency;
 use protocol::message::stream::{Batch, Place, Stride};
-use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, timing};
+use protocol::{Changes, ChangesBuilder, Context, Epoch, KeyRange, NodeId, Time, timing};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -26,11 +26,13 @@ pub struct Feed {
     ranges: Vec<KeyRange>,
     pub through: Epoch,
     stride: Stride,
+    pub wants_outlines: bool,
     /// Waiting for the owner. Credit is withheld while these fill the window.
     epochs: VecDeque<(Epoch, Changes)>,
     buffered_bytes: u64,
     /// The beginning of the epoch after `through`. It takes no credit, or it could never be finished.
-    unfinished: Vec<Changes>,
+    /// Its parts are joined as they come, since to copy them all in one turn would keep the owner from its work.
+    unfinished: ChangesBuilder,
     unfinished_bytes: u64,
     main: Option<Session>,
     /// During a race, it is the challenger.
@@ -59,9 +61,10 @@ impl Feed {
             ranges,
             through: after,
             stride,
+            wants_outlines: false,
             epochs: VecDeque::new(),
             buffered_bytes: 0,
-            unfinished: Vec::new(),
+            unfinished: ChangesBuilder::default(),
             unfinished_bytes: 0,
             main: None,
             backup: None,
@@ -177,10 +180,11 @@ impl Feed {
             let mut changes = changes.between(repeated.min(length)..length);
             if epoch > batch.through {
                 self.unfinished_bytes += changes.as_bytes().len() as u64;
-                self.unfinished.push(changes);
+                self.unfinished.append(&changes);
             } else {
                 if std::mem::take(&mut self.unfinished_bytes) > 0 {
-                    changes = Changes::concatenate(self.unfinished.drain(..).chain([changes]));
+                    self.unfinished.append(&changes);
+                    changes = std::mem::take(&mut self.unfinished).finish();
                 }
                 let last = self.epochs.back().map_or(self.through, |(last, _)| *last);
                 assert!(last < epoch, "{epoch} came after {last}");
@@ -304,7 +308,7 @@ impl Feed {
                 wake = wake.min(session.renew(
                     &self.ranges,
                     place,
-                    self.stride,
+                    (self.stride, self.wants_outlines),
                     self.buffered_bytes,
                     routers,
                     context,
@@ -327,7 +331,7 @@ impl Feed {
         self.alarms += 1;
         self.alarm_at = context.now + routers.config.max_timeout;
         if !is_first || next.is_none() {
-            if !self.restarts.is_due(self.advanced_at, context.now) {
+            if !self.restarts.is_due(self.advanced_at, routers.topology.distance, context.now) {
                 return;
             }
             let sessions = self.main.iter().chain(&self.backup);

@@ -33,7 +33,7 @@ use snapshots::Snapshots;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use subscription::Subscription;
+use subscription::{Kind, Subscription};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -167,11 +167,25 @@ impl Subscriber {
     /// `after` may be any number. `None` means a snapshot taken after this call. With no ranges,
     /// only epochs and topologies go by.
     pub fn subscribe(&mut self, ranges: Vec<KeyRange>, after: Option<Epoch>) -> SubscriptionId {
+        self.open(Kind::Whole, ranges, after)
+    }
+
+    /// The same, but each epoch comes as its [outline](Changes::outline).
+    pub fn subscribe_to_outlines(&mut self, ranges: Vec<KeyRange>, after: Option<Epoch>) -> SubscriptionId {
+        self.open(Kind::Outlines, ranges, after)
+    }
+
+    /// A subscription whose events come only from [`Self::poll_aside`]. Its owner must always unsubscribe.
+    pub fn subscribe_aside(&mut self, ranges: Vec<KeyRange>, after: Epoch) -> SubscriptionId {
+        self.open(Kind::Aside, ranges, Some(after))
+    }
+
+    fn open(&mut self, kind: Kind, ranges: Vec<KeyRange>, after: Option<Epoch>) -> SubscriptionId {
         let id = SubscriptionId(self.next_subscription);
         self.next_subscription += 1;
         let subscription = match after {
-            Some(after) => Subscription::after(ranges, after, self.topology()),
-            None => Subscription::awaiting(ranges, self.snapshots.issue_ticket()),
+            Some(after) => Subscription::after(kind, ranges, after, self.topology()),
+            None => Subscription::awaiting(kind, ranges, self.snapshots.issue_ticket()),
         };
         self.subscriptions.insert(id, subscription);
         id
@@ -277,12 +291,17 @@ impl Subscriber {
 
     pub fn poll(&mut self) -> Option<Event> {
         let event = self.events.pop_front().or_else(|| {
-            self.subscriptions.iter_mut().find_map(|(id, subscription)| subscription.poll(*id))
+            let mut polled = self.subscriptions.iter_mut().filter(|(_, it)| it.kind != Kind::Aside);
+            polled.find_map(|(id, subscription)| subscription.poll(*id))
         })?;
         if let Event::Trimmed { subscription } = event {
             self.unsubscribe(subscription);
         }
         Some(event)
+    }
+
+    pub fn poll_aside(&mut self, id: SubscriptionId) -> Option<Event> {
+        self.subscriptions.get_mut(&id)?.poll(id)
     }
 
     /// Call it last in the owner's own tick.

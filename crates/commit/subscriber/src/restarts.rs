@@ -5,7 +5,7 @@
 //! Left alone, that never ends. So a batch for a closed session teaches the feed to wait longer.
 
 use crate::Config;
-use protocol::{Time, limits};
+use protocol::{Time, limits, timing};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -29,9 +29,9 @@ impl Restarts {
     }
 
     /// Whether the sessions of a stream that last moved at `advanced_at` have had their time.
-    pub fn is_due(&self, advanced_at: Time, now: Time) -> bool {
+    pub fn is_due(&self, advanced_at: Time, distance: Duration, now: Time) -> bool {
         let silent_since = self.given_up.back().map_or(advanced_at, |&(_, at)| at.max(advanced_at));
-        now >= silent_since + self.timeout
+        now >= silent_since + self.timeout.max(2 * timing::transfer_time(distance))
     }
 
     pub fn give_up(&mut self, sessions: impl Iterator<Item = u64>, now: Time) {

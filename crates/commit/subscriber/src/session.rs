@@ -26,7 +26,7 @@ impl Session {
         &mut self,
         ranges: &[KeyRange],
         after: Place,
-        stride: Stride,
+        (stride, wants_outlines): (Stride, bool),
         buffered_bytes: u64,
         routers: &Routers,
         context: &mut Context,
@@ -41,6 +41,7 @@ impl Session {
                 may_replay: self.may_replay,
                 topology_version: routers.topology.version,
                 stride,
+                wants_outlines,
                 seen: routers.seen.cut(),
             };
             context.send(self.router, ToRouter::Subscribe(subscribe));

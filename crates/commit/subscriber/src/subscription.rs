@@ -14,7 +14,16 @@ enum State {
     Trimmed,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Whole,
+    Outlines,
+    /// Whole, and polled only by its id.
+    Aside,
+}
+
 pub struct Subscription {
+    pub kind: Kind,
     ranges: Vec<KeyRange>,
     state: State,
     stride: Stride,
@@ -23,18 +32,19 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub fn awaiting(ranges: Vec<KeyRange>, ticket: u64) -> Subscription {
+    pub fn awaiting(kind: Kind, ranges: Vec<KeyRange>, ticket: u64) -> Subscription {
         let state = State::AwaitingSnapshot { ticket };
         Subscription {
             ranges: KeyRange::coalesce(ranges),
+            kind,
             state,
             stride: Stride::EVERY_CUT,
             feeds: Vec::new(),
         }
     }
 
-    pub fn after(ranges: Vec<KeyRange>, after: Epoch, topology: &Topology) -> Subscription {
-        let mut subscription = Subscription::awaiting(ranges, 0);
+    pub fn after(kind: Kind, ranges: Vec<KeyRange>, after: Epoch, topology: &Topology) -> Subscription {
+        let mut subscription = Subscription::awaiting(kind, ranges, 0);
         subscription.start(after, topology);
         subscription
     }
@@ -55,6 +65,7 @@ impl Subscription {
             let nothing = KeyRange { start: Key::start(), end: Key::start() };
             self.feeds.push(Feed::new(vec![nothing], after, self.stride));
         }
+        self.feeds.iter_mut().for_each(|feed| feed.wants_outlines = self.kind == Kind::Outlines);
         self.state = State::Streaming { yielded: after };
     }
 

@@ -35,7 +35,7 @@ pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
 pub use read::lookups::STORAGE_IS_SLOW;
 pub use read::single::SingleRead;
-pub use slots::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
+pub use slots::{Arrival, Gather, GatherParts, LogBatch, LogQuery, LogReader, RowChange, resolve};
 pub use state::buffer::Addition;
 pub use state::change_list::{
     ChangeList, ChangeListReader, Following, Found, MOST_OPTIONAL_STEP_BYTES, Step,

@@ -7,7 +7,7 @@ mod questions;
 mod reader;
 
 pub(crate) use questions::Questions;
-pub use reader::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
+pub use reader::{Arrival, Gather, GatherParts, LogBatch, LogQuery, LogReader, RowChange, resolve};
 
 use crate::{Database, Error, Result};
 use bytes::Bytes;

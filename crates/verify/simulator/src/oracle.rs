@@ -57,6 +57,7 @@ pub struct Oracle {
     /// Those that a checker has refused as older than its history.
     too_old: HashSet<TransactionId>,
     sessions: HashMap<(NodeId, u64), Vec<KeyRange>>,
+    outlined_sessions: HashSet<(NodeId, u64)>,
     reads: HashMap<(NodeId, u64), Read>,
 }
 
@@ -78,6 +79,7 @@ impl Oracle {
             aborted: HashSet::default(),
             too_old: HashSet::default(),
             sessions: HashMap::default(),
+            outlined_sessions: HashSet::default(),
             reads: HashMap::default(),
         }
     }
@@ -132,6 +134,7 @@ impl Oracle {
                 self.too_old.extend(self.attempts.get(attempt).map(|checks| checks.transaction));
             }
             Message::ToRouter(ToRouter::Subscribe(subscribe)) => {
+                self.outlined_sessions.extend(subscribe.wants_outlines.then_some((from, subscribe.session)));
                 self.sessions.entry((from, subscribe.session)).or_insert_with(|| {
                     let bounds = subscribe.ranges.iter().flat_map(|range| [&range.start, &range.end]);
                     assert!(bounds.is_sorted(), "wrong stream: {from} asks for {:?}", subscribe.ranges);
@@ -233,6 +236,11 @@ impl Oracle {
             .map(|(epoch, changes)| (*epoch, changes.iter().filter(wanted).collect::<Changes>()))
             .filter(|(_, changes)| !changes.is_empty())
             .collect();
+        if self.outlined_sessions.contains(&(subscriber, batch.session)) {
+            for (_, changes) in &mut whole {
+                *changes = changes.outline().unwrap_or_else(|| changes.clone());
+            }
+        }
         if let Some((_, changes)) = whole.last_mut().filter(|_| end.bytes > 0) {
             assert!(
                 end.bytes < changes.as_bytes().len() as u64,

@@ -17,6 +17,8 @@ pub struct ReadLog {
     pub keys: KeySet,
     pub tables: Tables,
     pub from: LogPosition,
+    /// If not, the row that an epoch found is sent only where a delta needs it.
+    pub wants_old_rows: bool,
 }
 
 /// Whose changes a reader wants.

@@ -32,6 +32,8 @@ pub struct Subscribe {
     /// If the router's topology is newer, it sends that before any batch.
     pub topology_version: u64,
     pub stride: Stride,
+    /// Each epoch is sent as its [outline](Changes::outline).
+    pub wants_outlines: bool,
     /// The newest cut that the subscriber knows of. A router of another history sends it no batch.
     pub seen: CutId,
 }

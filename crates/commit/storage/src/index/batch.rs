@@ -7,6 +7,7 @@ use super::slots::word_at;
 use super::tree::WARMED_KEYS;
 use super::wipes::Wipe;
 use crate::engine::{BatchWriter, Result, Scratch};
+use crate::record::Record;
 use protocol::KeySet;
 use std::sync::Arc;
 
@@ -59,7 +60,7 @@ impl Batch {
 
     fn write(&self, engine: impl BatchWriter, mut history: Option<&mut HistoryWriter>) -> Result<()> {
         let wiped: KeySet = self.wipes.iter().map(|wipe| wipe.keys.clone()).collect();
-        let mut writes = self.sorted();
+        let (mut writes, row_log) = (self.sorted(), Record::RowLog.all());
         let (mut rest, mut warmed) = (&mut writes[..], 0usize);
         while let Some(next) = rest.first() {
             if warmed == 0 {
@@ -76,6 +77,8 @@ impl Batch {
                 history.is_some() && first.link == Link::ABSENT && last.value == Value::Deleted;
             versions[versions.len() - 1].is_stored = !is_wiped && !came_and_went;
             if let Some(history) = &mut history {
+                // The row log is only ever read as it is now.
+                let versions = if row_log.contains(last.key) { &[] } else { &*versions };
                 let versions = versions.iter().map(|write| (self.entry(write).stamp, self.row(write).1));
                 history.add(last.key, versions, rest.is_empty())?;
             }

@@ -75,6 +75,10 @@ impl<S> Index<S> {
         self.flushes.committed_bytes >= self.flushes.buffer_bytes || self.flushes.wipes >= MOST_WIPES
     }
 
+    pub fn is_flushing(&self) -> bool {
+        self.flushes.running.is_some()
+    }
+
     /// Whether even those should wait who write little, and could otherwise be kept out by the others for ever.
     pub fn is_buffer_overfull(&self) -> bool {
         self.flushes.running.is_some() && self.flushes.committed_bytes >= 2 * self.flushes.buffer_bytes

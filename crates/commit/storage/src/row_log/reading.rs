@@ -2,11 +2,10 @@
 
 use crate::engine::{Delay, Effort, Error, Result, Snapshot, Walk};
 use crate::record::Record;
-use bytes::Bytes;
 use protocol::codec::Malformed;
 use protocol::message::probe::LogPosition;
-use protocol::message::row_log::{LogPage, ReadLog};
-use protocol::{Changes, ChangesBuilder, Epoch, Key, KeyRange, limits};
+use protocol::message::row_log::{FOUND, LogPage, ReadLog};
+use protocol::{Change, ChangesBuilder, Epoch, Key, KeyRange, Operation, limits};
 use std::ops::ControlFlow::{Break, Continue};
 
 pub struct PageReader {
@@ -20,7 +19,7 @@ pub struct PageReader {
 impl PageReader {
     /// Looks at the entries up to `end` at most. `None` if that gets the asker no further.
     pub fn read(&self, rows: &impl Snapshot, end: &Key, effort: Effort) -> Result<Option<LogPage>> {
-        let (mut page, ReadLog { tables, from, .. }) = (self.page.clone(), &self.question);
+        let (mut page, ReadLog { tables, from, wants_old_rows, .. }) = (self.page.clone(), &self.question);
         if page.keys.is_empty() {
             return Ok(Some(page));
         }
@@ -30,14 +29,21 @@ impl PageReader {
                 return Err(Error::Slow(Delay::LongRow));
             }
             let (epoch, last) = name[Record::RowLog.key(&[]).len()..].split_first_chunk().ok_or(Malformed)?;
-            let (epoch, changes) = (Epoch(u64::from_be_bytes(*epoch)), Bytes::copy_from_slice(entry));
+            let epoch = Epoch(u64::from_be_bytes(*epoch));
             let is_wanted = |key: &[u8]| {
                 (epoch, key) >= (from.epoch, &from.key[..])
                     && page.keys.around(key).is_some()
                     && tables.include(key)
             };
-            let mut wanted = ChangesBuilder::default();
-            Changes::try_from(changes)?.iter().filter(|it| is_wanted(it.key)).for_each(|it| wanted.push(it));
+            let (mut wanted, mut changes) = (ChangesBuilder::default(), Change::read_all(entry).peekable());
+            while let Some(change) = changes.next().transpose()? {
+                let is_needed = *wants_old_rows
+                    || change.attempt != FOUND
+                    || matches!(changes.peek(), Some(Ok(Change { operation: Operation::Add(_), .. })));
+                if is_needed && is_wanted(change.key) {
+                    wanted.push(change);
+                }
+            }
             if wanted.offset() > 0 {
                 page.changes.push((epoch, wanted.finish()));
             }

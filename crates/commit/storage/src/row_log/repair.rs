@@ -3,7 +3,7 @@
 //! Every node logs the same for a key and an epoch. So a page may be taken in twice, or overlap what is there.
 
 use super::holes::{Hole, cut_out};
-use super::{ENTRY_BYTES, RowLog, end_of, entry_key};
+use super::{ENTRY_BYTES, RowLog, end_of, entry_key, into_vec};
 use crate::engine::{Result, Snapshot};
 use crate::index::Index;
 use crate::record::Record;
@@ -68,18 +68,16 @@ fn merge(epoch: Epoch, mut changes: &[Change], index: &mut Index<impl Snapshot>)
         assert!(count > 0, "an entry of {epoch} is not filed under its last key");
         let (new, later) = changes.split_at(count);
         let keys: HashSet<_> = new.iter().map(|change| change.key).collect();
-        let merged: Changes =
+        let mut merged: Vec<_> =
             entry.iter().filter(|it| !keys.contains(it.key)).chain(new.iter().copied()).collect();
+        merged.sort_by_key(|change| change.key);
 
         // The last piece has the old entry's name, and so replaces it.
-        let (mut merged, mut piece) = (merged.iter().peekable(), ChangesBuilder::default());
+        let (mut merged, mut piece) = (merged.into_iter().peekable(), ChangesBuilder::default());
         while let Some(change) = merged.next() {
             piece.push(change);
             if merged.peek().is_none_or(|next| next.key != change.key && piece.offset() >= ENTRY_BYTES) {
-                index.put_uncached(
-                    &entry_key(epoch, change.key),
-                    &std::mem::take(&mut piece).finish().as_bytes()[..],
-                );
+                index.put_uncached(&entry_key(epoch, change.key), into_vec(std::mem::take(&mut piece)));
             }
         }
         changes = later;

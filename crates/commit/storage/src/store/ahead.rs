@@ -15,6 +15,8 @@ use std::ops::Range;
 
 /// What a batch takes besides its changes.
 const OVERHEAD_BYTES: usize = 128;
+/// Rows that have yet to be fetched take no memory. They still count a little, so that their writers are throttled in the end.
+const OMITTED_BYTES_DISCOUNT: u64 = 8;
 
 pub struct Ahead {
     pub through: Epoch,
@@ -36,6 +38,12 @@ impl<E: Engine> Store<E> {
         self.foresee(large)?;
         self.ahead_mut().stream_bytes = 0;
         Ok(())
+    }
+
+    /// Keeps only what has been applied, because the epochs that were foreseen never will be. It must then be loaded again.
+    pub fn forget_foreseen(&mut self) -> Result<()> {
+        self.unload().salvage(self.engine.batch_writer())?;
+        self.engine.flush_and_wait()
     }
 
     fn ahead_mut(&mut self) -> &mut Ahead {
@@ -81,6 +89,7 @@ impl<E: Engine> Store<E> {
             if empties_tables
                 || emptied_tables.contains(table_prefix(first))
                 || offsets.len() > limits::CHUNK_BYTES
+                || pending.omitted_bytes > 0 && run.omitted_bytes() > 0
                 || ahead.written_bytes > self.config.most_foreseen_bytes
                 || runs(&run, |key| key).nth(self.config.most_foreseen_keys).is_some()
             {
@@ -100,7 +109,8 @@ impl<E: Engine> Store<E> {
         if !unknown.is_empty() {
             ahead.known = ahead.known.without(&unknown.into_iter().collect());
         }
-        ahead.stream_bytes += changes.cost_bytes() as usize;
+        ahead.stream_bytes +=
+            (changes.cost_bytes() + pending.omitted_bytes / OMITTED_BYTES_DISCOUNT) as usize;
         pending.to_write = left.into_iter().rev().map(|part| changes.between(part)).collect();
         self.ahead = Some(Ahead { through: epoch, ..ahead });
         Ok(())

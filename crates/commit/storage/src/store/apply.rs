@@ -26,6 +26,8 @@ pub enum Progress {
 pub struct PendingEpoch {
     pub epoch: Epoch,
     pub changes: Changes,
+    /// If this is not zero, the changes are only an outline, which can be foreseen but not applied.
+    pub omitted_bytes: u64,
     /// What has yet to go to the row log, then to the change log, and then to the rows.
     to_row_log: Changes,
     to_change_log: Changes,
@@ -36,7 +38,28 @@ pub struct PendingEpoch {
 impl PendingEpoch {
     pub fn new(epoch: Epoch, changes: Changes) -> PendingEpoch {
         let [to_row_log, to_change_log, to_write] = [&changes; 3].map(Changes::clone);
-        PendingEpoch { epoch, changes, to_row_log, to_change_log, to_write: smallvec![to_write] }
+        let omitted_bytes = changes.omitted_bytes();
+        PendingEpoch {
+            epoch,
+            changes,
+            omitted_bytes,
+            to_row_log,
+            to_change_log,
+            to_write: smallvec![to_write],
+        }
+    }
+
+    /// Replaces an outline with the `whole` changes. The keys that have been written ahead stay left out.
+    pub fn complete(&mut self, whole: Changes) {
+        let keys_of = |part: &Changes| {
+            let last = Key::from(part.iter().last().expect("no part is empty").key);
+            KeyRange { start: part.key_at(0).into(), end: last.successor() }
+        };
+        let mut slice = whole.slicer();
+        let mut to_write: SmallVec<_> =
+            self.to_write.iter().rev().map(|part| slice(&keys_of(part))).collect();
+        to_write.reverse();
+        *self = PendingEpoch { to_write, ..PendingEpoch::new(self.epoch, whole.clone()) };
     }
 }
 

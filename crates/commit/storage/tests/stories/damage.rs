@@ -117,8 +117,12 @@ fn a_row_log_is_kept_until_a_peer_has_read_its_own() {
     let (end, started, mut changes) = (world.epoch, std::time::Instant::now(), 0);
     while from.epoch <= end {
         assert!(started.elapsed().as_secs() < 60, "the log has a hole at {from:?}");
-        let question =
-            ReadLog { keys: KeySet::from_iter([KeyRange::all()]), tables: Tables::All, from: from.clone() };
+        let question = ReadLog {
+            keys: KeySet::from_iter([KeyRange::all()]),
+            tables: Tables::All,
+            from: from.clone(),
+            wants_old_rows: true,
+        };
         let Some(Finding::RowLog(page)) = world.probe(1, end, Question::RowLog(question)) else { continue };
         assert!(page.lost.is_empty(), "the log is lost at {from:?}");
         if page.awaited.is_empty() && !page.keys.is_empty() {

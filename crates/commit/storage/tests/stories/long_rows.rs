@@ -24,7 +24,7 @@ fn the_rows_that_a_deletion_finds_are_logged_in_bounded_parts_and_all_of_them() 
     let (mut from, mut logged) = (LogPosition::start_of(epoch), 0);
     while from.epoch == epoch {
         let keys = KeySet::from_iter([KeyRange::all()]);
-        let question = Question::RowLog(ReadLog { keys, tables: Tables::All, from });
+        let question = Question::RowLog(ReadLog { keys, tables: Tables::All, from, wants_old_rows: true });
         world.send(
             0,
             Probe { id: 0, era: Default::default(), timeline: Default::default(), snapshot: epoch, question },

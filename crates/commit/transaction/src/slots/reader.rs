@@ -3,7 +3,7 @@
 //! Invariant: the cursors' keys divide the query's among them, and each cursor has fetched every change to its keys
 //! before its position. So an epoch is whole once every cursor has passed it.
 //!
-//! Only the cursors that are furthest behind fetch, so the reader holds about a page for each node, besides the
+//! A cursor fetches once the reader has got to its last page, so the reader holds about two pages for each node, besides the
 //! epoch that it is putting together. An epoch may be larger than memory, so its caller may say
 //! [how to gather](Gather) it. A reader that is not called costs nobody anything.
 
@@ -72,6 +72,23 @@ pub trait Gather {
     fn finish(&mut self) {}
 }
 
+/// Takes the parts of one epoch as storage has logged them. It may leave it to another thread to [`resolve`] them.
+pub trait GatherParts {
+    fn add_part(&mut self, part: Changes);
+
+    fn end_epoch(&mut self) {}
+}
+
+impl<G: Gather> GatherParts for G {
+    fn add_part(&mut self, part: Changes) {
+        resolve(&part, self);
+    }
+
+    fn end_epoch(&mut self) {
+        self.finish();
+    }
+}
+
 /// All in memory, in the order of their keys, and for one key in the order of commits.
 impl Gather for Vec<RowChange> {
     type Row = Bytes;
@@ -92,6 +109,8 @@ impl Gather for Vec<RowChange> {
 struct Cursor {
     keys: KeySet,
     next: LogPosition,
+    /// The epoch in which its last page began.
+    fetched_from: Epoch,
     /// The nodes that have no log of these keys at this position.
     lacking: BTreeSet<NodeId>,
 }
@@ -106,13 +125,14 @@ struct Failures {
 pub struct LogReader<G = Vec<RowChange>> {
     database: Database,
     tables: Tables,
+    wants_old_rows: bool,
     yielded: Epoch,
     cursors: Vec<Cursor>,
     /// What has come of the epochs after `yielded`.
     fetched: BTreeMap<Epoch, G>,
     failures: BTreeMap<NodeId, Failures>,
     /// A node has said that this epoch is further back than its log may reach.
-    overrun_at: Option<Epoch>,
+    overrun_through: Option<Epoch>,
     /// The version of the topology under which the nodes said what they lack.
     topology_version: u64,
 }
@@ -124,11 +144,12 @@ impl Database {
         LogReader {
             database: self.clone(),
             tables: query.tables,
+            wants_old_rows: true,
             yielded: after,
-            cursors: vec![Cursor { keys, next, lacking: BTreeSet::new() }],
+            cursors: vec![Cursor { keys, next, fetched_from: after, lacking: BTreeSet::new() }],
             fetched: BTreeMap::new(),
             failures: BTreeMap::new(),
-            overrun_at: None,
+            overrun_through: None,
             topology_version: 0,
         }
     }
@@ -142,7 +163,12 @@ impl LogReader {
     }
 }
 
-impl<G: Gather> LogReader<G> {
+impl<G: GatherParts> LogReader<G> {
+    /// Spares storage the sending of rows that were replaced or deleted. A change's `before` then means nothing.
+    pub fn without_old_rows(self) -> LogReader<G> {
+        LogReader { wants_old_rows: false, ..self }
+    }
+
     /// The epoch at which the last batch ended.
     pub fn position(&self) -> Epoch {
         self.yielded
@@ -166,7 +192,7 @@ impl<G: Gather> LogReader<G> {
         }
         self.yielded = self.whole_through().min(through).max(self.yielded);
         let mut epochs: Vec<_> = self.fetched.extract_if(..=self.yielded, |_, _| true).collect();
-        epochs.iter_mut().for_each(|(_, changes)| changes.finish());
+        epochs.iter_mut().for_each(|(_, changes)| changes.end_epoch());
         Ok(LogBatch { through: self.yielded, epochs })
     }
 
@@ -174,7 +200,8 @@ impl<G: Gather> LogReader<G> {
         Epoch(self.cursors.iter().map(|cursor| cursor.next.epoch.0 - 1).min().expect("there is a cursor"))
     }
 
-    /// Asks for a page for each cursor that holds up the next epoch. Returns whether every node answered.
+    /// Asks for a page for each cursor that holds up the next epoch, or soon will. Pages end at different epochs, so
+    /// only one node would otherwise be asked in each round trip. Returns whether every node answered.
     async fn fetch(&mut self, through: Epoch, begin: &impl Fn(Epoch) -> G) -> Result<bool> {
         let topology = self.database.topology();
         // A node that is given a range fetches its log, and the others may then leave.
@@ -183,14 +210,24 @@ impl<G: Gather> LogReader<G> {
         }
         let mut questions = Vec::new();
         let is_behind = |cursor: &Cursor| cursor.next.epoch == self.yielded.next();
-        for (index, cursor) in self.cursors.iter().enumerate().filter(|(_, cursor)| is_behind(cursor)) {
+        let is_due = |cursor: &Cursor| {
+            is_behind(cursor)
+                || cursor.fetched_from <= self.yielded
+                    && cursor.next.epoch <= through
+                    && cursor.lacking.is_empty()
+        };
+        for (index, cursor) in self.cursors.iter().enumerate().filter(|(_, cursor)| is_due(cursor)) {
             questions
                 .extend(self.assign(cursor, &topology)?.into_iter().map(|(node, keys)| (index, node, keys)));
         }
         let answers = questions.iter().map(|(index, node, keys)| {
             let from = self.cursors[*index].next.clone();
-            let question =
-                Question::RowLog(ReadLog { keys: keys.clone(), tables: self.tables.clone(), from });
+            let question = Question::RowLog(ReadLog {
+                keys: keys.clone(),
+                tables: self.tables.clone(),
+                from,
+                wants_old_rows: self.wants_old_rows,
+            });
             let timeout = PAGE_TIMEOUT.after_tries(self.failures_of(*node));
             self.database.probe(*node, through, question, timeout)
         });
@@ -229,7 +266,7 @@ impl<G: Gather> LogReader<G> {
             // A silent node is not removed while a slot may need it. So to wait for it could last for ever, and
             // beyond the log's bounds nothing is promised.
             let is_given_up = |node: &NodeId| {
-                self.overrun_at == Some(cursor.next.epoch)
+                self.overrun_through >= Some(cursor.next.epoch)
                     && self.failures_of(*node) > 0
                     && topology.nodes[node].draining
             };
@@ -261,15 +298,20 @@ impl<G: Gather> LogReader<G> {
     ) {
         let cursor = &mut self.cursors[index];
         if page.is_overrun {
-            self.overrun_at = Some(cursor.next.epoch);
+            self.overrun_through = self.overrun_through.max(Some(cursor.next.epoch));
         }
         cursor.keys = cursor.keys.without(asked);
         let lacking = cursor.lacking.iter().copied().chain([node]).collect();
-        let refused = Cursor { keys: asked.without(&page.keys), next: cursor.next.clone(), lacking };
-        self.cursors.extend([refused, Cursor { keys: page.keys, next: page.rest, lacking: BTreeSet::new() }]);
+        let fetched_from = cursor.next.epoch;
+        let refused =
+            Cursor { keys: asked.without(&page.keys), next: cursor.next.clone(), fetched_from, lacking };
+        self.cursors.extend([
+            refused,
+            Cursor { keys: page.keys, next: page.rest, fetched_from, lacking: BTreeSet::new() },
+        ]);
         for (epoch, changes) in page.changes {
             assert!(epoch > self.yielded, "{node} sent changes of {epoch}, after {} was whole", self.yielded);
-            resolve(&changes, self.fetched.entry(epoch).or_insert_with(|| begin(epoch)));
+            self.fetched.entry(epoch).or_insert_with(|| begin(epoch)).add_part(changes);
         }
     }
 
@@ -287,7 +329,7 @@ impl<G: Gather> LogReader<G> {
 }
 
 /// Works out every version of the rows in a part of one epoch, from the rows that it found.
-fn resolve<G: Gather>(part: &Changes, resolved: &mut G) {
+pub fn resolve<G: Gather>(part: &Changes, resolved: &mut G) {
     let changes: Vec<Change> = part.iter().collect();
     for of_key in changes.chunk_by(|left, right| left.key == right.key) {
         let (mut row, mut kept): (Option<Bytes>, Option<G::Row>) = (None, None);
