@@ -3,14 +3,18 @@
 //! Invariant: the cluster is told to let go of a change only once a segment holds it. The archive alone says where to
 //! resume, so this may be killed at any moment, and started again on any machine.
 
+mod parts;
+
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
-use crate::format::{Beginning, Change, Mark, Piece, change_bytes};
+use crate::format::{Beginning, Mark, Piece, Slices};
 use crate::standby::set_standing;
 use crate::take::{drop_slot, mark, slot_prefix};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use protocol::{Epoch, KeyRange, Node, Standing, TableId};
+use futures_util::{Stream, StreamExt, stream};
+use parts::{EpochParts, Overflow, Parts};
+use protocol::{Epoch, KeyRange, Node, Standing};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -18,16 +22,16 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
-use transaction::{Arrival, Database, Error, Gather, LogBatch, LogQuery, LogReader, RowChange, Tables};
+use tokio::sync::mpsc::{self, Sender};
+use tokio::task::spawn_blocking;
+use transaction::{Database, Error, LogBatch, LogQuery, LogReader, Tables};
 
 /// How finely a restore can tell times apart.
 const MARK_INTERVAL: Duration = Duration::from_millis(10);
 /// Marks that wait for their segment, which is a few hours' worth. Beyond that no more are taken.
 const MOST_MARKS: usize = 1_000_000;
 /// A segment ends early at this size.
-const SEGMENT_BYTES: usize = 64 << 20;
-/// An epoch may be of any size, so its changes are stored in pieces of this one as they come.
-const PIECE_BYTES: usize = 16 << 20;
+const SEGMENT_BYTES: usize = 256 << 20;
 /// Advancing a slot changes the topology, which every node hears of.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -52,7 +56,7 @@ pub fn follow(
         let end = tokio::select! {
             never = follower.keep_time() => match never {},
             error = interruption => return Err(error),
-            end = follower.copy_stream(interval) => end?,
+            end = follower.copy_stream(interval, cluster.threads) => end?,
         };
         set_standing(database, Standing::Sealed).await.map(|()| end)
     });
@@ -81,49 +85,19 @@ pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
     })
 }
 
-/// Changes that are to be stored as pieces, each lot being of one epoch.
-type Outbox = RefCell<Vec<(Epoch, Vec<Change>)>>;
-
-/// The last changes of one epoch. A backup has no use for the rows that were deleted or replaced.
-struct Gathered<'a> {
-    epoch: Epoch,
-    changes: Vec<Change>,
-    bytes: usize,
-    outbox: &'a Outbox,
+/// The changes of one file of the archive, on their way there.
+struct Lot {
+    parts: Parts,
+    /// If the file is a segment and not a piece, the epoch that it ends with.
+    ends_segment: Option<Epoch>,
 }
 
-impl Gather for Gathered<'_> {
-    type Row = Bytes;
-
-    fn keep(&mut self, Arrival { row, is_old, .. }: Arrival) -> Bytes {
-        if is_old { Bytes::new() } else { Bytes::copy_from_slice(&row) }
-    }
-
-    fn add(&mut self, RowChange { key, after, .. }: RowChange) {
-        if matches!(key.table(), Some(TableId::CHANGE_LISTS | TableId::PLACES)) {
-            return;
-        }
-        let change = (self.epoch, key, after);
-        self.bytes += change_bytes(&change);
-        self.changes.push(change);
-        if self.bytes >= PIECE_BYTES {
-            self.finish();
-            self.outbox.borrow_mut().push((self.epoch, std::mem::take(&mut self.changes)));
-            self.bytes = 0;
-        }
-    }
-
-    fn finish(&mut self) {
-        self.changes.sort_by(|left, right| left.1.cmp(&right.1));
-    }
-}
-
-/// Reads the log, and stores the pieces of large epochs on the way.
-struct Reader<'a> {
-    log: LogReader<Gathered<'a>>,
-    outbox: &'a Outbox,
-    /// Those of the epochs that are in no segment yet.
-    pieces: BTreeMap<Epoch, Vec<Piece>>,
+/// What has become of a [`Lot`].
+enum Packed {
+    /// It is stored, and begins in this epoch.
+    Piece(Epoch, Piece),
+    /// It can be stored once all before it is, and ends with this epoch.
+    Segment(Epoch, Slices),
 }
 
 struct Follower<'a> {
@@ -152,78 +126,115 @@ impl Follower<'_> {
         }
     }
 
-    /// Returns once the archive is sealed, with its last epoch.
-    async fn copy_stream(&self, interval: Duration) -> Result<Epoch> {
-        let database = self.database;
-        let mut stored = match self.store.segments(self.beginning).await?.last() {
+    /// Returns once the archive is sealed, with its last epoch. Reading, packing and storing go on side by side, and
+    /// the reading waits while `threads` lots are under way.
+    async fn copy_stream(&self, interval: Duration, threads: usize) -> Result<Epoch> {
+        let stored = match self.store.segments(self.beginning).await?.last() {
             Some(last) => self.store.read_segment(last, 0..0).await?.0.through,
             None => self.beginning.epoch(),
         };
-        let outbox = &Outbox::default();
-        let log = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, stored);
-        let mut reader = Reader { log, outbox, pieces: BTreeMap::new() };
-        let mut advance_at = database.now();
+        self.advance_slot(stored).await?;
+        let (sender, mut receiver) = mpsc::channel(1);
+        let lots = stream::poll_fn(|task| receiver.poll_recv(task));
+        tokio::select! {
+            Err(error) = self.read_log(stored, interval, sender) => Err(error),
+            end = self.store_segments(stored, lots.map(|lot| self.pack(lot)).buffered(threads)) => end,
+        }
+    }
+
+    async fn read_log(&self, after: Epoch, interval: Duration, lots: Sender<Lot>) -> Result<Infallible> {
+        let (database, overflow) = (self.database, &Overflow::default());
+        let query = LogQuery { keys: KeyRange::all(), tables: Tables::All };
+        let mut log = database.read_log(query, after).without_old_rows();
         loop {
-            if database.now() >= advance_at {
-                self.advance_slot(stored).await?;
-                advance_at = database.now() + ADVANCE_INTERVAL;
-            }
-            let began = database.now();
-            let goal = self.marks.borrow().back().map_or(stored, |mark| mark.epoch);
-            let (mut through, mut pieces, mut changes, mut bytes) = (stored, Vec::new(), Vec::new(), 0);
-            while through < goal && bytes < SEGMENT_BYTES {
-                let batch = self.next_batch(&mut reader, goal).await?;
-                through = batch.through;
-                for (epoch, last) in batch.epochs {
-                    if let Some(first) = reader.pieces.remove(&epoch) {
-                        // The earlier epochs must come before them.
-                        pieces
-                            .push(self.store.put_piece(self.beginning, std::mem::take(&mut changes)).await?);
-                        bytes += first.len() * PIECE_BYTES;
-                        pieces.extend(first);
+            let (began, after) = (database.now(), log.position());
+            let goal = self.marks.borrow().back().map_or(after, |mark| mark.epoch);
+            let (mut parts, mut segment_bytes) = (Parts::default(), 0);
+            while log.position() < goal && segment_bytes < SEGMENT_BYTES {
+                for (_, epoch) in self.next_batch(&mut log, goal, overflow, &lots).await?.epochs {
+                    // The earlier epochs must come before the pieces of one that has overflowed.
+                    if parts.is_full() || epoch.has_overflowed() && parts.first_epoch().is_some() {
+                        lots.send(Lot { parts: std::mem::take(&mut parts), ends_segment: None }).await?;
                     }
-                    changes.extend(last.changes);
-                    bytes += last.bytes;
+                    segment_bytes += epoch.all_bytes;
+                    parts.append(epoch.last_parts);
                 }
             }
-            if through > stored {
-                let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
-                let marks = self.marks.borrow_mut().drain(..count).collect();
-                self.store.raise_format(database.topology().cluster_version.format());
-                let is_new =
-                    self.store.put_segment(self.beginning, stored..through, marks, pieces, changes).await?;
-                if !is_new {
-                    let (end, is_sealed) = self.store.end(self.beginning).await?;
-                    ensure!(is_sealed, Rival);
-                    return Ok(end);
-                }
-                stored = through;
+            if log.position() > after {
+                lots.send(Lot { parts, ends_segment: Some(log.position()) }).await?;
             }
-            if through >= goal {
+            if log.position() >= goal {
                 database.sleep(interval.saturating_sub(database.now() - began).max(MARK_INTERVAL)).await;
             }
         }
     }
 
-    /// The reading stops while a piece is stored, so a slow store does not let them pile up.
-    async fn next_batch<'a>(&self, reader: &mut Reader<'a>, goal: Epoch) -> Result<LogBatch<Gathered<'a>>> {
-        let Reader { log, outbox, pieces } = reader;
-        let begin = |epoch| Gathered { epoch, changes: Vec::new(), bytes: 0, outbox };
+    /// The reading stops whenever a large epoch overflows, so a slow store does not let its pieces pile up.
+    async fn next_batch<'a>(
+        &self,
+        log: &mut LogReader<EpochParts<'a>>,
+        goal: Epoch,
+        overflow: &'a Overflow,
+        lots: &Sender<Lot>,
+    ) -> Result<LogBatch<EpochParts<'a>>> {
+        let begin = |epoch| EpochParts::new(epoch, overflow);
         loop {
             let batch = {
                 let mut next = pin!(persist(self.database, async || log.next_into(goal, begin).await));
                 let until_piece = poll_fn(|task| match next.as_mut().poll(task) {
-                    Poll::Pending if !outbox.borrow().is_empty() => Poll::Ready(None),
+                    Poll::Pending if !overflow.borrow().is_empty() => Poll::Ready(None),
                     polled => polled.map(Some),
                 });
                 until_piece.await
             };
-            for (epoch, changes) in outbox.take() {
-                let piece = self.store.put_piece(self.beginning, changes).await?;
-                pieces.entry(epoch).or_default().push(piece);
+            for parts in overflow.take() {
+                lots.send(Lot { parts, ends_segment: None }).await?;
             }
             if let Some(batch) = batch {
                 return batch;
+            }
+        }
+    }
+
+    async fn pack(&self, Lot { parts, ends_segment }: Lot) -> Result<Packed> {
+        let first = parts.first_epoch().unwrap_or_default();
+        let slices = spawn_blocking(|| Slices::pack(parts.into_changes())).await?;
+        Ok(match ends_segment {
+            Some(through) => Packed::Segment(through, slices),
+            None => Packed::Piece(first, self.store.put_piece(self.beginning, slices).await?),
+        })
+    }
+
+    async fn store_segments(
+        &self,
+        mut stored: Epoch,
+        files: impl Stream<Item = Result<Packed>>,
+    ) -> Result<Epoch> {
+        let (database, mut files) = (self.database, pin!(files));
+        // A large epoch's pieces may come before the end of an earlier segment.
+        let mut pieces = BTreeMap::<Epoch, Vec<Piece>>::new();
+        let mut advance_at = database.now() + ADVANCE_INTERVAL;
+        loop {
+            let (through, slices) = match files.next().await.context("the log is no longer read")?? {
+                Packed::Segment(through, slices) => (through, slices),
+                Packed::Piece(first, piece) => {
+                    pieces.entry(first).or_default().push(piece);
+                    continue;
+                }
+            };
+            let own = pieces.extract_if(..=through, |_, _| true).flat_map(|(_, pieces)| pieces).collect();
+            let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
+            let marks = self.marks.borrow_mut().drain(..count).collect();
+            self.store.raise_format(database.topology().cluster_version.format());
+            if !self.store.put_segment(self.beginning, stored..through, marks, own, slices).await? {
+                let (end, is_sealed) = self.store.end(self.beginning).await?;
+                ensure!(is_sealed, Rival);
+                return Ok(end);
+            }
+            stored = through;
+            if database.now() >= advance_at {
+                self.advance_slot(stored).await?;
+                advance_at = database.now() + ADVANCE_INTERVAL;
             }
         }
     }

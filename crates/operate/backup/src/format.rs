@@ -141,6 +141,29 @@ pub(crate) struct Piece {
     change_bytes: u64,
 }
 
+/// The changes of a segment or a piece, compressed by bucket.
+pub(crate) struct Slices {
+    /// The length and the checksum of each.
+    extents: Vec<(u64, u64)>,
+    body: Vec<u8>,
+    change_bytes: u64,
+}
+
+impl Slices {
+    /// The `changes` are in commit order.
+    pub fn pack(changes: Vec<Change>) -> Slices {
+        let change_bytes = changes.iter().map(change_bytes).sum::<usize>() as u64;
+        let (mut by_position, mut extents, mut body) = (vec![Vec::new(); BUCKETS], Vec::new(), Vec::new());
+        changes.into_iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
+        for changes in by_position {
+            let slice = if changes.is_empty() { Vec::new() } else { pack(&changes) };
+            extents.push((slice.len() as u64, xxh3_64(&slice)));
+            body.extend(slice);
+        }
+        Slices { extents, body, change_bytes }
+    }
+}
+
 impl Head {
     pub fn is_seal(&self) -> bool {
         self.after == self.through
@@ -154,17 +177,9 @@ impl Head {
         unpack(bytes).or_else(|_| unpack(bytes).map(|(head, pieces)| Head { pieces, ..head }))
     }
 
-    /// The file that has this head and `changes`, which are in commit order.
-    fn file_with(mut self, changes: Vec<Change>) -> Vec<u8> {
-        let (mut by_position, mut body) = (vec![Vec::new(); BUCKETS], Vec::new());
-        changes.into_iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
-        for changes in by_position {
-            self.change_bytes += changes.iter().map(change_bytes).sum::<usize>() as u64;
-            let slice = if changes.is_empty() { Vec::new() } else { pack(&changes) };
-            self.slices.push((slice.len() as u64, xxh3_64(&slice)));
-            body.extend(slice);
-        }
-        let head = self.pack();
+    /// The file that has this head and these slices.
+    fn file_with(self, Slices { extents, body, change_bytes }: Slices) -> Vec<u8> {
+        let head = Head { slices: extents, change_bytes: self.change_bytes + change_bytes, ..self }.pack();
         [&(head.len() as u64).to_le_bytes()[..], &xxh3_64(&head).to_le_bytes(), &head, &body].concat()
     }
 }
@@ -365,8 +380,8 @@ impl Store<'_> {
     }
 
     /// It counts only once a segment names it. No two different ones have the same name, whichever run writes them.
-    pub(crate) async fn put_piece(&self, beginning: &Beginning, changes: Vec<Change>) -> Result<Piece> {
-        let change_bytes = changes.iter().map(change_bytes).sum::<usize>() as u64;
+    pub(crate) async fn put_piece(&self, beginning: &Beginning, changes: Slices) -> Result<Piece> {
+        let change_bytes = changes.change_bytes;
         let bytes = Head::default().file_with(changes);
         let name = format!("{}.pieces/{:032x}", beginning.epoch().0, xxh3_128(&bytes));
         let file = Segment { name, bytes: bytes.len() as u64 };
@@ -380,7 +395,7 @@ impl Store<'_> {
         Range { start: after, end: through }: Range<Epoch>,
         marks: Vec<Mark>,
         pieces: Vec<Piece>,
-        changes: Vec<Change>,
+        changes: Slices,
     ) -> Result<bool> {
         let change_bytes = pieces.iter().map(|piece| piece.change_bytes).sum();
         let pieces = pieces.into_iter().map(|piece| piece.file).collect();
@@ -425,7 +440,11 @@ impl Store<'_> {
     pub(crate) async fn put_seal(&self, beginning: &Beginning) -> Result<Epoch> {
         loop {
             let (end, is_sealed) = self.end(beginning).await?;
-            if is_sealed || self.put_segment(beginning, end..end, Vec::new(), Vec::new(), Vec::new()).await? {
+            if is_sealed
+                || self
+                    .put_segment(beginning, end..end, Vec::new(), Vec::new(), Slices::pack(Vec::new()))
+                    .await?
+            {
                 return Ok(end);
             }
         }

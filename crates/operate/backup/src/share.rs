@@ -25,6 +25,10 @@ pub(crate) fn position_of(bucket: u8) -> usize {
 impl Share {
     pub const ALL: Share = Share { index: 0, count: 1 };
 
+    pub(crate) fn all_of(count: usize) -> impl Iterator<Item = Share> {
+        (0..count).map(move |index| Share { index, count })
+    }
+
     /// The first part chooses the snapshot.
     pub fn is_first(self) -> bool {
         self.index == 0

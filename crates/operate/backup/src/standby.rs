@@ -6,6 +6,7 @@
 //! taking commits when its backup meets that seal.
 
 mod applier;
+mod writes;
 
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
@@ -61,7 +62,7 @@ pub fn stand_by(
         let store = archive.open()?;
         let outcome = tokio::select! {
             error = interruption => Err(error),
-            outcome = keep_up(database, &store, beginning, marker) => outcome,
+            outcome = keep_up(database, &store, beginning, marker, cluster.threads) => outcome,
         };
         match outcome {
             Err(error) if error.is::<Deposed>() && store.end(beginning).await?.1 => Ok(()),
@@ -104,6 +105,7 @@ async fn keep_up(
     store: &Store<'_>,
     beginning: &Beginning,
     marker: Marker,
+    threads: usize,
 ) -> Result<()> {
     // A command that is started again and again must not keep deposing the promotion.
     if store.end(beginning).await?.1 {
@@ -111,7 +113,7 @@ async fn keep_up(
     }
     let (mut applier, mut idle_since) = (take_over(database, marker).await?, database.now());
     loop {
-        match applier.apply_next(store, beginning).await? {
+        match applier.apply_next(store, beginning, threads).await? {
             Next::Seal => return Ok(()),
             Next::Segment(None) => {}
             Next::Segment(Some(mark)) => show_time(database, mark.asked).await?,
@@ -164,7 +166,7 @@ pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<O
         let open = async || {
             let mut applier = take_over(database, marker).await?;
             // In a drill, the last applier may have begun a segment beyond the end.
-            while matches!(applier.apply_next(&store, beginning).await?, Next::Segment(_))
+            while matches!(applier.apply_next(&store, beginning, cluster.threads).await?, Next::Segment(_))
                 && applier.epoch() < end
             {}
             let epoch = applier.epoch();

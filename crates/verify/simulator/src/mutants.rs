@@ -25,6 +25,8 @@ pub struct Mutant {
     pub name: &'static str,
     /// The scenario that should catch it.
     pub scenario: Scenario,
+    /// Or else the crate whose own tests should, because no scenario runs that code or judges that rule.
+    pub tested_by: Option<&'static str>,
     /// Each is a file under `crates/`, some text in it, and what replaces that text.
     edits: Vec<(&'static str, &'static str, &'static str)>,
 }
@@ -44,6 +46,7 @@ impl Mutant {
                 ("" | "#", _) => {}
                 ("*", _) => mutants.push(Mutant { name: rest, ..Mutant::default() }),
                 ("under", Some(mutant)) => mutant.scenario = Scenario::from_str(rest, false).expect(line),
+                ("by", Some(mutant)) => mutant.tested_by = Some(rest),
                 ("in", _) => file = rest,
                 ("-", _) => text = rest,
                 ("+", Some(mutant)) => mutant.edits.push((file, text, rest)),

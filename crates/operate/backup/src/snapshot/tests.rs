@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::format::Beginning;
+use crate::format::Slices;
 use crate::take::keys_of;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -46,7 +47,9 @@ fn append(
     changes: Vec<Change>,
 ) -> bool {
     let epochs = Epoch(epochs.start)..Epoch(epochs.end);
-    let put = async { archive.open()?.put_segment(beginning, epochs, marks, Vec::new(), changes).await };
+    let put = async {
+        archive.open()?.put_segment(beginning, epochs, marks, Vec::new(), Slices::pack(changes)).await
+    };
     runtime::block_on(put).unwrap()
 }
 
@@ -221,10 +224,12 @@ fn the_pieces_of_a_segment_come_before_its_own_changes_and_none_may_be_missing()
         let store = archive.open().unwrap();
         let mut pieces = Vec::new();
         for changes in [vec![put(101, "a", "1"), put(101, "b", "1")], vec![put(102, "a", "2")]] {
-            pieces.push(store.put_piece(&beginning, changes).await.unwrap());
+            pieces.push(store.put_piece(&beginning, Slices::pack(changes)).await.unwrap());
         }
         let (epochs, changes) = (Epoch(100)..Epoch(102), vec![put(102, "b", "2")]);
-        assert!(store.put_segment(&beginning, epochs, Vec::new(), pieces, changes).await.unwrap());
+        assert!(
+            store.put_segment(&beginning, epochs, Vec::new(), pieces, Slices::pack(changes)).await.unwrap()
+        );
     });
     for (epoch, row) in [(101, "1"), (102, "2")] {
         let (snapshot, mut found) =

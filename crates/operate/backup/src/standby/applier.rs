@@ -6,20 +6,25 @@
 //! Invariant: every transaction requires that row to be as its applier left it. So no commit of an earlier step, or of an
 //! earlier applier, can come late. A new applier repeats the unfinished segment from its start, which ends the same.
 
+use super::writes::{Run, Writes};
+use crate::Share;
 use crate::archive::Store;
 use crate::cluster::persist;
-use crate::format::{Beginning, Mark, changes_in};
-use crate::restore::{Marker, REQUIRED, RUN_BYTES, numbers_in, remove_marker, row_of};
-use crate::snapshot::Folded;
+use crate::format::{Beginning, Mark};
+use crate::restore::{Marker, REQUIRED, numbers_in, remove_marker, row_of};
 use anyhow::{Result, ensure};
-use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use protocol::{AttemptId, BUCKETS, Change, Epoch, Key, Operation, TableId};
+use protocol::{BUCKETS, Epoch, Key, Node, TableId};
+use tokio::task::spawn_blocking;
 use transaction::{Database, Isolation, Transaction};
 
+/// A cluster with many journals gets two for each.
 const COMMITS_AT_ONCE: usize = 8;
-/// A checker judges each deletion, so one counts toward a transaction's size as a row of this length.
-const DELETION_BYTES: usize = 256;
+/// How many of a segment's files are folded into one step, which bounds the memory.
+const FILES_AT_ONCE: usize = 4;
+/// Fewer changes are not worth a thread.
+const LEAST_SHARE_BYTES: usize = 4 << 20;
 
 /// The row at [`progress_key`].
 #[derive(Clone, Copy, PartialEq)]
@@ -83,75 +88,56 @@ impl<'a> Applier<'a> {
         self.progress.epoch
     }
 
-    pub async fn apply_next(&mut self, store: &Store<'_>, beginning: &Beginning) -> Result<Next> {
+    /// Up to `threads` prepare the transactions, each for some of the buckets.
+    pub async fn apply_next(
+        &mut self,
+        store: &Store<'_>,
+        beginning: &Beginning,
+        threads: usize,
+    ) -> Result<Next> {
         let Some(segment) = store.segment_after(beginning, self.epoch()).await? else {
             return Ok(Next::Nothing);
         };
-        let (head, slices) = store.read_segment(&segment, 0..BUCKETS).await?;
+        let (head, _) = store.read_segment(&segment, 0..0).await?;
         ensure!(head.after == self.epoch(), store.damaged(&segment.name));
         if head.is_seal() {
             return Ok(Next::Seal);
         }
-        for piece in &head.pieces {
-            self.apply(fold(store.read_segment(piece, 0..BUCKETS).await?.1)?, self.epoch()).await?;
+        let shares = (head.change_bytes as usize / LEAST_SHARE_BYTES).clamp(1, threads.min(BUCKETS));
+        let is_small = head.change_bytes < LEAST_SHARE_BYTES as u64;
+        let files = Vec::from_iter(head.pieces.iter().chain([&segment]));
+        let mut groups = files.chunks(FILES_AT_ONCE).peekable();
+        while let Some(files) = groups.next() {
+            let prepare = async |share: Share| {
+                let read =
+                    try_join_all(files.iter().map(|it| store.read_segment(it, share.positions()))).await?;
+                let fold = || Writes::of_slices(read.into_iter().flat_map(|(_, slices)| slices));
+                if is_small { fold() } else { spawn_blocking(fold).await? }
+            };
+            let writes = try_join_all(Share::all_of(shares).map(prepare)).await?;
+            self.apply(&writes, if groups.peek().is_none() { head.through } else { self.epoch() }).await?;
         }
-        self.apply(fold(slices)?, head.through).await?;
         Ok(Next::Segment(head.marks.last().copied()))
     }
 
-    /// Afterwards the cluster has all through `epoch`.
-    async fn apply(&mut self, Folded { rows, emptied }: Folded, epoch: Epoch) -> Result<()> {
-        ensure!(
-            !rows.contains_key(&Key::unfinished_restore()),
-            "the backup's cluster is itself being restored"
-        );
-        if !emptied.is_empty() {
-            let deletions =
-                emptied.into_iter().filter_map(|(bucket, table)| Some((Key::to_empty(bucket, table?), None)));
-            self.step(deletions, self.epoch()).await?;
+    /// No two of `writes` are of the same bucket. Afterwards the cluster has all through `epoch`.
+    async fn apply(&mut self, writes: &[Writes], epoch: Epoch) -> Result<()> {
+        if writes.iter().any(|it| !it.emptyings.is_empty()) {
+            self.step(writes.iter().flat_map(|it| &it.emptyings), self.epoch()).await?;
         }
-        // The other keys are about the source's own transactions.
-        self.step(rows.into_iter().filter(|(key, _)| key.table() >= Some(TableId::FIRST_FOR_SQL)), epoch)
-            .await
+        self.step(writes.iter().flat_map(|it| &it.rows), epoch).await
     }
 
-    async fn step(
-        &mut self,
-        mut changes: impl Iterator<Item = (Key, Option<Bytes>)>,
-        epoch: Epoch,
-    ) -> Result<()> {
-        let runs = std::iter::from_fn(|| {
-            let (mut run, mut bytes) = (Vec::new(), 0);
-            while bytes < RUN_BYTES
-                && let Some((key, row)) = changes.next()
-            {
-                bytes += key.len() + row.as_ref().map_or(DELETION_BYTES, Bytes::len);
-                run.push((key, row));
-            }
-            (!run.is_empty()).then_some(run)
-        });
+    async fn step(&mut self, runs: impl Iterator<Item = &Run>, epoch: Epoch) -> Result<()> {
         stream::iter(runs)
-            .map(|run| self.write(run))
-            .buffer_unordered(COMMITS_AT_ONCE)
+            .map(|run| self.commit(Some(self.progress), |transaction| run.write(transaction)))
+            .buffer_unordered(COMMITS_AT_ONCE.max(2 * self.database.topology().journals.len()))
             .try_collect::<()>()
             .await?;
         let next = Progress { step: self.progress.step + 1, epoch, ..self.progress };
         self.commit(Some(next), |transaction| next.write(transaction)).await?;
         self.progress = next;
         Ok(())
-    }
-
-    async fn write(&self, run: Vec<(Key, Option<Bytes>)>) -> Result<()> {
-        // As in any restore, checkers need not see the rows.
-        let loads = run.iter().filter_map(|(key, row)| {
-            Some(Change { key, attempt: AttemptId::default(), operation: Operation::Load(row.as_ref()?) })
-        });
-        let (loads, deletions) = (loads.collect(), run.iter().filter(|(_, row)| row.is_none()));
-        let write = |transaction: &Transaction| {
-            transaction.load(&loads)?;
-            deletions.clone().try_for_each(|(key, _)| transaction.delete(key.clone()))
-        };
-        self.commit(Some(self.progress), write).await
     }
 
     /// Lets clients in. No segment may be unfinished, so the last call of [`Self::apply_next`] must have succeeded.
@@ -183,55 +169,5 @@ impl<'a> Applier<'a> {
     }
 }
 
-fn fold(slices: Vec<Bytes>) -> Result<Folded> {
-    let mut folded = Folded::default();
-    for slice in slices {
-        changes_in(&slice)?.into_iter().for_each(|change| folded.apply(change, None));
-    }
-    Ok(folded)
-}
-
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use transaction::Reading;
-
-    const MARKER: Marker = Marker { backup: 1, epoch: Epoch(5) };
-    const TABLE: TableId = TableId::FIRST_FOR_USERS;
-
-    fn key(name: &str) -> Key {
-        if name == "*" { Key::to_empty(0, TABLE) } else { Key::new(0, TABLE, name.as_bytes()) }
-    }
-
-    fn folded(changes: &[(&str, Option<&'static str>)]) -> Folded {
-        let mut folded = Folded::default();
-        changes
-            .iter()
-            .for_each(|(name, row)| folded.apply((Epoch(6), key(name), row.map(Bytes::from)), None));
-        folded
-    }
-
-    #[test]
-    fn a_deposed_applier_writes_nothing_and_its_successor_goes_on_from_the_last_whole_epoch() {
-        let mut cluster = simulator::Cluster::start();
-        let database = cluster.add_gateway();
-        cluster.block_on(async {
-            MARKER.close_cluster(&database).await.unwrap();
-            let mut first = Applier::take_over(&database, MARKER, 1).await.unwrap();
-            first.apply(folded(&[("a", Some("old")), ("b", Some("old"))]), Epoch(7)).await.unwrap();
-            let mut second = Applier::take_over(&database, MARKER, 2).await.unwrap();
-            assert_eq!(second.epoch(), Epoch(7));
-            second
-                .apply(folded(&[("c", Some("lost")), ("*", None), ("b", Some("new"))]), Epoch(9))
-                .await
-                .unwrap();
-            assert!(first.apply(folded(&[("a", Some("late"))]), Epoch(8)).await.unwrap_err().is::<Deposed>());
-            second.open_cluster().await.unwrap();
-            assert!(first.apply(folded(&[("b", None)]), Epoch(8)).await.unwrap_err().is::<Deposed>());
-            assert!(Applier::take_over(&database, MARKER, 3).await.is_err());
-            let rows =
-                database.begin(Isolation::Snapshot).get(&["a", "b", "c"].map(key), Reading::Untracked).await;
-            assert_eq!(rows.unwrap()[..], [None, Some("new".into()), None]);
-        });
-    }
-}
+mod tests;

@@ -39,9 +39,13 @@ fn main() -> Result<()> {
     mutants.retain(|mutant| names.is_empty() || names.iter().any(|name| mutant.name.contains(name)));
     let (mut missed, mut by_assertions) = (0, 0);
     for mutant in &mutants {
-        match hunt(mutant, &arguments) {
+        let catch = match mutant.tested_by {
+            Some(package) => test(mutant, package, &arguments.scratch),
+            None => hunt(mutant, &arguments),
+        };
+        match catch {
             Ok(Catch { seed, failure, place }) => {
-                by_assertions += usize::from(!place.starts_with("verify/"));
+                by_assertions += usize::from(mutant.tested_by.is_none() && !place.starts_with("verify/"));
                 println!("{:82} seed {seed:5}  {failure:30.30}  {place}", mutant.name);
             }
             Err(error) => {
@@ -92,6 +96,17 @@ fn hunt(mutant: &Mutant, arguments: &Arguments) -> Result<Catch> {
     let place = story.split_once("panicked at crates/").and_then(|(_, rest)| rest.lines().next());
     let place = place.unwrap_or("verify/").trim_end_matches(':').to_owned();
     Ok(Catch { seed, failure: failure.split(':').next().unwrap_or(failure).to_owned(), place })
+}
+
+/// Runs a crate's tests, which must pass without the mutant. They have no seed.
+fn test(mutant: &Mutant, package: &str, scratch: &Path) -> Result<Catch> {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args("test --tests --release --offline --target-dir target --package".split(' ')).arg(package);
+    run(cargo.current_dir(scratch))?;
+    let output = String::from_utf8(cargo.env(Mutant::VARIABLE, mutant.name).output()?.stdout)?;
+    let failed = output.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+    let place = failed.context("every test passes")?.to_owned();
+    Ok(Catch { seed: 0, failure: format!("a test of {package}"), place })
 }
 
 fn run(command: &mut Command) -> Result<()> {

@@ -1,0 +1,96 @@
+//! Keeps the row log as storage sent it, so that the thread which reads it does no work for each row.
+
+use crate::format::Change;
+use bytes::Bytes;
+use protocol::{Changes, Epoch, TableId};
+use std::cell::RefCell;
+use transaction::{Arrival, Gather, GatherParts, RowChange, resolve};
+
+/// An epoch may be of any size, and a segment too large for one thread. So changes are stored in pieces of this size.
+const PIECE_BYTES: usize = 8 << 20;
+
+/// Parts of epochs, in the order of those.
+#[derive(Default)]
+pub struct Parts {
+    parts: Vec<(Epoch, Changes)>,
+    bytes: usize,
+}
+
+impl Parts {
+    pub fn is_full(&self) -> bool {
+        self.bytes >= PIECE_BYTES
+    }
+
+    pub fn first_epoch(&self) -> Option<Epoch> {
+        self.parts.first().map(|(epoch, _)| *epoch)
+    }
+
+    pub fn append(&mut self, later: Parts) {
+        self.parts.extend(later.parts);
+        self.bytes += later.bytes;
+    }
+
+    /// By epoch, then by key, and then in commit order.
+    pub fn into_changes(self) -> Vec<Change> {
+        let mut rows = NewRows::default();
+        for (epoch, part) in self.parts {
+            rows.epoch = epoch;
+            resolve(&part, &mut rows);
+        }
+        rows.changes.sort_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
+        rows.changes
+    }
+}
+
+/// The first parts of large epochs, each lot being of one epoch.
+pub type Overflow = RefCell<Vec<Parts>>;
+
+/// Gathers one epoch, and hands on its beginning whenever that is enough for a piece.
+pub struct EpochParts<'a> {
+    epoch: Epoch,
+    pub last_parts: Parts,
+    pub all_bytes: usize,
+    overflow: &'a Overflow,
+}
+
+impl<'a> EpochParts<'a> {
+    pub fn new(epoch: Epoch, overflow: &'a Overflow) -> EpochParts<'a> {
+        EpochParts { epoch, last_parts: Parts::default(), all_bytes: 0, overflow }
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.all_bytes > self.last_parts.bytes
+    }
+}
+
+impl GatherParts for EpochParts<'_> {
+    fn add_part(&mut self, part: Changes) {
+        self.all_bytes += part.as_bytes().len();
+        self.last_parts.bytes += part.as_bytes().len();
+        self.last_parts.parts.push((self.epoch, part));
+        if self.last_parts.is_full() {
+            self.overflow.borrow_mut().push(std::mem::take(&mut self.last_parts));
+        }
+    }
+}
+
+/// A backup has no use for the rows that were deleted or replaced.
+#[derive(Default)]
+struct NewRows {
+    epoch: Epoch,
+    changes: Vec<Change>,
+}
+
+impl Gather for NewRows {
+    type Row = Bytes;
+
+    fn keep(&mut self, arrival: Arrival) -> Bytes {
+        arrival.row
+    }
+
+    fn add(&mut self, RowChange { key, after, .. }: RowChange) {
+        if !matches!(key.table(), Some(TableId::CHANGE_LISTS | TableId::PLACES)) {
+            self.changes.push((self.epoch, key, after));
+        }
+    }
+}
