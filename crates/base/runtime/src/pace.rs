@@ -4,7 +4,8 @@
 //! written to more often than that, and makes their packets fuller. It passes one and a half round trips only to keep the whole budget.
 //!
 //! The budget is a guess, and a fast network can take many times as much. So the gap is also held to a few of
-//! the network's own round trips: where those are short, hardly anything waits.
+//! the network's own round trips: where those are short, hardly anything waits. On such a network a long round trip
+//! only shows that a switch was late, so there the shortest counts, and not the mean.
 
 use crate::beat::Waits;
 use protocol::{Time, timing};
@@ -29,7 +30,11 @@ pub struct Pace {
     /// Since the review.
     pub sent: u32,
     pub received: u32,
-    pub round_trips: Waits,
+    round_trips: Waits,
+    /// The mean in the last period that had any.
+    round_trip: Option<Duration>,
+    /// The shortest of late, if it shows a fast network, and until when it counts.
+    fast_round_trip: Option<(Duration, Time)>,
     /// Up to the review.
     pub all_sent: u64,
     pub all_received: u64,
@@ -43,6 +48,13 @@ impl Pace {
         Pace { per_second, ..Pace::default() }
     }
 
+    pub fn note_round_trip(&mut self, time: Duration) {
+        self.round_trips.add(1, time.as_micros() as u64);
+        if time < self.fast_round_trip.map_or(LEAST_GAP, |(shortest, _)| shortest) {
+            self.fast_round_trip = Some((time, self.reviewed + timing::MAX_DELAY));
+        }
+    }
+
     pub fn review(&mut self, now: Time) {
         let elapsed = now - self.reviewed;
         if elapsed < REVIEW_INTERVAL {
@@ -51,7 +63,9 @@ impl Pace {
         let used = f64::from(self.sent + self.received) / f64::from(self.per_second) / elapsed.as_secs_f64();
         let Waits { count, micros } = std::mem::take(&mut self.round_trips);
         self.all_round_trips.add(count, micros);
-        let round_trip = micros.checked_div(count).map(Duration::from_micros);
+        self.round_trip = micros.checked_div(count).map(Duration::from_micros).or(self.round_trip);
+        self.fast_round_trip.take_if(|(_, until)| *until <= now);
+        let round_trip = self.fast_round_trip.map(|(shortest, _)| shortest).or(self.round_trip);
         let widest_gap =
             round_trip.map_or(WIDEST_GAP, |time| WIDEST_GAP.min(ROUND_TRIPS_IN_WIDEST_GAP * time));
         let free_gap = round_trip.unwrap_or_default().mul_f64(ROUND_TRIPS_IN_FREE_GAP).min(WIDEST_GAP);
@@ -92,7 +106,7 @@ mod tests {
             let mut pace = Pace::new(14_000);
             for _ in 0..50 {
                 pace.sent = packets_per_second * REVIEW_INTERVAL.as_millis() as u32 / 1000;
-                pace.round_trips = Waits { count: 1, micros: 2000 };
+                pace.note_round_trip(Duration::from_millis(2));
                 pace.review(pace.reviewed + REVIEW_INTERVAL);
             }
             assert_eq!(pace.gap, expected);
@@ -102,9 +116,19 @@ mod tests {
     #[test]
     fn a_fast_network_is_hardly_slowed_whatever_the_budget() {
         let mut pace = Pace::new(1);
-        assert_eq!(settle(&mut pace, 1000), WIDEST_GAP);
-        (pace.sent, pace.round_trips) = (1000, Waits { count: 10, micros: 500 });
-        pace.review(pace.reviewed + REVIEW_INTERVAL);
-        assert_eq!(pace.gap, Duration::from_micros(150));
+        [900, 50, 2000].into_iter().for_each(|micros| pace.note_round_trip(Duration::from_micros(micros)));
+        assert_eq!(settle(&mut pace, 1000), Duration::from_micros(150));
+    }
+
+    #[test]
+    fn the_gap_narrows_as_soon_as_the_round_trip_is_known_and_stays_so() {
+        for round_trip in [50, 400].map(Duration::from_micros) {
+            let mut pace = Pace::new(1);
+            assert_eq!(settle(&mut pace, 1000), WIDEST_GAP);
+            pace.sent = 1000;
+            pace.note_round_trip(round_trip);
+            pace.review(pace.reviewed + REVIEW_INTERVAL);
+            assert_eq!([pace.gap, settle(&mut pace, 1000)], [3 * round_trip; 2]);
+        }
     }
 }

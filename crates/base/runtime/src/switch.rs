@@ -462,8 +462,9 @@ impl Board {
                 line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP);
                 state.trunk_pace.received += 1;
             }
-            Cell::Clock(micros) => line.clock_offset_micros = Some(micros.wrapping_sub(now.micros)),
-            Cell::Echo(micros) => state.trunk_pace.round_trips.add(1, now.micros.saturating_sub(micros)),
+            // `now` may be from before the packet came, which would make the round trip seem shorter than it is.
+            Cell::Clock(micros) => line.clock_offset_micros = Some(micros.wrapping_sub(self.now().micros)),
+            Cell::Echo(micros) => state.trunk_pace.note_round_trip(self.now() - Time { micros }),
             Cell::Open(number, ..)
                 if number % 2 == line.last_number % 2 || line.circuits.contains_key(&number) =>
             {

@@ -69,11 +69,16 @@ impl Disk {
         platter.corrupt.extend(key.map(|key| (key, None)));
     }
 
-    /// Damages one key of a sound disk, in a file that has all the keys of `file`.
-    pub fn corrupt_key(&self, key: Key, file: KeyRange) {
+    /// Damages one key of a sound disk, in a file that has all the keys of `file`. Returns false if the key has never
+    /// been written here, since damage cannot lie in wait for a later flush.
+    pub fn corrupt_key(&self, key: Key, file: KeyRange) -> bool {
         let mut platter = self.lock();
+        if !platter.keys.contains_key(&key) {
+            return false;
+        }
         platter.corrupt.insert(key, None);
         platter.damaged_file = Some(file);
+        true
     }
 
     /// Has the engine find its damage soon, although nobody reads it.

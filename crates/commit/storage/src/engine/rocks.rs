@@ -135,6 +135,11 @@ impl Rocks {
         self
     }
 
+    /// Whether most of its rows are taken to be on the disk alone.
+    pub fn has_outgrown_memory(&self) -> bool {
+        self.is_large
+    }
+
     fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
         Rocks {
             database: None,

@@ -545,13 +545,15 @@ mod on_rocksdb {
         let directory = tempfile::tempdir().unwrap();
         let mut engine = Rocks::open(directory.path(), 1).unwrap();
         engine.put(&key(1), &row(1));
-        drop(engine.commit().unwrap());
-        assert!(!engine.is_congested().unwrap());
+        let unflushed = engine.commit().unwrap();
+        assert!(!engine.is_congested().unwrap() && !engine.has_outgrown_memory());
+        assert_eq!(unflushed.get_with(&key(1), Effort::Memory).unwrap(), Some(row(1)));
+        drop(unflushed);
         engine.start_flush().unwrap();
         while !engine.is_flushed().unwrap() {
             std::thread::yield_now();
         }
-        assert!(!engine.is_congested().unwrap());
+        assert!(!engine.is_congested().unwrap() && engine.has_outgrown_memory());
         let rows = engine.commit().unwrap();
         assert!(matches!(rows.get_with(&key(1), Effort::Memory), Err(Error::Slow(Delay::Disk))));
         assert_eq!(rows.get(&key(1)).unwrap(), Some(row(1)));

@@ -309,10 +309,11 @@ impl World {
         self.deliver_and_tick();
     }
 
-    /// Other threads take real time, which must not count as the world's.
-    fn await_disk_reads(&mut self) {
+    /// Other threads take real time, which must not count as the world's. They have until `deadline`.
+    fn await_disk_reads(&mut self, deadline: std::time::Instant) {
         let waits = |(name, count): &(String, u64)| name == "storage_disk_reads_waiting" && *count > 0;
         while self.nodes.values().any(|(node, _)| node.report().metrics.iter().any(waits)) {
+            assert!(std::time::Instant::now() < deadline, "a read from the disk does not end");
             std::thread::yield_now();
             self.deliver_and_tick();
         }
@@ -396,10 +397,12 @@ impl World {
 
     pub fn reply(&mut self) -> Message {
         let deadline = self.now + Duration::from_secs(2);
+        let mut real_deadline = None;
         while self.replies.is_empty() {
             assert!(self.now < deadline, "no reply");
             if self.now + Duration::from_secs(1) > deadline {
-                self.await_disk_reads();
+                let in_two_seconds = std::time::Instant::now() + Duration::from_secs(2);
+                self.await_disk_reads(*real_deadline.get_or_insert(in_two_seconds));
             }
             self.turn();
         }

@@ -45,16 +45,35 @@ impl Run {
     }
 
     /// Damages a row on each replica of a range. That is beyond the fault model, but every row is still somewhere.
+    ///
+    /// The replicas may have rows that are not flushed yet, and the last of them may be behind the others.
     pub(super) fn ambush_every_replica(&mut self) {
         if !self.settle() {
             return;
         }
-        self.await_current_storage();
-        // A row can be damaged only on a disk that has it.
-        self.await_durable_storage();
-        let topology = self.cluster.topology();
-        let (keys, mut range) = self.dice.pick(topology.ranges.pieces());
+        self.await_current_storage(None);
+        if self.dice.percent(40) {
+            self.await_durable_storage();
+        }
+        let (keys, mut range) = self.dice.pick(self.cluster.topology().ranges.pieces());
         self.dice.shuffle(&mut range.replicas);
+        // The first two replicas get different damage, so between them they have every row.
+        if let [_, _, .., laggard] = range.replicas[..]
+            && self.dice.percent(40)
+        {
+            let (before, after) = (self.dice.millis(30..=1_600), self.dice.millis(5..=400));
+            let fault = self.dice.pick(&[Fault::Pause, Fault::PowerLoss]);
+            self.strike(fault, vec![laggard], before + after);
+            self.rush();
+            self.pass(before);
+            self.await_current_storage(Some(laggard));
+        }
+        let topology = self.cluster.topology();
+        // Placement may have moved the range meanwhile, or have begun to.
+        let (same_keys, now) = topology.ranges.get(&keys.start);
+        if *same_keys != keys || !now.all_replicas().all(|id| range.replicas.contains(&id)) {
+            return;
+        }
         let first = self.rows_of(range.replicas[0]);
         let rows = first.copy().open().commit().and_then(|rows| rows.first_keys(&keys, 64));
         let mut rows = rows.expect("no disk is damaged");
@@ -67,10 +86,13 @@ impl Run {
         let file = if self.dice.percent(70) { keys } else { every_key() };
         for (index, id) in range.replicas.into_iter().enumerate() {
             let key = &rows[index.min(rows.len() - 1)];
+            if !self.rows_of(id).corrupt_key(key.clone(), file.clone()) {
+                self.stage.count("rows_damaged_before_a_peer_flushed_them_total");
+                continue;
+            }
             self.note(format_args!("FAULT {key:?} is damaged on {id}"));
             self.stage.count("rows_damaged_on_every_replica_total");
             self.stage.damaged_stores.borrow_mut().insert(id);
-            self.rows_of(id).corrupt_key(key.clone(), file.clone());
         }
         if self.dice.percent(50) {
             first.compact();
@@ -155,12 +177,13 @@ impl Run {
     }
 
     /// A replica that is ready may still be two seconds behind, and so lack rows that the journals no longer have.
-    fn await_current_storage(&mut self) {
+    fn await_current_storage(&mut self, except: Option<NodeId>) {
         let epoch = self.cluster.oracle.borrow().newest_epoch();
         self.await_none("these never catch up", |run| {
             let is_current =
                 |id| run.cluster.world.report(id).is_some_and(|it| it.ready && it.epoch >= Some(epoch));
-            run.cluster.topology().nodes_in(Role::Storage).filter(|id| !is_current(*id)).collect()
+            let topology = run.cluster.topology();
+            topology.nodes_in(Role::Storage).filter(|id| Some(*id) != except && !is_current(*id)).collect()
         });
     }
 
