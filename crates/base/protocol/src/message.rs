@@ -91,6 +91,15 @@ impl Message {
         matches!(kind, Kind::ReadReply).then_some(id)
     }
 
+    /// These need not wake a node that [says so](crate::Node::may_defer).
+    pub fn may_be_deferred(&self) -> bool {
+        matches!(
+            self,
+            Message::FromRouter(stream::FromRouter::Batch(_))
+                | Message::Append(append::Append { is_urgent: false, .. })
+        )
+    }
+
     /// Drivers drop the rest. What members say is believed, so a visitor must not speak as one.
     pub fn may_come_from(&self, sender: crate::NodeId) -> bool {
         use Message::*;

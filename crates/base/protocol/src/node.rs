@@ -35,6 +35,12 @@ pub trait Node {
         Time::ZERO
     }
 
+    /// Whether the messages that [may be deferred](Message::may_be_deferred) can wait for the turn that it has asked for, or
+    /// for one that another message brings.
+    fn may_defer(&self) -> bool {
+        false
+    }
+
     /// The newest topology that this node knows. The driver finds its peers' addresses there.
     fn topology(&self) -> Arc<Topology>;
 
@@ -58,6 +64,8 @@ pub struct Context {
     pub outbox: Vec<(NodeId, Message)>,
     /// A node may set this in its tick. Its thread then need not be woken more often, even by its clients.
     pub nap: Duration,
+    /// This turn's messages may have been [deferred](Node::may_defer), so it is not known when they came.
+    pub was_deferring: bool,
 }
 
 impl Context {
@@ -71,6 +79,7 @@ impl Context {
             waker,
             outbox: Vec::new(),
             nap: Duration::ZERO,
+            was_deferring: false,
         }
     }
 

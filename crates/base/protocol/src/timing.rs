@@ -16,6 +16,8 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(5);
 pub const JITTER: Duration = Duration::from_millis(10);
 /// How soon to try or look again, where waiting holds up clients and nothing will say when it is time.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// A message that its node [does not need yet](crate::Node::may_defer) waits for no longer than this.
+pub const LONGEST_DEFERRAL: Duration = HEARTBEAT;
 /// How often a node whose silence would be held against it says that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(50);
 /// The longest that a busy host stalls a healthy machine. A message that is later than this may have been lost.

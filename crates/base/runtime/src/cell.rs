@@ -5,7 +5,9 @@
 
 use crate::beat::Traffic;
 use crate::frame::invalid;
+use crate::pace::{Gaps, WIDEST_GAP};
 use std::io;
+use std::time::Duration;
 
 const HEADER_BYTES: usize = 11;
 pub const MAX_DATA_BYTES: usize = u16::MAX as usize;
@@ -14,9 +16,9 @@ pub const MAX_DATA_BYTES: usize = u16::MAX as usize;
 pub enum Cell<'a> {
     /// The sender is the node at this `host:port`.
     Name(&'a str),
-    /// The sender would like a beat of at least this many microseconds. Each packet ends with one,
+    /// The gaps that the sender would like, and whether its reads are patient. Each packet ends with one,
     /// so that they can be counted. Counting reads will not do: the longer packets queue, the more one read gets.
-    Pace(u64),
+    Pace(Gaps, bool),
     /// The sender's clock as the packet leaves, in microseconds.
     Clock(u64),
     /// The last [`Cell::Clock`] that the sender got, plus the time since. It is behind the receiver's clock by one round trip.
@@ -31,22 +33,33 @@ pub enum Cell<'a> {
     Break(u64),
     /// From a switch that has been sent something, and has nothing else to say.
     Alive,
+    /// From a node: it has had a turn for the requests in this many cells of data, and has sent the answers that were ready.
+    Done(u64),
 }
 
 impl<'a> Cell<'a> {
     pub fn put(self, out: &mut Vec<u8>) {
         let (kind, number, body): (u8, u64, &[u8]) = match self {
             Cell::Name(name) => (0, 0, name.as_bytes()),
-            Cell::Pace(micros) => (1, micros, &[]),
+            Cell::Pace(Gaps { needed, free }, is_patient) => (
+                1,
+                needed.as_micros() as u64 | (free.as_micros() as u64) << 16 | u64::from(is_patient) << 32,
+                &[],
+            ),
             Cell::Open(circuit, address, Traffic::Paced) => (2, circuit, address.as_bytes()),
             Cell::Data(circuit, bytes) => (3, circuit, bytes),
             Cell::Credit(circuit) => (4, circuit, &[]),
             Cell::Close(circuit) => (5, circuit, &[]),
             Cell::Break(circuit) => (6, circuit, &[]),
             Cell::Alive => (7, 0, &[]),
-            Cell::Open(circuit, address, _) => (8, circuit, address.as_bytes()),
+            Cell::Open(circuit, address, Traffic::Requests | Traffic::Answers) => {
+                (8, circuit, address.as_bytes())
+            }
             Cell::Clock(micros) => (9, micros, &[]),
             Cell::Echo(micros) => (10, micros, &[]),
+            Cell::Open(circuit, address, Traffic::Reads) => (11, circuit, address.as_bytes()),
+            Cell::Open(circuit, address, Traffic::Stream) => (12, circuit, address.as_bytes()),
+            Cell::Done(requests) => (13, requests, &[]),
         };
         out.push(kind);
         out.extend_from_slice(&number.to_le_bytes());
@@ -62,9 +75,10 @@ impl<'a> Cell<'a> {
         let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
         *input = rest;
         let (number, text) = (u64::from_le_bytes(number), || str::from_utf8(body).map_err(invalid));
+        let gap = |shift: u32| Duration::from_micros((number >> shift) & 0xffff).min(WIDEST_GAP);
         Ok(Some(match kind {
             0 => Cell::Name(text()?),
-            1 => Cell::Pace(number),
+            1 => Cell::Pace(Gaps { needed: gap(0), free: gap(16) }, number >> 32 != 0),
             2 => Cell::Open(number, text()?, Traffic::Paced),
             3 => Cell::Data(number, body),
             4 => Cell::Credit(number),
@@ -74,6 +88,9 @@ impl<'a> Cell<'a> {
             8 => Cell::Open(number, text()?, Traffic::Requests),
             9 => Cell::Clock(number),
             10 => Cell::Echo(number),
+            11 => Cell::Open(number, text()?, Traffic::Reads),
+            12 => Cell::Open(number, text()?, Traffic::Stream),
+            13 => Cell::Done(number),
             _ => return Err(invalid(format!("there is no cell of kind {kind}"))),
         }))
     }

@@ -7,6 +7,7 @@ use crate::beat::Traffic;
 use crate::cell::{Cell, MAX_DATA_BYTES};
 use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
+use crate::ring::Urgency;
 use crate::silence::{BROKEN, ROUND, Silence};
 use crate::transport::Transport;
 use protocol::{HashMap, limits};
@@ -28,10 +29,25 @@ pub struct Line(Rc<RefCell<Shared>>);
 struct Shared {
     /// Bounded by the circuits' windows.
     queue: Vec<u8>,
+    /// Of the most urgent cell in the queue.
+    urgency: Option<Urgency>,
+    requests: RequestCounts,
     task: Option<Waker>,
     ends: HashMap<u64, End>,
     last_number: u64,
     silence: Silence,
+}
+
+/// Both ends number the cells of data that the switch sends.
+#[derive(Default)]
+struct RequestCounts {
+    data_cells: u64,
+    /// The last that had a request…
+    heard: u64,
+    /// …the last of those that the node has had a turn for…
+    done: u64,
+    /// …and the last that the switch has been told so of.
+    told: u64,
 }
 
 #[derive(Default)]
@@ -41,6 +57,7 @@ struct End {
     owed_bytes: usize,
     /// Written, and not yet given back as credit.
     spent_bytes: usize,
+    brings_requests: bool,
     is_closed: bool,
     /// It was not the peer that closed it.
     is_broken: bool,
@@ -49,6 +66,11 @@ struct End {
 
 impl Shared {
     fn send(&mut self, cell: Cell) {
+        self.send_as(Urgency::High, cell);
+    }
+
+    fn send_as(&mut self, urgency: Urgency, cell: Cell) {
+        self.urgency = self.urgency.max(Some(urgency));
         cell.put(&mut self.queue);
         self.silence.expect_answer();
         self.task.take().into_iter().for_each(Waker::wake);
@@ -82,12 +104,27 @@ impl Line {
         let number = shared.last_number;
         shared.send(Cell::Open(number, address, traffic));
         drop(shared);
-        Ok(self.attach(number))
+        Ok(self.attach(number, traffic))
     }
 
-    fn attach(&self, number: u64) -> Circuit {
+    /// This end will send that `traffic`.
+    fn attach(&self, number: u64, traffic: Traffic) -> Circuit {
+        let urgency = match traffic {
+            Traffic::Reads | Traffic::Answers => Urgency::Low,
+            Traffic::Requests => Urgency::Medium,
+            Traffic::Paced | Traffic::Stream => Urgency::High,
+        };
         self.0.borrow_mut().ends.insert(number, End::default());
-        Circuit { line: self.clone(), number }
+        Circuit { line: self.clone(), number, urgency }
+    }
+
+    /// The node has dealt with all that has arrived, and has woken the tasks that will send its answers.
+    pub fn end_turn(&self) {
+        let Shared { requests, task, .. } = &mut *self.0.borrow_mut();
+        requests.done = requests.heard;
+        if requests.done > requests.told {
+            task.take().into_iter().for_each(Waker::wake);
+        }
     }
 
     /// Asks for the circuits that others open to `address`.
@@ -104,7 +141,12 @@ impl Line {
     ) -> Poll<io::Result<std::convert::Infallible>> {
         let mut shared = self.0.borrow_mut();
         shared.task.get_or_insert_with(|| context.waker().clone());
-        let _ = connection.poll_send(context, &mut shared.queue)?;
+        let done = shared.requests.done;
+        if std::mem::replace(&mut shared.requests.told, done) < done {
+            Cell::Done(done).put(&mut shared.queue);
+            shared.urgency.get_or_insert(Urgency::Low);
+        }
+        let _ = connection.poll_send_as(shared.urgency.take(), context, &mut shared.queue)?;
         drop(shared);
         loop {
             ready!(connection.poll_receive_cells(context, |cell| self.receive(cell, &mut accept)))?;
@@ -112,8 +154,12 @@ impl Line {
     }
 
     /// Breaks every circuit whenever the switch has been silent for too long.
+    ///
+    /// It must run in the same task as [`Self::poll_exchange`], which is woken whenever something is sent.
     pub async fn watch(&self) -> std::convert::Infallible {
         loop {
+            let is_owed = || self.0.borrow().silence.is_answer_owed();
+            std::future::poll_fn(|_| if is_owed() { Poll::Ready(()) } else { Poll::Pending }).await;
             tokio::time::sleep(ROUND).await;
             let mut shared = self.0.borrow_mut();
             if shared.silence.count_round() {
@@ -125,12 +171,23 @@ impl Line {
 
     fn receive(&self, cell: Cell, accept: impl FnOnce(Circuit)) -> io::Result<()> {
         self.0.borrow_mut().silence.end();
+        if let Cell::Data(number, _) = cell {
+            let Shared { requests, ends, .. } = &mut *self.0.borrow_mut();
+            requests.data_cells += 1;
+            if ends.get(&number).is_some_and(|end| end.brings_requests) {
+                requests.heard = requests.data_cells;
+            }
+        }
         let update = |number, change: &dyn Fn(&mut End)| self.0.borrow_mut().update(number, change);
         match cell {
             Cell::Open(number, ..) if number % 2 == 0 || self.0.borrow().ends.contains_key(&number) => {
                 return Err(invalid("the switch opens a number that is not free"));
             }
-            Cell::Open(number, ..) => accept(self.attach(number)),
+            Cell::Open(number, _, traffic) => {
+                let circuit = self.attach(number, traffic.opposite());
+                update(number, &|end| end.brings_requests = traffic.is_request());
+                accept(circuit)
+            }
             Cell::Data(number, bytes) => update(number, &|end| {
                 end.is_closed |= end.unread.len() + bytes.len() > WINDOW_BYTES;
                 if !end.is_closed {
@@ -145,7 +202,7 @@ impl Line {
             Cell::Close(number) => update(number, &|end| end.is_closed = true),
             Cell::Break(number) => self.0.borrow_mut().break_off(number),
             Cell::Alive => {}
-            Cell::Name(_) | Cell::Pace(_) | Cell::Clock(_) | Cell::Echo(_) => {
+            Cell::Name(_) | Cell::Pace(..) | Cell::Clock(_) | Cell::Echo(_) | Cell::Done(_) => {
                 return Err(invalid("the switch takes us for another switch"));
             }
         }
@@ -161,6 +218,7 @@ impl Line {
 pub struct Circuit {
     line: Line,
     number: u64,
+    urgency: Urgency,
 }
 
 impl AsyncRead for Circuit {
@@ -201,7 +259,7 @@ impl AsyncWrite for Circuit {
         }
         let length = bytes.len().min(WINDOW_BYTES - end.spent_bytes).min(MAX_DATA_BYTES);
         end.spent_bytes += length;
-        shared.send(Cell::Data(self.number, &bytes[..length]));
+        shared.send_as(self.urgency, Cell::Data(self.number, &bytes[..length]));
         Poll::Ready(Ok(length))
     }
 

@@ -7,6 +7,7 @@ use crate::cell::Cell;
 use crate::frame::{self, invalid};
 use crate::metrics::PageRequest;
 use crate::protocols::{OlderPeer, Protocols};
+use crate::ring::{Bell, Urgency};
 use crate::transport::Stream;
 use crate::{Access, Security};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -14,6 +15,7 @@ use protocol::{ClusterVersion, Message, NodeId, Topology, limits, timing};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -175,6 +177,8 @@ pub struct Connection {
     /// Its first `sent` bytes have been written.
     output: Vec<u8>,
     sent: usize,
+    /// Of what has been written since the other end's bell was last rung.
+    urgency: Option<Urgency>,
     /// Nothing has been written since the last read.
     only_listening: bool,
     _older_peer: Option<OlderPeer>,
@@ -189,9 +193,14 @@ impl Connection {
             decoding: None,
             output: Vec::new(),
             sent: 0,
+            urgency: None,
             only_listening: false,
             _older_peer: None,
         }
+    }
+
+    pub fn bell(&self) -> Option<&Rc<Bell>> {
+        self.stream.bell()
     }
 
     pub async fn dial(address: &str, access: &Access, hello: Hello) -> io::Result<Connection> {
@@ -312,6 +321,17 @@ impl Connection {
 
     /// Writes the frames in `queue`, which it empties. What the socket has no room for stays there.
     pub fn poll_send(&mut self, context: &mut Context, queue: &mut Vec<u8>) -> Poll<io::Result<()>> {
+        self.poll_send_as(Some(Urgency::High), context, queue)
+    }
+
+    /// The same, but if there is a [`Bell`] it is rung only for this `urgency`.
+    pub fn poll_send_as(
+        &mut self,
+        urgency: Option<Urgency>,
+        context: &mut Context,
+        queue: &mut Vec<u8>,
+    ) -> Poll<io::Result<()>> {
+        self.urgency = self.urgency.max(urgency);
         loop {
             while self.sent < self.output.len() {
                 self.sent +=
@@ -321,7 +341,11 @@ impl Connection {
             self.output.clear();
             self.output.shrink_to(KEPT_BUFFER_BYTES);
             if queue.is_empty() {
-                return Pin::new(&mut self.stream).poll_flush(context);
+                let Some(bell) = self.stream.bell() else {
+                    return Pin::new(&mut self.stream).poll_flush(context);
+                };
+                self.urgency.take().into_iter().for_each(|urgency| _ = bell.ring(urgency));
+                return Poll::Ready(Ok(()));
             }
             std::mem::swap(&mut self.output, queue);
             self.only_listening = false;

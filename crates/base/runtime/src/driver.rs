@@ -5,6 +5,7 @@ use crate::connection::{Caller, GREETING_TIME, Hello, Offer};
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
+use crate::ring::{Bell, RingStream, Urgency};
 use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Call, Route, SwitchAddress, lateness, machine, metrics};
@@ -167,6 +168,8 @@ impl<N: Node> Driver<N> {
     /// Whatever woke the task, the node gets a turn.
     fn poll(&mut self, task: &mut task::Context, alarm: &mut Alarm) -> Result<(), Fatal> {
         self.network.driver.set(None);
+        self.network.tasks.hold_wake_ups();
+        self.network.for_each_bell(Bell::look);
         self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
         crate::stalls::note(self.context.now - self.due);
@@ -179,6 +182,12 @@ impl<N: Node> Driver<N> {
         }
         self.network.tasks.hold_wake_ups();
         let mut wanted = self.turn(task)?;
+        self.network.line.borrow().end_turn();
+        let is_deferring = self.node.may_defer() && wanted <= self.context.now + timing::LONGEST_DEFERRAL;
+        self.network.for_each_bell(|bell| {
+            bell.wake_only_for(if is_deferring { Urgency::Medium } else { Urgency::Low })
+        });
+        self.context.was_deferring = is_deferring;
         self.network.tasks.run_ready(task);
         match self.node.ignores_siblings_until() {
             until if until > self.context.now => wanted = wanted.min(until),
@@ -281,11 +290,11 @@ impl<N> Drop for Driver<N> {
 /// Keeps up the line to our switch, and answers the circuits that come in on it.
 async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
     let (topology, me) = (network.topology.borrow().clone(), network.me);
-    let accept = |circuit| greet_trusted(Box::new(circuit), &network);
+    let accept = |circuit| greet_trusted(async { Ok(Box::new(circuit) as Stream) }, &network);
     loop {
         let line = network.line.borrow().clone();
         topology.nodes.get(&me).inspect(|spec| line.listen_at(&spec.address));
-        let Err(error) = match switch.dial() {
+        let Err(error) = match switch.dial().inspect(|connection| network.add_bell_of(connection)) {
             Ok(mut connection) => tokio::select! {
                 biased;
                 failed = poll_fn(|task| line.poll_exchange(task, &mut connection, accept)) => failed,
@@ -320,7 +329,7 @@ fn listen_on_this_machine(network: &Rc<Network>) {
     match machine::Listener::bind(&access.route.locate(&spec.address)) {
         Ok(listener) => {
             let host = network.clone();
-            network.spawn(listener.serve(move |stream| greet_trusted(stream, &host)));
+            network.spawn(listener.serve(move |socket| greet_trusted(RingStream::accept(socket), &host)));
         }
         Err(error) => {
             tracing::warn!(%error, "cannot listen on a Unix socket, so this machine's nodes will use TCP")
@@ -329,9 +338,10 @@ fn listen_on_this_machine(network: &Rc<Network>) {
 }
 
 /// Hears out a caller whom a switch or the kernel has vouched for.
-fn greet_trusted(stream: Stream, network: &Rc<Network>) {
+fn greet_trusted(stream: impl Future<Output = io::Result<Stream>> + 'static, network: &Rc<Network>) {
     let answer = Hello::within(&network.topology.borrow(), network.me, Hello::ANYONE);
-    let (greeting, host) = (timeout(GREETING_TIME, Offer::hear(stream, answer)), network.clone());
+    let (greeting, host) =
+        (timeout(GREETING_TIME, async move { Offer::hear(stream.await?, answer).await }), network.clone());
     network.spawn(async move {
         match greeting.await {
             Ok(Ok(offer)) => host.offer(offer),

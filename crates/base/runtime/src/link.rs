@@ -8,13 +8,14 @@
 use crate::beat::Traffic;
 use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
+use crate::ring::{Bell, RingStream, Urgency};
 use crate::tasks::Tasks;
 use crate::{Access, Route, frame, machine, silence};
 use protocol::{HashMap, Message, NodeId, Report, Role, Topology, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use tokio::sync::oneshot;
@@ -50,11 +51,15 @@ pub struct Network {
     pub tasks: Tasks,
     /// To our switch, if we have one.
     pub line: RefCell<Line>,
+    /// Of the connections that go through shared memory, the line among them.
+    bells: RefCell<Vec<Weak<Bell>>>,
 }
 
 #[derive(Default)]
 struct Link {
     queue: Vec<u8>,
+    /// Of the most urgent message in the queue.
+    urgency: Option<Urgency>,
     largest_frame_bytes: usize,
     overflowed: bool,
     offer: Option<Offer>,
@@ -80,6 +85,8 @@ impl Link {
         if before > MAX_QUEUE_BYTES + 2 * self.largest_frame_bytes {
             self.overflowed = true;
         } else if !self.overflowed {
+            self.urgency =
+                self.urgency.max(Some(if message.may_be_deferred() { Urgency::Low } else { Urgency::High }));
             frame::put(message, &mut self.queue);
             self.largest_frame_bytes = self.largest_frame_bytes.max(self.queue.len() - before);
         }
@@ -104,7 +111,16 @@ impl Network {
             links: RefCell::default(),
             tasks: Tasks::default(),
             line: RefCell::default(),
+            bells: RefCell::default(),
         })
+    }
+
+    pub fn add_bell_of(&self, connection: &Connection) {
+        self.bells.borrow_mut().extend(connection.bell().map(Rc::downgrade));
+    }
+
+    pub fn for_each_bell(&self, act: impl Fn(&Bell)) {
+        self.bells.borrow_mut().retain(|bell| bell.upgrade().inspect(|bell| act(bell)).is_some());
     }
 
     pub fn send(self: &Rc<Self>, to: NodeId, message: Message) {
@@ -173,6 +189,7 @@ impl Tender {
             let error = match self.connect().await {
                 Ok((mut connection, way)) => {
                     back_off = timing::ROUND_TRIP;
+                    self.network.add_bell_of(&connection);
                     let exchange = poll_fn(|context| self.poll_exchange(context, &mut connection));
                     match way {
                         Way::Usual => exchange.await,
@@ -238,12 +255,18 @@ impl Tender {
         let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
         let hello = Hello::within(&topology, self.network.me, self.peer);
         let (Network { access, direct_roles, .. }, mut way) = (&*self.network, Way::Usual);
+        let me = self.network.me;
+        let role = topology.nodes.get(&me).map_or(spec.role, |own| own.role);
+        let traffic = Traffic::between(Some(role).filter(|_| !me.is_visitor()), spec.role);
         if access.has_unix_socket(&spec.address) {
-            if let Ok(stream) = machine::dial(&access.route.locate(&spec.address)) {
+            if let Ok(socket) = machine::dial(&access.route.locate(&spec.address)) {
+                // Shared memory takes three descriptors, so it is kept for the links on which messages may be deferred.
+                let may_defer = traffic == Traffic::Stream || (me.is_visitor() && spec.role == Role::Journal);
+                let stream = if may_defer { RingStream::offer(socket) } else { machine::plain(socket) }?;
                 return Ok((Connection::greet(stream, hello).await?, way));
             }
         } else if matches!(access.route, Route::Switch(_)) && !direct_roles.contains(&spec.role) {
-            match self.dial_by_switches(&spec.address, hello).await {
+            match self.dial_by_switches(&spec.address, traffic, hello).await {
                 Err(error) if silence::calls_for_bypass(error.kind()) => way = Way::Bypass,
                 dialled => return Ok((dialled?, way)),
             }
@@ -251,8 +274,12 @@ impl Tender {
         Ok((Connection::dial(&spec.address, access, hello).await?, way))
     }
 
-    async fn dial_by_switches(&self, address: &str, hello: Hello) -> io::Result<Connection> {
-        let traffic = if self.network.me.is_visitor() { Traffic::Requests } else { Traffic::Paced };
+    async fn dial_by_switches(
+        &self,
+        address: &str,
+        traffic: Traffic,
+        hello: Hello,
+    ) -> io::Result<Connection> {
         let circuit = self.network.line.borrow().open(address, traffic)?;
         Connection::greet(Box::new(circuit), hello).await
     }
@@ -265,7 +292,7 @@ impl Tender {
             let topology = self.network.topology.borrow().clone();
             let hello = Hello::within(&topology, NodeId::visitor(rand::random()), self.peer);
             if let Some(spec) = topology.nodes.get(&self.peer)
-                && self.dial_by_switches(&spec.address, hello).await.is_ok()
+                && self.dial_by_switches(&spec.address, Traffic::Paced, hello).await.is_ok()
             {
                 return;
             }
@@ -282,7 +309,9 @@ impl Tender {
             return Poll::Ready(io::Error::other("the peer has dialled again"));
         }
         link.wake_later(context);
-        if let Poll::Ready(Err(error)) = connection.poll_send(context, &mut link.queue) {
+        if let Poll::Ready(Err(error)) =
+            connection.poll_send_as(link.urgency.take(), context, &mut link.queue)
+        {
             return Poll::Ready(error);
         }
         let note_piece = |id, bytes| self.network.notify(Event::Arriving { peer: self.peer, id, bytes });

@@ -20,15 +20,20 @@ fn socket_for(address: &str) -> io::Result<(Socket, SockAddr)> {
 }
 
 /// Fails at once if nobody listens, or if the listener's backlog is full.
-pub fn dial(address: &str) -> io::Result<Stream> {
+pub fn dial(address: &str) -> io::Result<UnixStream> {
     let (socket, name) = socket_for(address)?;
     socket.connect(&name)?;
     of_our_own_user(UnixStream::from_std(socket.into())?)
 }
 
-fn of_our_own_user(socket: UnixStream) -> io::Result<Stream> {
+/// For a connection whose every message is to wake its reader.
+pub fn plain(socket: UnixStream) -> io::Result<Stream> {
+    Ok(Box::new(local::Stream::new(socket.into_std()?)?))
+}
+
+fn of_our_own_user(socket: UnixStream) -> io::Result<UnixStream> {
     match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
-        true => Ok(Box::new(local::Stream::new(socket.into_std()?)?)),
+        true => Ok(socket),
         false => Err(invalid("the other end of the socket belongs to another user")),
     }
 }
@@ -46,7 +51,7 @@ impl Listener {
     }
 
     /// Hands each caller to `take`. It never returns.
-    pub async fn serve(self, mut take: impl FnMut(Stream)) {
+    pub async fn serve(self, mut take: impl FnMut(UnixStream)) {
         let listener = UnixListener::from_std(self.0.into()).expect("it runs in an event loop");
         loop {
             match listener.accept().await.map(|(socket, _)| of_our_own_user(socket)) {

@@ -1,13 +1,13 @@
 //! How long a busy line waits between writes, so that a machine keeps within its budget of them.
 //!
-//! Under half of the budget nothing waits. Beyond that the gap widens, which slows only the lines that are
+//! Under a third of the budget nothing waits. Beyond that the gap widens, which slows only the lines that are
 //! written to more often than that, and makes their packets fuller. It passes one and a half round trips only to keep the whole budget.
 //!
 //! The budget is a guess, and a fast network can take many times as much. So the gap is also held to a few of
 //! the network's own round trips: where those are short, hardly anything waits. On such a network a long round trip
 //! only shows that a switch was late, so there the shortest counts, and not the mean.
 
-use crate::beat::Waits;
+use crate::beat::{Waits, WaitsByTraffic};
 use protocol::{Time, timing};
 use std::time::Duration;
 
@@ -22,10 +22,26 @@ pub const WIDEST_GAP: Duration = Duration::from_millis(4);
 /// It also gives way beyond this many of the wire's round trips.
 const ROUND_TRIPS_IN_WIDEST_GAP: u32 = 3;
 
+#[derive(Clone, Copy, Default)]
+pub struct Gaps {
+    /// What it takes to keep within the whole budget. Even a lock's holder waits for this.
+    pub needed: Duration,
+    /// What it takes to keep within a third of it, as far as that saves as much time as it costs.
+    pub free: Duration,
+}
+
+impl Gaps {
+    pub fn widest(self, other: Gaps) -> Gaps {
+        Gaps { needed: self.needed.max(other.needed), free: self.free.max(other.free) }
+    }
+}
+
 #[derive(Default)]
 pub struct Pace {
     per_second: u32,
+    /// The one that is [needed](Gaps::needed).
     pub gap: Duration,
+    free_gap: Duration,
     reviewed: Time,
     /// Since the review.
     pub sent: u32,
@@ -40,12 +56,16 @@ pub struct Pace {
     pub all_received: u64,
     pub all_round_trips: Waits,
     /// How long each kind of traffic has waited to be written.
-    pub held: [Waits; 3],
+    pub held: WaitsByTraffic,
 }
 
 impl Pace {
     pub fn new(per_second: u32) -> Pace {
         Pace { per_second, ..Pace::default() }
+    }
+
+    pub fn gaps(&self) -> Gaps {
+        Gaps { needed: self.gap, free: self.free_gap }
     }
 
     pub fn note_round_trip(&mut self, time: Duration) {
@@ -69,9 +89,12 @@ impl Pace {
         let widest_gap =
             round_trip.map_or(WIDEST_GAP, |time| WIDEST_GAP.min(ROUND_TRIPS_IN_WIDEST_GAP * time));
         let free_gap = round_trip.unwrap_or_default().mul_f64(ROUND_TRIPS_IN_FREE_GAP).min(WIDEST_GAP);
-        let scaled = |factor: f64| self.gap.max(LEAST_GAP).mul_f64(factor.min(1.5));
-        let gap = scaled(used).min(widest_gap).max(scaled(2.0 * used).min(free_gap));
-        self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
+        let scaled = |gap: Duration, factor: f64, widest| {
+            let gap = gap.max(LEAST_GAP).mul_f64(factor.min(1.5)).min(widest);
+            if gap > LEAST_GAP { gap } else { Duration::ZERO }
+        };
+        (self.gap, self.free_gap) =
+            (scaled(self.gap, used, widest_gap), scaled(self.free_gap, 3.0 * used, free_gap));
         self.all_sent += u64::from(self.sent);
         self.all_received += u64::from(self.received);
         (self.reviewed, self.sent, self.received) = (now, 0, 0);
@@ -88,7 +111,7 @@ mod tests {
             pace.sent = lines * (REVIEW_INTERVAL.as_micros() / pace.gap.as_micros().max(50)) as u32;
             pace.review(pace.reviewed + REVIEW_INTERVAL);
         }
-        pace.gap
+        pace.gap.max(pace.free_gap)
     }
 
     #[test]
@@ -109,7 +132,7 @@ mod tests {
                 pace.note_round_trip(Duration::from_millis(2));
                 pace.review(pace.reviewed + REVIEW_INTERVAL);
             }
-            assert_eq!(pace.gap, expected);
+            assert_eq!([pace.gap, pace.free_gap], [Duration::ZERO, expected]);
         }
     }
 

@@ -29,6 +29,10 @@ impl Silence {
         self.0.get_or_insert(0);
     }
 
+    pub fn is_answer_owed(&self) -> bool {
+        self.0.is_some()
+    }
+
     pub fn end(&mut self) {
         self.0 = None;
     }

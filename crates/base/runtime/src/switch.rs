@@ -10,19 +10,23 @@
 //! Nothing depends on a switch. Once one is gone or [silent](crate::silence), the circuits through it are broken and
 //! new ones are refused, and their nodes dial each other directly.
 
+mod requests;
+mod turn;
+
 use crate::alarm::Alarm;
-use crate::beat::{Schedule, Traffic, Waits};
+use crate::beat::{Beats, Schedule, Traffic, Waits};
 use crate::cell::Cell;
 use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
 use crate::listener::listen;
-use crate::pace::{Pace, WIDEST_GAP};
+use crate::pace::{Gaps, Pace};
+use crate::ring::{Bell, RingStream};
 use crate::silence::{ROUND, Silence};
+use crate::tasks::Tasks;
 use crate::{Access, machine, register};
-use protocol::{HashMap, NodeId, Report, Time, limits};
+use protocol::{HashMap, NodeId, Report, Time};
+use requests::Requests;
 use std::cell::RefCell;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
@@ -34,10 +38,8 @@ use tokio::task::spawn_local;
 
 /// Circuits' windows keep a queue far below this. A line that passes it is dropped.
 const MAX_QUEUE_BYTES: usize = 128 << 20;
-/// This much is worth a write of its own, however recent the last.
-const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
-/// Each wakes a thread of this machine.
-const LOCAL_WRITES_PER_SECOND: u32 = 30_000;
+/// How often the switch may wake this machine's threads, all together.
+const WAKE_UPS_PER_SECOND: u32 = 30_000;
 /// Lines that are due this soon share one ring of the alarm.
 const ALARM_SLACK: Duration = crate::pace::LEAST_GAP;
 
@@ -54,7 +56,7 @@ impl SwitchAddress {
     }
 
     pub(crate) fn dial(&self) -> io::Result<Connection> {
-        machine::dial(&self.address()).map(Connection::new)
+        machine::dial(&self.address()).and_then(RingStream::offer).map(Connection::new)
     }
 
     pub(crate) fn is_beside(&self, address: &str) -> bool {
@@ -107,35 +109,58 @@ impl Switch {
         let board = Rc::new(Board {
             setting: self.setting,
             started: Instant::now(),
+            tasks: Tasks::default(),
             state: RefCell::new(State {
                 lines: HashMap::default(),
                 last_line: 0,
                 trunk_pace: Pace::new(self.packets_per_second),
-                local_pace: Pace::new(LOCAL_WRITES_PER_SECOND),
-                resting: BinaryHeap::new(),
-                timekeeper: None,
+                local_pace: Pace::new(WAKE_UPS_PER_SECOND),
+                requests: Requests::default(),
+                active: Vec::new(),
+                askers: Vec::new(),
+                deferred: Vec::new(),
                 trunks_lost: 0,
             }),
         });
         let answerer = board.clone();
         spawn_local(listen(register(self.for_switches)?, move |socket| answerer.clone().answer(socket)));
         let adopter = board.clone();
-        spawn_local(self.for_nodes.serve(move |stream| {
-            adopter.adopt(Line { last_number: 1, ..Line::default() }, async { Ok(Connection::new(stream)) })
+        spawn_local(self.for_nodes.serve(move |socket| {
+            let connecting = async { RingStream::accept(socket).await.map(Connection::new) };
+            adopter.adopt(Line { last_number: 1, ..Line::default() }, connecting)
         }));
         let watcher = board.clone();
-        spawn_local(async move {
+        board.tasks.spawn(async move {
             loop {
                 tokio::time::sleep(ROUND).await;
                 watcher.state.borrow_mut().end_round();
             }
         });
-        let mut alarm = Alarm::new()?;
+        let (running, mut alarm) = (Running(board), Alarm::new()?);
+        let Running(board) = &running;
+        // A turn reads all that has arrived before it writes anything, so that each packet and each wake-up serves for all of it.
         poll_fn(|context| {
-            board.keep_time(&mut alarm, context)?;
-            Poll::Pending
+            board.tasks.hold_wake_ups();
+            board.state.borrow().look_at_deferred();
+            board.tasks.run_ready(context);
+            // However much has been read, Tokio must not put off the writes.
+            let end_turn = poll_fn(|context| {
+                let next = board.state.borrow_mut().end_turn(|| board.now());
+                alarm.wake_by(next, board.now(), context)?;
+                Poll::Pending
+            });
+            std::pin::pin!(tokio::task::unconstrained(end_turn)).poll(context)
         })
         .await
+    }
+}
+
+/// The lines' tasks hold the board, and it holds them. This ends them.
+struct Running(Rc<Board>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.tasks.clear();
     }
 }
 
@@ -145,6 +170,8 @@ type LineId = u64;
 struct Board {
     setting: Setting,
     started: Instant,
+    /// One for each line, which connects it and reads from it.
+    tasks: Tasks,
     state: RefCell<State>,
 }
 
@@ -153,9 +180,13 @@ struct State {
     last_line: LineId,
     trunk_pace: Pace,
     local_pace: Pace,
-    /// Lines with something to write, and when they may. An entry is stale if its line has written sooner.
-    resting: BinaryHeap<Reverse<(Time, LineId)>>,
-    timekeeper: Option<Waker>,
+    requests: Requests,
+    /// The lines that the end of a turn has to look at.
+    active: Vec<LineId>,
+    /// The nodes' lines that have brought requests since the rounds began.
+    askers: Vec<LineId>,
+    /// The nodes' lines that may have cells without waking the switch.
+    deferred: Vec<LineId>,
     /// Those that could not be made count too.
     trunks_lost: u64,
 }
@@ -173,18 +204,29 @@ struct Line {
     circuits: HashMap<u64, (LineId, u64, Traffic)>,
     last_number: u64,
     schedule: Schedule,
-    resting_until: Option<Time>,
+    is_active: bool,
+    /// When it last took requests to another machine.
+    requested_at: Time,
+    /// How many cells of data it has been given.
+    data_cells: u64,
+    /// Its node has been given part of a stream, and has not been woken for it.
+    has_stream: bool,
     /// The other switch's clock less ours, as its last packet arrived. It wraps around.
     clock_offset_micros: Option<u64>,
-    /// The queue holds a credit. Were that to wait, a circuit would carry only one window for each gap.
-    has_credit: bool,
+    /// The queue holds something that waits for no beat. Were a credit to wait, a circuit would carry only one window for each.
+    is_urgent: bool,
     /// What the other switch has asked of us.
-    their_gap: Duration,
+    their_gaps: Gaps,
+    their_reads_are_patient: bool,
     /// Something has come since we last sent anything.
     is_owed_answer: bool,
     /// Only a trunk's counts. A node may be frozen for as long as it likes.
     silence: Silence,
-    task: Option<Waker>,
+    /// Once it is connected. The waker is that of its task.
+    connection: Option<(Rc<RefCell<Connection>>, Waker)>,
+    bell: Option<Rc<Bell>>,
+    /// For its task to end with.
+    failure: Option<io::Error>,
 }
 
 impl Line {
@@ -202,25 +244,21 @@ impl Line {
         if self.is_trunk() && !matches!(cell, Cell::Alive) {
             self.silence.expect_answer();
         }
-        self.has_credit |= matches!(cell, Cell::Credit(_));
-        if self.resting_until.is_none() || self.is_urgent() {
-            self.wake();
-        }
+        self.is_urgent |= match cell {
+            Cell::Credit(_) => true,
+            // A node looks for itself before it judges the switch silent.
+            Cell::Data(..) | Cell::Alive => false,
+            _ => !self.is_trunk(),
+        };
     }
 
     fn send_data(&mut self, circuit: u64, bytes: &[u8], traffic: Traffic, now: Time) {
         self.send(Cell::Data(circuit, bytes));
-        if self.schedule.queue(traffic, circuit, now) {
-            self.wake();
+        self.data_cells += 1;
+        match traffic {
+            Traffic::Stream if !self.is_trunk() => self.has_stream = true,
+            _ => self.schedule.queue(traffic, now),
         }
-    }
-
-    fn wake(&mut self) {
-        self.task.take().into_iter().for_each(Waker::wake);
-    }
-
-    fn is_urgent(&self) -> bool {
-        self.has_credit || self.queue.len() >= FULL_BYTES
     }
 }
 
@@ -231,8 +269,13 @@ impl State {
         self.last_line
     }
 
+    /// The end of this turn will look at it.
     fn line(&mut self, id: LineId) -> &mut Line {
-        self.lines.get_mut(&id).expect("a line takes its circuits with it")
+        let line = self.lines.get_mut(&id).expect("a line takes its circuits with it");
+        if !std::mem::replace(&mut line.is_active, true) {
+            self.active.push(id);
+        }
+        line
     }
 
     /// The other end has given up on any older line, though we may not have noticed yet.
@@ -256,13 +299,12 @@ impl State {
     }
 
     fn end_round(&mut self) {
-        let mut silent = Vec::new();
+        let (mut owed, mut silent) = (Vec::new(), Vec::new());
         for (&id, line) in &mut self.lines {
-            if line.is_owed_answer {
-                line.send(Cell::Alive);
-            }
+            owed.extend(line.is_owed_answer.then_some(id));
             silent.extend(line.silence.count_round().then_some(id));
         }
+        owed.into_iter().for_each(|id| self.line(id).send(Cell::Alive));
         silent.into_iter().for_each(|trunk| self.break_circuits(trunk));
     }
 
@@ -275,34 +317,33 @@ impl State {
         self.trunks_lost += u64::from(self.lines.remove(&id).is_some_and(|line| line.is_trunk()));
     }
 
-    /// Whether the line may write now. If not, it is woken when it may.
-    fn take_turn(&mut self, id: LineId, now: Time) -> bool {
-        let line = self.lines.get_mut(&id).expect("its task is asking");
-        let pace = if line.is_trunk() { &mut self.trunk_pace } else { &mut self.local_pace };
-        if line.queue.is_empty() {
-            return false;
-        }
-        pace.review(now);
-        let beat = pace.gap.max(line.their_gap);
-        let due = line.schedule.due(beat);
-        if now + ALARM_SLACK < due && !line.is_urgent() {
-            if line.resting_until.replace(due) != Some(due) {
-                self.resting.push(Reverse((due, id)));
-                self.timekeeper.take().into_iter().for_each(Waker::wake);
+    /// Passes on data that has come in on the line `from`.
+    fn forward(&mut self, from: LineId, number: u64, bytes: &[u8], now: Time) {
+        let line = &self.lines[&from];
+        let Some(&(to, onward, opened_for)) = line.circuits.get(&number) else { return };
+        let is_patient =
+            if line.is_trunk() { line.their_reads_are_patient } else { self.requests.are_patient };
+        let traffic =
+            if opened_for == Traffic::Reads && !is_patient { Traffic::Requests } else { opened_for };
+        if traffic.is_request() && line.is_trunk() {
+            let Beats { requests, reads, .. } = self.local_beats();
+            let until_woken = if traffic == Traffic::Reads { reads } else { requests };
+            let (gathering, cell) =
+                (until_woken + self.beats_of(line).requests / 2, self.lines[&to].data_cells + 1);
+            self.line(from).schedule.hear_request(to, cell, gathering, now);
+        } else if traffic.is_request() {
+            self.requests.count(opened_for);
+            if !self.askers.contains(&from) {
+                self.askers.push(from);
             }
-            return false;
         }
-        if line.is_trunk() {
-            Cell::Clock(now.micros).put(&mut line.queue);
-            if let Some(offset) = line.clock_offset_micros.take() {
-                Cell::Echo(now.micros.wrapping_add(offset)).put(&mut line.queue);
-            }
-            Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
+        self.line(to).send_data(onward, bytes, traffic, now);
+    }
+
+    fn note_done(&mut self, node: LineId, cells: u64) {
+        for id in &self.active {
+            self.lines.get_mut(id).into_iter().for_each(|line| line.schedule.note_done(node, cells));
         }
-        pace.sent += 1;
-        line.schedule.write(beat, now, &mut pace.held);
-        (line.resting_until, line.has_credit) = (None, false);
-        true
     }
 
     fn metrics(&mut self, now: Time) -> Vec<(String, u64)> {
@@ -311,9 +352,9 @@ impl State {
         let own = [
             ("packets_sent_total", self.trunk_pace.all_sent),
             ("packets_received_total", self.trunk_pace.all_received),
-            ("gap_microseconds", self.trunk_pace.gap.as_micros() as u64),
+            ("gap_microseconds", Beats::of_trunk(self.trunk_pace.gaps()).requests.as_micros() as u64),
             ("local_writes_total", self.local_pace.all_sent),
-            ("local_gap_microseconds", self.local_pace.gap.as_micros() as u64),
+            ("local_gap_microseconds", self.local_beats().requests.as_micros() as u64),
             ("trunks", self.lines.values().filter(|line| line.is_trunk()).count() as u64),
             ("trunks_lost_total", self.trunks_lost),
             ("queued_bytes", self.lines.values().map(|line| line.queue.len() as u64).sum()),
@@ -338,22 +379,6 @@ impl Board {
         Time::ZERO + self.started.elapsed()
     }
 
-    fn keep_time(&self, alarm: &mut Alarm, context: &mut Context) -> io::Result<()> {
-        let (mut state, now) = (self.state.borrow_mut(), self.now());
-        state.timekeeper = Some(context.waker().clone());
-        while let Some(&Reverse((due, id))) = state.resting.peek() {
-            if let Some(line) = state.lines.get_mut(&id).filter(|line| line.resting_until == Some(due)) {
-                if due > now + ALARM_SLACK {
-                    return alarm.wake_by(due, now, context);
-                }
-                line.resting_until = None;
-                line.wake();
-            }
-            state.resting.pop();
-        }
-        Ok(())
-    }
-
     async fn answer(self: Rc<Self>, socket: tokio::net::TcpStream) -> io::Result<()> {
         let Setting { cluster, access, .. } = &self.setting;
         let name = socket.peer_addr()?.to_string();
@@ -376,7 +401,7 @@ impl Board {
         connecting: impl Future<Output = io::Result<Connection>> + 'static,
     ) {
         let id = self.state.borrow_mut().add(line);
-        spawn_local(self.clone().tend(id, connecting));
+        self.tasks.spawn(self.clone().tend(id, connecting));
     }
 
     fn take_call(self: &Rc<Self>, name: String, offer: Offer) {
@@ -401,7 +426,7 @@ impl Board {
         let (rival, mut offered) = oneshot::channel();
         let id = state.add(Line { rival: Some(rival), ..Line::trunk(address.clone(), me, peer) });
         let board = self.clone();
-        spawn_local(self.clone().tend(id, async move {
+        self.tasks.spawn(self.clone().tend(id, async move {
             let hello = Hello::new(board.setting.cluster, me, Hello::SWITCH);
             let offer = tokio::select! {
                 biased;
@@ -418,7 +443,11 @@ impl Board {
 
     async fn tend(self: Rc<Self>, id: LineId, connecting: impl Future<Output = io::Result<Connection>>) {
         let Err(error) = match connecting.await {
-            Ok(mut connection) => poll_fn(|context| self.poll_exchange(id, &mut connection, context)).await,
+            Ok(connection) => {
+                self.state.borrow_mut().line(id).bell = connection.bell().cloned();
+                let connection = Rc::new(RefCell::new(connection));
+                poll_fn(|context| self.poll_read(id, &connection, context)).await
+            }
             Err(error) => Err(error),
         };
         let mut state = self.state.borrow_mut();
@@ -427,39 +456,37 @@ impl Board {
         state.remove(id);
     }
 
-    fn poll_exchange(
+    fn poll_read(
         self: &Rc<Self>,
         id: LineId,
-        connection: &mut Connection,
+        connection: &Rc<RefCell<Connection>>,
         context: &mut Context,
     ) -> Poll<io::Result<Infallible>> {
         let (state, now) = (&mut *self.state.borrow_mut(), self.now());
-        // A line that is blocked writes nothing, and so must not use up the others' budget.
-        let is_clear = connection.poll_send(context, &mut Vec::new())?.is_ready();
-        if is_clear && state.take_turn(id, now) {
-            let _ = connection.poll_send(context, &mut state.line(id).queue)?;
-        }
         let line = state.line(id);
-        if line.queue.len() > MAX_QUEUE_BYTES {
-            return Poll::Ready(Err(io::Error::other("the other end has stopped reading")));
-        }
-        line.task.get_or_insert_with(|| context.waker().clone());
+        line.connection.get_or_insert_with(|| (connection.clone(), context.waker().clone()));
+        line.failure.take().map_or(Ok(()), Err)?;
         loop {
-            ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state, now)))?;
+            ready!(
+                connection
+                    .borrow_mut()
+                    .poll_receive_cells(context, |cell| self.receive(cell, id, state, now))
+            )?;
         }
     }
 
-    fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State, now: Time) -> io::Result<()> {
-        let own_gap = state.trunk_pace.gap;
+    fn receive(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State, now: Time) -> io::Result<()> {
         let line = state.line(from);
         line.silence.end();
-        line.is_owed_answer |= !matches!(cell, Cell::Alive | Cell::Pace(_) | Cell::Clock(_) | Cell::Echo(_));
+        line.is_owed_answer |=
+            !matches!(cell, Cell::Alive | Cell::Pace(..) | Cell::Clock(_) | Cell::Echo(_) | Cell::Done(_));
         match cell {
             Cell::Alive => {}
             Cell::Break(_) => return Err(invalid("the peer takes us for a node")),
             Cell::Name(name) => line.name = name.to_owned(),
-            Cell::Pace(micros) => {
-                line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP);
+            Cell::Done(cells) => state.note_done(from, cells),
+            Cell::Pace(gaps, are_patient) => {
+                (line.their_gaps, line.their_reads_are_patient) = (gaps, are_patient);
                 state.trunk_pace.received += 1;
             }
             // `now` may be from before the packet came, which would make the round trip seem shorter than it is.
@@ -471,14 +498,7 @@ impl Board {
                 return Err(invalid("the peer opens a number that is not free"));
             }
             Cell::Open(number, address, traffic) => self.open((from, number, traffic), address, state),
-            Cell::Data(number, bytes) => {
-                if let Some(&(to, onward, traffic)) = line.circuits.get(&number) {
-                    if traffic == Traffic::Requests && line.is_trunk() {
-                        line.schedule.hear_request(number, own_gap.max(line.their_gap), now);
-                    }
-                    state.line(to).send_data(onward, bytes, traffic, now);
-                }
-            }
+            Cell::Data(number, bytes) => state.forward(from, number, bytes, now),
             Cell::Credit(number) => {
                 if let Some(&(to, number, _)) = line.circuits.get(&number) {
                     state.line(to).send(Cell::Credit(number));

@@ -1,7 +1,9 @@
-//! Whatever carries a connection's bytes: TCP, a Unix socket, a circuit, or TLS over one of those.
+//! Whatever carries a connection's bytes: TCP, a Unix socket, shared memory, a circuit, or TLS over one of those.
 
+use crate::ring::Bell;
 use futures_util::FutureExt;
 use std::io;
+use std::rc::Rc;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, Ready};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -13,6 +15,11 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin {
     fn has_hung_up(&self) -> bool;
 
     fn tcp(&self) -> Option<&TcpStream> {
+        None
+    }
+
+    /// Present if a write wakes the other end only once it is flushed, or this is rung.
+    fn bell(&self) -> Option<&Rc<Bell>> {
         None
     }
 }

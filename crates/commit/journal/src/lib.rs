@@ -102,6 +102,8 @@ pub struct Journal {
     detours: Detours,
     trim: Trim,
     next_flush_request: Time,
+    /// Appends are waiting for the time of their batch, and later ones would only join them.
+    is_gathering: bool,
 }
 
 impl Journal {
@@ -133,6 +135,7 @@ impl Journal {
             detours: Detours::default(),
             trim: Trim::default(),
             next_flush_request: Time::ZERO,
+            is_gathering: false,
             config,
         };
         journal.adopt(me, seed);
@@ -274,6 +277,7 @@ impl Node for Journal {
             true => self.intake.propose(&mut self.group, context),
             false => Time::NEVER,
         };
+        self.is_gathering = next_batch < Time::NEVER;
         let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
             self.outlet.keep_pace(&self.group, &self.topology);
@@ -289,6 +293,10 @@ impl Node for Journal {
         });
         self.detours.reroute(context);
         Ok(next)
+    }
+
+    fn may_defer(&self) -> bool {
+        self.is_gathering
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

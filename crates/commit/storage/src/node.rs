@@ -658,6 +658,11 @@ impl<E: Engine> Node for Storage<E> {
         Ok(wake.map_err(|error| Fatal(error.to_string()))?.min(self.subscriber.tick(context)))
     }
 
+    /// The next read's turn applies the stream too, so one wake-up serves both.
+    fn may_defer(&self) -> bool {
+        !self.reader.awaits_stream() && self.subscriber.may_defer()
+    }
+
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
         self.subscriber.disconnected(peer, context);
         self.copier.disconnected(peer, context.now);

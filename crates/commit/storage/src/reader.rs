@@ -217,6 +217,10 @@ impl Reader {
         self.disk_reads.running().len() + self.disk_queue.len()
     }
 
+    pub fn awaits_stream(&self) -> bool {
+        self.waiting_count > 0
+    }
+
     pub fn receive(&mut self, asker: Asker, subject: Subject) {
         self.counters.reads += 1;
         self.arrived.push((asker, subject));

@@ -53,6 +53,8 @@ pub struct Feed {
     /// Alarms since the stream last moved.
     alarms: usize,
     pub restarts: Restarts,
+    /// Our home router, by the topology of this version.
+    home: Option<(u64, Option<NodeId>)>,
 }
 
 impl Feed {
@@ -78,11 +80,21 @@ impl Feed {
             gaps: Latency::default(),
             alarms: 0,
             restarts: Restarts::new(),
+            home: None,
         }
     }
 
     pub fn is_flowing(&self) -> bool {
         self.alarms == 0
+    }
+
+    /// Whether it has one router, whose next batch it need not answer or time.
+    pub fn is_steady(&self) -> bool {
+        let has_credit = self
+            .main
+            .as_ref()
+            .is_some_and(|main| main.credit.has_received() && !main.credit.sender_is_blocked);
+        has_credit && self.alarms == 0 && self.backup.is_none() && self.stride == Stride::EVERY_CUT
     }
 
     /// What has been received of an epoch that is arriving in parts.
@@ -126,7 +138,7 @@ impl Feed {
                 self.serving = Some(router);
             }
             let end = batch.end();
-            self.advance(batch, routers, context.now);
+            self.advance(batch, routers, context);
             assert_eq!(self.place(), end, "a batch from {router} did not lead from {place:?} to its end");
         }
         if let Some(lead_ms) = lead_ms {
@@ -172,7 +184,8 @@ impl Feed {
         }
     }
 
-    fn advance(&mut self, batch: Batch, routers: &Routers, now: Time) {
+    fn advance(&mut self, batch: Batch, routers: &Routers, context: &Context) {
+        let now = context.now;
         let mut skipped_bytes = if batch.after == self.through { batch.skipped_bytes } else { 0 };
         for (epoch, changes) in batch.epochs.into_iter().filter(|(epoch, _)| *epoch > self.through) {
             let length = changes.as_bytes().len();
@@ -192,11 +205,14 @@ impl Feed {
                 self.epochs.push_back((epoch, changes));
             }
         }
-        self.races.note_advance(batch.through.since(self.through), now - self.advanced_at);
+        let epochs = batch.through.since(self.through);
+        // A batch that nobody was waiting for is taken to have been on time.
+        let gap = if context.was_deferring { epochs.min(timing::STALL) } else { now - self.advanced_at };
+        self.races.note_advance(epochs, gap);
         self.through = batch.through;
         // A longer stride hides how far apart the cuts are.
         if self.stride.duration() < timing::STALL {
-            self.gaps.observe((now - self.advanced_at).saturating_sub(self.stride.duration()));
+            self.gaps.observe(gap.saturating_sub(self.stride.duration()));
         }
         self.advanced_at = now;
         self.alarm_at = now + self.stride.duration() + routers.config.timeout(&self.gaps);
@@ -264,7 +280,10 @@ impl Feed {
     }
 
     pub fn tick(&mut self, routers: &mut Routers, context: &mut Context) -> Time {
-        let home = routers.home(&self.ranges[0].start, context.me);
+        let version = routers.topology.version;
+        self.home.take_if(|(known, _)| *known != version);
+        let (_, home) =
+            *self.home.get_or_insert_with(|| (version, routers.home(&self.ranges[0].start, context.me)));
         let stays = |winner| routers.staying(&self.ranges[0].start).any(|router| router == winner);
         self.races.winner.take_if(|winner| Some(*winner) == home || !stays(*winner));
         let wanted = self.races.winner.or(home);

@@ -304,6 +304,11 @@ impl Subscriber {
         self.subscriptions.get_mut(&id)?.poll(id)
     }
 
+    /// Whether the next batches can wait for the next tick, unless the owner needs them sooner.
+    pub fn may_defer(&self) -> bool {
+        self.subscriptions.values().all(Subscription::is_steady)
+    }
+
     /// Call it last in the owner's own tick.
     pub fn tick(&mut self, context: &mut Context) -> Time {
         self.review_dozing(context.now);

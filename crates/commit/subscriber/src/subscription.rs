@@ -98,6 +98,10 @@ impl Subscription {
         }
     }
 
+    pub fn is_steady(&self) -> bool {
+        self.feeds.iter().all(Feed::is_steady)
+    }
+
     pub fn arriving_bytes(&self) -> u64 {
         self.feeds.iter().map(Feed::arriving_bytes).sum()
     }

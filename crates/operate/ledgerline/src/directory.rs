@@ -109,7 +109,7 @@ impl Default for Tuning {
             range_size: (placement::Config::default().most_range_bytes >> 20) as u32,
             snapshot_lifetime: (storage.snapshot_lifetime.as_secs() / 60) as u32,
             slot_disk: (storage.row_log_bytes >> 20) as u32,
-            packets: 14_000,
+            packets: 21_000,
             pin: false,
             gateway_memory: None,
             gateway_cache: None,
