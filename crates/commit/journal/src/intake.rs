@@ -145,8 +145,11 @@ impl Intake {
     /// Returns when to call again, if appends are waiting only for their batch to be due.
     pub fn propose(&mut self, group: &mut Group, context: &mut Context) -> Time {
         let mut next_call = Time::NEVER;
+        // Where the clock keeps batches apart, a round trip to the followers need not do so as well.
+        let most_in_flight =
+            self.config.batches_in_flight * if self.pacer.keeps_batches_apart() { 2 } else { 1 };
         while !group.is_handing_over()
-            && group.last().index - group.committed() < self.config.batches_in_flight
+            && group.last().index - group.committed() < most_in_flight
             && group.backlog_bytes() <= self.config.backlog_bytes
         {
             if let Some(piece) = self.pieces.pop_front() {

@@ -40,6 +40,10 @@ impl Pacer {
         self.spacing = spacing.or(half_a_tick).unwrap_or_default();
     }
 
+    pub fn keeps_batches_apart(&self) -> bool {
+        !self.spacing.is_zero()
+    }
+
     /// `has_company` says that an earlier entry is not durable yet.
     pub fn note_append(&mut self, append: &Append, has_company: bool, now: Time) {
         self.has_urgent_append |= append.is_urgent;

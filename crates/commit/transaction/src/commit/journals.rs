@@ -4,8 +4,9 @@
 //! all of them for each append would walk into every pause in the cluster, and would send more, smaller messages.
 //! It prefers a journal whose leader is on the gateway's own machine, unless that is clearly slower than another.
 //!
-//! If a second leader is on that machine, each append goes to whichever of the two has the shorter *backlog*. Appends
-//! that are merely on their way do not count, or the two would take turns, and each batch would be half as full.
+//! If several leaders are on that machine, they work in *shifts*, which all threads tell by their clocks. A batch costs the
+//! same however few entries it has, so one busy journal is cheaper than three. But each append goes to the next journal
+//! if that has the shorter *backlog*. Appends that are merely on their way do not count, or the two would take turns.
 //!
 //! A machine that loses packets answers promptly most of the time. So a leader elsewhere that has fallen silent, or
 //! whose connection has broken, is *shunned* for a while, however it answers then.
@@ -16,6 +17,7 @@ use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
 use protocol::message::append::{Append, AppendReply};
 use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
+use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,6 +29,8 @@ const SURVEY_INTERVAL: Duration = timing::RETRY_INTERVAL;
 /// While no journal is known to be awake.
 const URGENT_SURVEY_INTERVAL: Duration = timing::ROUND_TRIP;
 const JOURNALS_SURVEYED: usize = 2;
+/// Long beside the differences between the clocks of a gateway's threads, which count from their starts.
+const SHIFT: Duration = timing::MAX_DELAY;
 /// Moving on now and then evens out the load.
 const LONGEST_STAY: Duration = timing::FAILURE_TIMEOUT;
 /// An append makes a second round trip, to the followers, which a probe does not.
@@ -122,7 +126,18 @@ impl Journals {
         }
         candidates.shuffle(&mut context.random);
         candidates.sort_by_key(|id| !is_local(&topology.journals[id], topology, config));
-        let chosen = self.selector.choose(&candidates, now)?;
+        let mut chosen = self.selector.choose(&candidates, now)?;
+        // An idle journal answers a probe at once, so it always seems quicker than one that is at work.
+        let usual = self.selector.usual().mean();
+        let is_as_usual =
+            |id: &JournalId| is_prompt(id) && self.selector.expected(*id, now) <= usual + usual / 2;
+        if is_local(&topology.journals[&chosen], topology, config) {
+            chosen = by_shift(topology, config, now)
+                .next()
+                .map(|(id, _)| *id)
+                .filter(is_as_usual)
+                .unwrap_or(chosen);
+        }
         self.current = Some((chosen, now));
         self.alternative = candidates.into_iter().find(|&other| {
             other != chosen
@@ -162,11 +177,14 @@ impl Journals {
             self.journals.retain(|id, _| topology.journals.contains_key(id));
             self.shunned.retain(|_, until| now < *until);
             let open = topology.journals.iter().filter(|(_, spec)| spec.open);
-            let local = open.clone().filter(|(_, spec)| is_local(spec, topology, config));
-            let local = local.choose_multiple(&mut context.random, JOURNALS_SURVEYED);
-            for (&id, spec) in
-                open.choose_multiple(&mut context.random, JOURNALS_SURVEYED).into_iter().chain(local)
-            {
+            let local = by_shift(topology, config, now).take(JOURNALS_SURVEYED);
+            // Each probe of another machine is two packets, which is too much for a third choice.
+            let is_prompt = |id| self.is_awake(id, now) && !self.selector.is_overdue(id, now);
+            let has_two =
+                self.current.is_some_and(|(id, _)| is_prompt(id)) && self.alternative.is_some_and(is_prompt);
+            let others =
+                if has_two { usize::from(context.random.random_ratio(1, 8)) } else { JOURNALS_SURVEYED };
+            for (&id, spec) in open.choose_multiple(&mut context.random, others).into_iter().chain(local) {
                 let leader = self.journals.entry(id).or_default().leader;
                 // Between regions an answer takes two trips: to the leader, and from there to a follower.
                 let longest = config.ask_again_after.saturating_add(topology.distance.saturating_mul(2));
@@ -265,6 +283,17 @@ impl Journals {
 fn is_local(journal: &JournalSpec, topology: &Topology, config: &Config) -> bool {
     let first = journal.replicas.first().and_then(|replica| topology.nodes.get(replica));
     first.is_some_and(|spec| Some(&spec.machine) == config.machine.as_ref())
+}
+
+/// The open journals that are led on our machine: first the one whose shift it is, and then those that follow it.
+fn by_shift<'a>(
+    topology: &'a Topology,
+    config: &Config,
+    now: Time,
+) -> impl Iterator<Item = (&'a JournalId, &'a JournalSpec)> {
+    let local = topology.journals.iter().filter(|(_, spec)| spec.open && is_local(spec, topology, config));
+    let (count, shift) = (local.clone().count(), now.micros / SHIFT.as_micros() as u64);
+    local.cycle().skip(shift as usize % count.max(1)).take(count)
 }
 
 /// The replica to try after `replica`.
