@@ -2,7 +2,8 @@
 //!
 //! Invariant: readable rows are deleted for the sake of damage only after a peer has read its own copy of them from its
 //! disk, and has then said that the copy is durable. The peer's word alone would not do: damage lies unseen until it is
-//! read, and our repair would be the first to read it. The same holds for the row log.
+//! read, and our repair would be the first to read it. The same holds for the row log. So the peer flushes before it reads, or
+//! it would read its newest rows from memory, and never from the file that is to be their last copy.
 //!
 //! Two damaged replicas must not each rely on the other. So one that has files in quarantine vouches only to peers with
 //! a lower id, and then forgets who has vouched to it. The lowest goes first, and the others follow in turn.
@@ -44,11 +45,21 @@ struct Search {
     read: BTreeMap<NodeId, KeySet>,
     /// How far each of those peers has read its row log.
     log_read: BTreeMap<NodeId, LogRead>,
-    /// The peer that read the last page, and is asked for the next.
-    source: Option<NodeId>,
+    source: Option<Source>,
     round: Option<Round>,
     asked: Option<Asked>,
     paused_until: Time,
+}
+
+/// The peer that is asked for the next page.
+struct Source {
+    peer: NodeId,
+    /// The keys that it had on its disk as of `present`.
+    flushed: KeySet,
+    /// The subscriber's ticket for `readable_from`.
+    ticket: u64,
+    /// An epoch after its flush. At an earlier one it might read around the new file.
+    readable_from: Option<Epoch>,
 }
 
 struct LogRead {
@@ -133,6 +144,9 @@ impl Quarantine {
     pub fn note_snapshot(&mut self, ticket: u64, epoch: Epoch) {
         if let Some(search) = self.search.as_mut().filter(|search| search.ticket <= ticket) {
             search.present.get_or_insert(epoch);
+            if let Some(source) = search.source.as_mut().filter(|source| source.ticket <= ticket) {
+                source.readable_from.get_or_insert(epoch);
+            }
         }
     }
 
@@ -152,7 +166,7 @@ impl Quarantine {
             return Step::WaitUntil(Time::NEVER);
         };
         if let Some(asked) = search.asked.take_if(|asked| asked.until <= now) {
-            search.take_answer(asked, now, now + self.flush_timeout);
+            search.take_answer(asked, subscriber, now, now + self.flush_timeout);
         }
         let wake = search.asked.as_ref().map_or(search.paused_until, |asked| asked.until);
         if now < wake {
@@ -171,11 +185,22 @@ impl Quarantine {
             let (range, spec) = subscriber.topology().ranges.get(&unread.start);
             let any =
                 spec.replicas.iter().copied().filter(|it| *it != context.me).choose(&mut context.random);
-            let Some(peer) = search.source.filter(|source| spec.replicas.contains(source)).or(any) else {
-                return Step::WaitUntil(Time::NEVER);
-            };
-            let keys = unread.intersection(range).expect("the range has its first key");
-            (peer, store.applied(), Question::Contents(keys))
+            match (search.source.as_ref().filter(|source| spec.replicas.contains(&source.peer)), any) {
+                (None, None) => return Step::WaitUntil(Time::NEVER),
+                (None, Some(peer)) => (peer, present, Question::Durable),
+                (Some(&Source { peer, ref flushed, readable_from, .. }), _) => {
+                    let flushed = flushed.around(&unread.start);
+                    let Some(keys) = flushed.and_then(|keys| keys.intersection(unread)?.intersection(range))
+                    else {
+                        (search.source, search.paused_until) = (None, now + PAUSE);
+                        return Step::WaitUntil(search.paused_until);
+                    };
+                    if readable_from.is_none_or(|epoch| epoch > store.applied()) {
+                        return Step::WaitUntil(Time::NEVER);
+                    }
+                    (peer, store.applied(), Question::Contents(keys))
+                }
+            }
         } else if store.row_log.is_wanted()
             && (store.engine.has_set_aside() || self.files.iter().any(Store::<E>::loses_row_log_with))
             && let Some((peer, question)) =
@@ -226,12 +251,18 @@ impl Search {
         })
     }
 
-    fn take_answer(&mut self, Asked { peer, question, finding, .. }: Asked, now: Time, deadline: Time) {
+    fn take_answer(
+        &mut self,
+        Asked { peer, question, finding, .. }: Asked,
+        subscriber: &mut Subscriber,
+        now: Time,
+        deadline: Time,
+    ) {
         let read = self.read.entry(peer).or_default();
         match (question, finding, &mut self.round) {
             (Question::Contents(keys), Some(Finding::Contents { rest, .. }), _) => {
                 let end = rest.map_or(keys.end.clone(), |rest| rest.start.min(keys.end));
-                (*read, self.source) = (read.with(KeyRange { start: keys.start, end }), Some(peer));
+                *read = read.with(KeyRange { start: keys.start, end });
                 self.log_read.remove(&peer);
                 return;
             }
@@ -246,6 +277,11 @@ impl Search {
             }
             (Question::RowLog(_), ..) if self.log_read.get(&peer).is_none_or(|it| now >= it.deadline) => {
                 *read = KeySet::default()
+            }
+            (Question::Durable, Some(Finding::Durable(keys)), None) => {
+                let (flushed, ticket) = (keys.into_iter().collect(), subscriber.request_snapshot());
+                self.source = Some(Source { peer, flushed, ticket, readable_from: None });
+                return;
             }
             (Question::Durable, Some(Finding::Durable(keys)), Some(round)) => {
                 let durable = read.intersection(&keys.into_iter().collect());

@@ -70,15 +70,20 @@ impl Disk {
     }
 
     /// Damages one key of a sound disk, in a file that has all the keys of `file`. Returns false if the key has never
-    /// been written here, since damage cannot lie in wait for a later flush.
+    /// been written here. Then it goes bad as it is written.
     pub fn corrupt_key(&self, key: Key, file: KeyRange) -> bool {
         let mut platter = self.lock();
-        if !platter.keys.contains_key(&key) {
-            return false;
-        }
+        let is_written = platter.keys.contains_key(&key);
         platter.corrupt.insert(key, None);
         platter.damaged_file = Some(file);
-        true
+        is_written
+    }
+
+    /// Takes back the damage to keys that have still not been written, unless the engine has already met it.
+    pub fn spare_unwritten_keys(&self) {
+        let Platter { corrupt, keys, damaged_file, .. } = &mut *self.lock();
+        corrupt.retain(|key, deleted| deleted.is_some() || keys.contains_key(key));
+        damaged_file.take_if(|_| corrupt.is_empty());
     }
 
     /// Has the engine find its damage soon, although nobody reads it.

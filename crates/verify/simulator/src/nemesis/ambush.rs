@@ -19,6 +19,7 @@ impl Run {
             5 | 6 => self.ambush_a_replacement(),
             7 => self.ambush_with_an_image(),
             8 => self.ambush_with_a_foreign_disk(),
+            9 => self.ambush_a_copy(),
             12 => self.ambush_a_narrowing(),
             13 => self.ambush_every_replica(),
             14 => self.ambush_one_disk(),

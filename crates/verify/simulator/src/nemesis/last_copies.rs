@@ -5,7 +5,7 @@ use crate::cluster::metric;
 use crate::network::Effect;
 use crate::run::Run;
 use consensus::{Disk as _, FileId, MemoryDisk, Operation};
-use protocol::{Context, Fatal, Key, Node, NodeId, Report, Role, Topology};
+use protocol::{Context, Epoch, Fatal, Key, Node, NodeId, Report, Role, Topology};
 use std::task::Waker;
 use std::time::Duration;
 use storage::engine::{Engine, Snapshot, every_key};
@@ -84,11 +84,12 @@ impl Run {
             return;
         }
         let file = if self.dice.percent(70) { keys } else { every_key() };
+        let (mut unflushed, epoch) = (Vec::new(), self.cluster.oracle.borrow().newest_epoch());
         for (index, id) in range.replicas.into_iter().enumerate() {
             let key = &rows[index.min(rows.len() - 1)];
             if !self.rows_of(id).corrupt_key(key.clone(), file.clone()) {
-                self.stage.count("rows_damaged_before_a_peer_flushed_them_total");
-                continue;
+                self.stage.count("rows_damaged_as_they_are_flushed_total");
+                unflushed.push(id);
             }
             self.note(format_args!("FAULT {key:?} is damaged on {id}"));
             self.stage.count("rows_damaged_on_every_replica_total");
@@ -100,13 +101,47 @@ impl Run {
         }
         self.rush();
         // Damage is found only by reading, and a verifier reads everything.
-        let verifier = self.visit(Box::new(storage::Verifier::new(topology, |_| {})));
+        let verify =
+            |run: &mut Run| run.visit(Box::new(storage::Verifier::new(run.cluster.topology(), |_| {})));
+        let mut verifiers = vec![verify(self)];
+        if !unflushed.is_empty() {
+            // The first may read these disks before they have the row, and they never will if it is deleted in time.
+            self.await_flush_after(epoch);
+            unflushed.into_iter().for_each(|id| self.rows_of(id).spare_unwritten_keys());
+            verifiers.push(verify(self));
+        }
         self.await_none("these never get rid of their damage", |run| {
             let topology = run.cluster.topology();
             topology.nodes_in(Role::Storage).filter(|id| run.rows_of(*id).is_corrupt()).collect()
         });
-        self.cluster.world.kill(verifier, true);
+        verifiers.into_iter().for_each(|verifier| self.cluster.world.kill(verifier, true));
         self.await_durable_storage();
+    }
+
+    /// Cuts a store's power just after it has taken in a copied file, and lets those rows change while it is away.
+    pub(super) fn ambush_a_copy(&mut self) {
+        if !self.settle() {
+            return;
+        }
+        // Until the journals have been trimmed, an empty store replays them and copies nothing.
+        self.await_durable_storage();
+        self.pass(2 * self.cluster.plan.settings.sequencer.trim_interval);
+        let store = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas[0];
+        self.strike(Fault::LostDisk, vec![store], Duration::from_millis(5));
+        let (files, until) = (self.dice.between(1..=8), self.now() + Duration::from_secs(2));
+        while self.now() < until {
+            self.pass(Duration::from_millis(2));
+            if self
+                .cluster
+                .world
+                .report(store)
+                .is_some_and(|it| metric(&it, "storage_copied_files_total") >= files)
+            {
+                self.stage.count("copies_cut_short_total");
+                self.strike(Fault::PowerLoss, vec![store], Duration::from_millis(300));
+                return self.rush();
+            }
+        }
     }
 
     pub(super) fn ambush_one_disk(&mut self) {
@@ -192,6 +227,10 @@ impl Run {
         self.pass(Duration::from_millis(25));
         self.recover();
         let epoch = self.cluster.oracle.borrow().newest_epoch();
+        self.await_flush_after(epoch);
+    }
+
+    fn await_flush_after(&mut self, epoch: Epoch) {
         self.await_none("these never flush", |run| {
             let durable = |id| run.cluster.world.report(id).map(|it| metric(&it, "storage_durable_epoch"));
             run.cluster
