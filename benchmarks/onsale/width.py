@@ -61,8 +61,8 @@ def usage(kinds: dict[int, str]) -> dict[str, list[int]]:
 
 
 def sell(arguments: argparse.Namespace, enters: list[list[str]], kinds: dict[int, str], rate: int) -> bool:
-    start, seconds = int(time.time()) + 3, arguments.seconds
-    words = f"""bench peak --rate {rate} --seconds {seconds} --warm-up {WARM_UP_S} --start-at {start} --connections 600
+    start, seconds = int(time.time()) + 5, arguments.seconds
+    words = f"""bench peak --rate {rate} --seconds {seconds} --warm-up {WARM_UP_S} --start-at {start} --connections {rate // 10 + 20}
         --buyers {BUYERS} --pool lifo --threads 1 --json --quiet""".split()
     urls = [URL.format(arguments.network, part + 1, arguments.port) for part in range(GATEWAYS)]
     commands = [[*enters[part], arguments.binary, *words, f"--part={part}/{GATEWAYS}", url] for part, url in enumerate(urls)]

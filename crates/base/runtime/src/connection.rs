@@ -161,6 +161,12 @@ impl Offer {
         self.answer.to
     }
 
+    /// It asks the kernel, since the event loop may not have looked at so new a socket.
+    pub fn is_withdrawn(&self) -> bool {
+        let peek = |socket| rustix::net::recv(socket, &mut [0u8], rustix::net::RecvFlags::PEEK);
+        matches!(self.stream.tcp().map(peek), Some(Ok((0, _)) | Err(rustix::io::Errno::CONNRESET)))
+    }
+
     pub async fn accept(mut self) -> io::Result<Connection> {
         self.answer.write(&mut self.stream).await?;
         Ok(Connection { _older_peer: OlderPeer::count(self.theirs), ..Connection::new(self.stream) })

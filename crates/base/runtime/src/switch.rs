@@ -413,7 +413,8 @@ impl Board {
             Some(rival) => rival.send(offer).err(),
             None => Some(offer),
         };
-        if let Some(offer) = unwanted {
+        // The peer may have given up its own call for ours, which we can hear of first.
+        if let Some(offer) = unwanted.filter(|offer| !offer.is_withdrawn()) {
             self.adopt(Line::trunk(name, me, peer), offer.accept());
         }
     }

@@ -162,7 +162,7 @@ impl Run {
             Fault::WrongClock => victims.into_iter().for_each(|id| self.upset_clock(id, until)),
             Fault::StalledDisk => victims.into_iter().for_each(|id| self.stall_disk(id, until)),
             Fault::FailingDisk => victims.into_iter().for_each(|id| self.fail_disk(id, until)),
-            Fault::LostDisk => self.lose_disks(&victims, until),
+            Fault::LostDisk => self.lose_disks(&victims, until, false),
         }
     }
 
@@ -371,7 +371,8 @@ impl Run {
     }
 
     /// Empties, rolls back or corrupts the victims' disks on one machine, if the fault model allows.
-    fn lose_disks(&mut self, victims: &[NodeId], until: Time) {
+    /// Unless they are to be `emptied`, they may be only damaged, or put back to a backup.
+    fn lose_disks(&mut self, victims: &[NodeId], until: Time, emptied: bool) {
         // An ambush takes long enough for its victim to be replaced.
         let Some(first) = self.everyone().into_iter().find(|id| victims.contains(id)) else { return };
         if self.damage.wounds.is_empty() {
@@ -380,8 +381,8 @@ impl Run {
         for id in self.on_machine(&self.damage.machine).into_iter().filter(|id| victims.contains(id)) {
             let Some(disk) = self.cluster.disks.get(&id).cloned() else { continue };
             let (replacement, name) = match (self.dice.between(0..=2), self.damage.backups.get(&id)) {
-                (0, _) => (None, "disks_corrupted_total"),
-                (1, Some(backup)) => (Some(backup.copy()), "disks_rolled_back_total"),
+                (0, _) if !emptied => (None, "disks_corrupted_total"),
+                (1, Some(backup)) if !emptied => (Some(backup.copy()), "disks_rolled_back_total"),
                 _ => (Some(disk.emptied()), "disks_emptied_total"),
             };
             self.note(format_args!("  {id}: {name}"));

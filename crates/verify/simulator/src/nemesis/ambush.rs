@@ -19,11 +19,15 @@ impl Run {
             5 | 6 => self.ambush_a_replacement(),
             7 => self.ambush_with_an_image(),
             8 => self.ambush_with_a_foreign_disk(),
-            9 => self.ambush_a_copy(),
             12 => self.ambush_a_narrowing(),
             13 => self.ambush_every_replica(),
             14 => self.ambush_one_disk(),
             _ => {}
+        }
+        // Only with such small pages and files is a storm's range copied as a file.
+        let storage = &self.cluster.plan.settings.storage;
+        if storage.page_rows <= 4 && storage.copy_file_bytes <= 1_024 {
+            self.ambush_a_copy();
         }
     }
 

@@ -127,8 +127,8 @@ impl Run {
         self.await_durable_storage();
         self.pass(2 * self.cluster.plan.settings.sequencer.trim_interval);
         let store = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas[0];
-        self.strike(Fault::LostDisk, vec![store], Duration::from_millis(5));
-        let (files, until) = (self.dice.between(1..=8), self.now() + Duration::from_secs(2));
+        self.lose_disks(&[store], self.now(), true);
+        let (files, until) = (self.dice.between(1..=3), self.now() + Duration::from_secs(2));
         while self.now() < until {
             self.pass(Duration::from_millis(2));
             if self
