@@ -139,6 +139,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The REVOKE waits](the-revoke-waits.md): a lease in epochs, so that an ordinary role's writes ask nobody
 - [The last waits of a checkout](the-last-waits-of-a-checkout.md): an older tentative snapshot, the less busy of two journals, and a slow checker
 - [A beat for each link](a-beat-for-each-link.md): the parts of a round trip, and which traffic a switch may hold
+- [The cost of width](the-cost-of-width.md): rings in shared memory, deferred wake-ups, and journals in shifts
 - [Two weights for a gateway](two-weights.md): steering that settles, two pools, and the load generator
 - [The wide run](the-wide-run.md): what sets the p99 with 48 journals and 300 subscribers
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
