@@ -143,7 +143,8 @@ impl ClusterFile {
             |(id, replicas)| RangeSpec { id: RangeId(id), since: Epoch(0), replicas, joining: Vec::new() };
         let ranges = (0..).zip(groups(Role::Storage, REPLICAS)?).map(range).take(BUCKETS);
         Ok(Topology {
-            sequencer: groups(Role::Sequencer, REPLICAS)?.concat(),
+            // Any further ones are spares.
+            sequencer: group(&nodes, Role::Sequencer, REPLICAS, 1)?.concat(),
             journals: (0..).zip(groups(Role::Journal, REPLICAS)?).map(journal).collect(),
             shards: RangeMap::even(groups(Role::Router, ROUTERS_PER_SHARD)?),
             checkers: RangeMap::even(vec![None; placement::partitions_for(self.total(Role::Checker))]),
@@ -183,7 +184,7 @@ impl ClusterFile {
         let total = |role| self.total(role);
         ensure!(total(Role::Gateway) > 0, "a cluster needs a gateway");
         ensure!(total(Role::Checker) > 0, "a cluster needs a checker");
-        ensure!(total(Role::Sequencer) == REPLICAS, "a cluster needs exactly {REPLICAS} sequencer processes");
+        ensure!(total(Role::Sequencer) >= REPLICAS, "a cluster needs at least {REPLICAS} sequencer processes");
         ensure!(total(Role::Storage) >= REPLICAS, "a cluster needs at least {REPLICAS} storage processes");
         for (role, size) in [(Role::Journal, REPLICAS), (Role::Router, ROUTERS_PER_SHARD)] {
             let total = total(role);

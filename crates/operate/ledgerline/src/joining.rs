@@ -8,7 +8,7 @@ use crate::ports;
 use anyhow::Result;
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
-use protocol::{Context, Fatal, Message, Node, NodeId, REPLICAS, Report, Role, Time, Topology};
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
 use rand::seq::IndexedRandom;
 use runtime::{Access, Call, Endpoint};
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,14 +82,14 @@ impl Findings {
         let sequencers = file.machines.iter().filter(|it| it.count(Role::Sequencer) > 0).map(|it| &*it.host);
         let sequencers: Vec<_> = sequencers.collect();
         let among = |hosts: &BTreeSet<String>| sequencers.iter().filter(|it| hosts.contains(**it)).count();
-        if among(&self.founders) == REPLICAS && sequencers[0] == host {
+        if among(&self.founders) == sequencers.len() && sequencers[0] == host {
             let mut topology = file.found()?;
             // So their machines may start at any time, with or without `init`.
             topology.journals.values_mut().for_each(|journal| journal.founding = true);
             return Ok(Ok(Arc::new(topology)));
         }
         // If most of the sequencer's machines wait for a founding, a cluster that has run is an earlier one.
-        let is_founding = 2 * among(&self.founders) > REPLICAS;
+        let is_founding = 2 * among(&self.founders) > sequencers.len();
         let mut ranked: Vec<_> =
             self.clusters.values().filter(|it| !is_founding || it.0.version == 0).collect();
         let rank = |hosts: &BTreeSet<String>| (among(hosts), hosts.len());

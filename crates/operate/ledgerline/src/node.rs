@@ -166,7 +166,9 @@ pub fn format(directory: &Directory, topology: &Topology, here: impl Fn(&NodeSpe
             // An earlier try was interrupted after this one.
             _ if !disk.files()?.is_empty() => {}
             Role::Journal => journal::format(&mut disk, topology, node)?,
-            _ => sequencer::format(&mut disk, topology, node)?,
+            _ if topology.sequencer.contains(&node) => sequencer::format(&mut disk, topology, node)?,
+            // A spare starts empty.
+            _ => {}
         }
     }
     Ok(())

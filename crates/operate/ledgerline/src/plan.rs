@@ -12,7 +12,8 @@ use std::str::FromStr;
 pub struct Arguments {
     /// HOST[,cores=N][,zone=NAME][,roles=ROLE+ROLE…]. A role that some host names runs only on the
     /// hosts that name it, and those run nothing else, except that each journal has its leader beside a
-    /// gateway. Hosts are loaded in proportion to their cores
+    /// gateway. Hosts are loaded in proportion to their cores. If more than three name the sequencer, the others keep a
+    /// spare replica, which relieves one on a starved host
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
     #[command(flatten)]
@@ -38,7 +39,7 @@ pub struct Counts {
     #[arg(long, value_parser = between(3, 10_000))]
     pub subscribers: Option<usize>,
     /// Checkers, which decide conflicts. Half as many again are run, to stand by [default: as it is; in a new
-    /// cluster one for every 32 cores]
+    /// cluster one for every 32 cores, or for every 2 cores of the hosts that name only this role]
     #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub checkers: Option<usize>,
     /// Router shards, of two processes each [default: as it is; in a new cluster one for every 40 storage processes,
@@ -146,7 +147,13 @@ fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Resul
     let cores = hosts.iter().map(|host| host.cores).sum();
     // Across a network, a router's packets to its subscribers are what limits it.
     counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(BUCKETS));
-    for (role, total) in counts.processes_for(cores) {
+    // A checker is one thread, and requests queue for it from half a core on. Those of one host share its packets.
+    let own_hosts = hosts.iter().filter(|host| host.roles == [Role::Checker]);
+    let for_checkers = own_hosts.map(|host| host.cores).sum::<usize>() / 2;
+    counts.checkers.get_or_insert(for_checkers.max(cores / 32).clamp(1, BUCKETS));
+    let mut processes = counts.processes_for(cores);
+    processes.insert(Role::Sequencer, REPLICAS.max(naming(&hosts, Role::Sequencer)));
+    for (role, total) in processes {
         let is_named = naming(&hosts, role) > 0;
         for placed in 0..total {
             // An append then reaches its journal without crossing the network.
@@ -284,6 +291,15 @@ mod tests {
                 plan_for((0..hosts).map(|index| format!("h{index},zone=z{}", index % 3)), 4, 12).unwrap();
             assert_eq!(single_points(&file.first_topology().unwrap(), |_| true), [""; 0], "{hosts} hosts");
         }
+    }
+
+    #[test]
+    fn hosts_of_their_own_get_more_checkers_and_spare_replicas_of_the_sequencer() {
+        let own = |role, count| (0..count).map(move |index| format!("{role}{index},cores=8,roles={role}"));
+        let hosts = own("checker", 3).chain(own("sequencer", 7)).chain(["a", "b", "c"].map(String::from));
+        let topology = plan_for(hosts.chain(own("gateway", 1)), 1, 3).unwrap().first_topology().unwrap();
+        let spares = placement::spares(&topology, Role::Sequencer).count();
+        assert_eq!((topology.checkers.pieces().len(), topology.sequencer.len(), spares), (12, 3, 4));
     }
 
     #[test]

@@ -11,6 +11,7 @@
 //! moment, and sales go on without it.
 
 mod distance;
+mod followers;
 mod groups;
 mod node;
 mod partitions;

@@ -1,6 +1,7 @@
 //! The rounds: ask, wait for the answers, plan, propose. Between them, glances at what has to move quickly.
 
 use crate::distance::Distance;
+use crate::followers::Followers;
 use crate::partitions::Partitions;
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
@@ -49,6 +50,7 @@ pub struct Placement {
     survey: Option<Survey>,
     history: ranges::History,
     partitions: Partitions,
+    followers: Followers,
     distance: Distance,
     next_round: Time,
     next_glance: Time,
@@ -69,6 +71,7 @@ impl Placement {
             survey,
             history,
             partitions,
+            followers: Followers::default(),
             distance: Distance::default(),
             next_round,
             next_glance: Time::ZERO,
@@ -104,7 +107,7 @@ impl Placement {
 
     fn hear_host(&mut self, report: &Report, topology_version: u64, context: &mut Context) {
         if !report.leader {
-            (self.survey, self.history) = Default::default();
+            (self.survey, self.history, self.followers) = Default::default();
         } else if self.survey.is_none() {
             self.survey = Some(Survey::new(&self.config));
             self.partitions.take_over(self.host, &self.topology, context.now);
@@ -123,6 +126,7 @@ impl Placement {
         next.maintenance.retain(|_, until| survey.epoch < *until);
         self.distance.plan(&mut next);
         groups::plan(&mut next, survey, &self.config, &mut steps);
+        self.followers.plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
         if next != *self.topology {
             tracing::info!(version = next.version + 1, steps = ?steps.counts, "proposing a topology");
@@ -145,6 +149,9 @@ impl Node for Placement {
                 }
                 let Some(survey) = &mut self.survey else { return };
                 self.partitions.hear_report(from, &report, &self.topology, context.now);
+                if let Some((spec, lateness)) = self.topology.nodes.get(&from).zip(report.lateness()) {
+                    self.followers.hear(&spec.machine, lateness);
+                }
                 if from != self.host || std::mem::take(&mut self.awaits_host) {
                     survey.hear_report(from, &report);
                 }

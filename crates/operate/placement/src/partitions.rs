@@ -19,6 +19,7 @@ use protocol::{
     Context, Epoch, Generation, KeyRange, NodeId, PartitionOwner, RangeMap, Report, Role, Time, Topology,
     timing,
 };
+pub use starvation::CONTRAST;
 use starvation::{Move, Starvation};
 use std::collections::BTreeSet;
 use std::sync::Arc;

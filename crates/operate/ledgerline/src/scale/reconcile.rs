@@ -25,6 +25,7 @@ pub fn reconcile(topology: &Topology, machines: &[Machine], ports: Ports) -> Res
         let machines = machines.iter().filter(|machine| machine.count(role) > 0).collect();
         let mut step = Step { topology: &mut next, role, machines, ports };
         match role {
+            Role::Sequencer if step.wanted() > REPLICAS => step.keep_spares()?,
             Role::Journal | Role::Sequencer => step.regroup(REPLICAS)?,
             Role::Router => step.regroup(ROUTERS_PER_SHARD)?,
             Role::Gateway | Role::Checker | Role::Storage => step.recount()?,
@@ -69,10 +70,7 @@ impl<'a> Step<'a> {
                 self.topology.drain(node);
             }
         }
-        for machine in self.machines.clone() {
-            (0..needs[&machine.host]).try_for_each(|_| self.add(machine).map(drop))?;
-        }
-        Ok(())
+        self.add_what_is_lacking()
     }
 
     /// For a role whose groups keep their members apart. First the number of groups is made right,
@@ -87,7 +85,7 @@ impl<'a> Step<'a> {
         if groups.iter().flatten().any(|node| self.topology.nodes[node].draining) {
             return groups.iter().try_for_each(|group| self.provide_successor(group));
         }
-        let wanted = self.machines.iter().map(|machine| machine.count(self.role)).sum::<usize>() / size;
+        let wanted = self.wanted() / size;
         if groups.len() <= wanted && self.is_forming() {
             return Ok(());
         }
@@ -99,6 +97,31 @@ impl<'a> Step<'a> {
             _ => self.move_members(&groups)?,
         }
         Ok(())
+    }
+
+    /// For the sequencer, if it is to have spares. Placement chooses which of its processes are members.
+    fn keep_spares(&mut self) -> Result<()> {
+        let members = self.topology.sequencer.clone();
+        for node in self.spares().into_iter().chain(members.iter().copied()) {
+            let must_wait = members.contains(&node) && members.iter().any(|it| self.topology.nodes[it].draining);
+            if self.needs()[self.host(node)] < 0 && !must_wait {
+                self.topology.drain(node);
+            }
+        }
+        self.add_what_is_lacking()
+    }
+
+    fn add_what_is_lacking(&mut self) -> Result<()> {
+        let needs = self.needs();
+        for machine in self.machines.clone() {
+            (0..needs[&machine.host]).try_for_each(|_| self.add(machine).map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// How many processes the role is to have.
+    fn wanted(&self) -> usize {
+        self.machines.iter().map(|machine| machine.count(self.role)).sum()
     }
 
     /// Placement starts a successor only on a machine that it knows, and there may be none.

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How many times later a machine must be than the one that relieves it.
-const CONTRAST: u32 = 2;
+pub const CONTRAST: u32 = 2;
 
 pub enum Move {
     /// The sequencer's leader is to hand over to this replica.

@@ -155,6 +155,57 @@ fn a_starved_follower_moves_nothing() {
     assert_eq!(moves(&fleet), 0);
 }
 
+/// The sequencer also has spares, on machines 7 and 8.
+fn with_spares() -> Fleet {
+    let mut fleet = calm();
+    fleet.edit(|topology| (7..9).for_each(|machine| _ = topology.add_node(spec(Role::Sequencer, machine, 0))));
+    fleet
+}
+
+/// Runs for so many seconds, and returns the machines of the sequencer's members.
+fn members_after(fleet: &mut Fleet, seconds: u64) -> Vec<usize> {
+    for _ in 0..seconds {
+        fleet.followers = fleet.topology().nodes_in(Role::Sequencer).skip(1).collect();
+        fleet.run(1);
+    }
+    let topology = fleet.topology();
+    topology.sequencer.iter().map(|node| topology.nodes[node].machine[1..].parse().unwrap()).collect()
+}
+
+#[test]
+fn starved_followers_give_way_to_spares_one_at_a_time_and_become_spares() {
+    let mut fleet = with_spares();
+    set(&mut fleet, [1], STARVED);
+    set(&mut fleet, [2], STARVED * 2);
+    assert_eq!(members_after(&mut fleet, 4), [0, 1, 2]);
+    assert_eq!(members_after(&mut fleet, 3), [0, 1, 7]);
+    assert_eq!(members_after(&mut fleet, 20), [0, 8, 7]);
+    set(&mut fleet, [1], CALM);
+    set(&mut fleet, [7], STARVED);
+    assert_eq!(members_after(&mut fleet, 20), [0, 8, 1]);
+    assert_eq!(fleet.topology().nodes_in(Role::Sequencer).count(), 5);
+}
+
+#[test]
+fn a_starved_follower_stays_while_another_member_is_not_ready() {
+    let mut fleet = with_spares();
+    fleet.unready = vec![fleet.topology().sequencer[2]];
+    set(&mut fleet, [1], STARVED);
+    assert_eq!(members_after(&mut fleet, 20), [0, 1, 2]);
+}
+
+#[test]
+fn followers_that_starve_whatever_machine_has_them_move_ever_more_seldom() {
+    let (mut fleet, mut members, mut moves) = (with_spares(), vec![0, 1, 2], 0);
+    for _ in 0..600 {
+        set(&mut fleet, 0..9, CALM);
+        set(&mut fleet, members[1..].to_vec(), STARVED);
+        let before = std::mem::replace(&mut members, members_after(&mut fleet, 1));
+        moves += u32::from(before != members);
+    }
+    assert!((3..=14).contains(&moves), "{moves} moves in ten minutes");
+}
+
 /// An even load of `each` in every bucket, and as much as 32 buckets' more in `hot`.
 fn sell(fleet: &mut Fleet, hot: u8, each: u64) {
     let key = |bucket, row| Key::new(bucket, TableId::FIRST_FOR_SQL, &[row]);
