@@ -130,10 +130,13 @@ pub(crate) struct Client {
     /// part's gateway, in order, with its port for balancers [default: evenly]
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub steer: Vec<String>,
-    /// Make two pools of gateways: the first N parts take all the buyers, and the others all the readers
-    /// [default: each part takes both]
+    /// Make two pools of gateways: N parts take all the buyers, and the others all the readers. With --steer those
+    /// are the calmest, and otherwise the first [default: each part takes both]
     #[arg(long, value_name = "N")]
     pub buyers: Option<NonZeroU32>,
+    /// Keep the buyers at the first parts even with --steer
+    #[arg(long, requires = "buyers")]
+    pub fixed_pools: bool,
     /// Which idle connection a fan gets
     #[arg(long, value_enum, default_value_t = PoolOrder::Fifo)]
     pub pool: PoolOrder,
@@ -173,9 +176,15 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    /// The indexes of the parts that serve readers, or else of those that serve buyers.
+    /// The share of the parts that serves buyers, if the gateways choose which those are.
+    pub fn buyers_share(&self) -> Option<f64> {
+        let buyers = self.buyers.filter(|_| !self.steer.is_empty() && !self.fixed_pools)?;
+        Some(f64::from(buyers.get()) / f64::from(self.company.part.count))
+    }
+
+    /// The indexes of the parts that may serve readers, or else of those that serve buyers.
     pub fn parts_for(&self, reads: bool) -> Range<u32> {
-        match self.buyers {
+        match self.buyers.filter(|_| self.buyers_share().is_none()) {
             None => 0..self.company.part.count,
             Some(buyers) if reads => buyers.get()..self.company.part.count,
             Some(buyers) => 0..buyers.get(),

@@ -4,6 +4,9 @@
 //! fixed, scattered order, and part I of N takes every Nth of them. Each part goes on where it left off, if nothing
 //! has been sold since. Otherwise it starts after as many pairs as the event has sold, and since the parts of the
 //! last run did not all get equally far, some checkouts are refused, and count as refusals.
+//!
+//! If the gateways choose their pools, every part has its Nth although only some sell. A fan whose event has nothing left
+//! at his part then draws another event, so the popular ones become less so as the stock runs low.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -65,6 +68,8 @@ pub struct Catalogue {
     next_places: Vec<AtomicI64>,
     /// Those that serve buyers.
     parts: i64,
+    /// See [`Client::buyers_share`].
+    buyers_share: Option<f64>,
 }
 
 /// Where a part left off in each event.
@@ -97,6 +102,7 @@ impl Catalogue {
             seats_on_sale: plan.seats.unwrap_or(SEATS_PER_EVENT),
             next_places: places.into_iter().map(AtomicI64::new).collect(),
             parts,
+            buyers_share: client.buyers_share(),
         };
         if let Some(seats) = plan.seats {
             catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats).await?;
@@ -119,6 +125,11 @@ impl Catalogue {
     /// Those besides the one on sale. Their ids start at 1.
     pub fn other_events(&self) -> i64 {
         self.next_places.len() as i64
+    }
+
+    /// How many events a fan tries before the stock counts as exhausted.
+    pub fn events_tried(&self) -> usize {
+        if self.buyers_share.is_some() { 1000 } else { 1 }
     }
 
     /// An event, the earlier ones more often, and the first seat of a pair not yet sold. `None` if it has none.
@@ -144,6 +155,16 @@ impl Catalogue {
         let first =
             self.next_places.first().context("the sale takes at least two events: run `bench load`")?;
         let checkouts = plan.offered() as f64 * (1.0 - plan.scenario.mix().hot_share);
+        if let Some(share) = self.buyers_share {
+            let left = |place: &AtomicI64| (PAIRS_PER_EVENT - place.load(Ordering::Relaxed)).max(0);
+            let wanted = 1.2 * checkouts / share;
+            ensure!(
+                plan.is_trial || wanted <= self.next_places.iter().map(left).sum::<i64>() as f64,
+                "this run would exhaust its stock: load afresh, with at least {:.0} events",
+                2.0 + wanted / PAIRS_PER_EVENT as f64,
+            );
+            return Ok(());
+        }
         let share_of_first = (1.0 - (-SKEW / self.other_events() as f64).exp()) / (1.0 - (-SKEW).exp());
         let (wanted, left) = (checkouts * share_of_first, PAIRS_PER_EVENT - first.load(Ordering::Relaxed));
         // The part that happens to sell most runs out first.
@@ -186,7 +207,7 @@ mod tests {
         let sales = (0..3).flat_map(|part| {
             let next_places = vec![AtomicI64::new(part)];
             let catalogue =
-                Catalogue { accounts: 1, event_on_sale: 0, seats_on_sale: 0, next_places, parts: 3 };
+                Catalogue { accounts: 1, event_on_sale: 0, seats_on_sale: 0, next_places, parts: 3, buyers_share: None };
             std::iter::from_fn(move || catalogue.unsold_pair(0.5))
         });
         let sales: Vec<_> = sales.collect();

@@ -115,6 +115,24 @@ fn writers_and_readers_keep_to_their_pools_and_writers_leave_a_starved_gateway()
 }
 
 #[test]
+fn gateways_choose_their_pools_and_a_starved_one_gives_up_its_writers() {
+    let (fleet, _machines) = Fleet::start();
+    let _haproxy = start_haproxy(&fleet, include_str!("../../../../../deploy/haproxy-calm-writers.cfg"));
+    let status: Value = serde_json::from_str(&fleet.command("status --json", 1).succeeds()).unwrap();
+    let mut gateways = status["processes"].as_array().unwrap().iter().filter(|it| it["role"] == "gateway");
+    let weights = |number| http_get(&checks_address(&fleet, number), "/weights?writers=50");
+    let place = eventually("a gateway that only writes", || (1..=3).position(|it| weights(it).trim_end().ends_with("\n0 100")));
+    let victim = gateways.nth(place).unwrap();
+    let (node, for_writers) = (victim["node"].as_i64().unwrap(), fleet.url(4).parse().unwrap());
+    let mut writers = Vec::from_iter((0..20).map(|_| None));
+    runtime::block_on(async {
+        use_until(&mut writers, &for_writers, |gateways| gateways.contains(&node)).await;
+        let _starvation = starve(victim["pid"].clone());
+        use_until(&mut writers, &for_writers, |all| !all.contains(&node)).await;
+    });
+}
+
+#[test]
 fn only_sessions_with_nothing_to_lose_are_shed() {
     let (fleet, _machines) = Fleet::start();
     let check = |request: &str| {
@@ -158,7 +176,16 @@ fn a_steered_sale_says_so_and_is_audited() {
 
 #[test]
 fn two_pools_serve_all_the_fans() {
-    let summary = sell_in_two_steered_parts("--buyers 1 --pool lifo");
+    sell_in_two_pools("--buyers 1 --pool lifo --fixed-pools");
+}
+
+#[test]
+fn so_do_two_pools_that_the_gateways_choose() {
+    sell_in_two_pools("--buyers 1 --pool lifo");
+}
+
+fn sell_in_two_pools(options: &str) {
+    let summary = sell_in_two_steered_parts(options);
     let seconds = summary["timeline"].as_array().unwrap();
     let reads: f64 = seconds.iter().map(|second| second["reads_per_s"].as_f64().unwrap()).sum();
     assert!((300.0..500.0).contains(&reads), "{summary}");

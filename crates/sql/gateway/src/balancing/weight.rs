@@ -17,11 +17,13 @@ use protocol::message::admin::Admin;
 use protocol::{Context, NodeId, Report, Role, Time, Topology, timing};
 
 use super::load::RecentWaits;
+use super::pools::{Candidate, Membership};
 use super::probe::Prober;
 
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
-/// How many other gateways one compares itself with, however many there are.
-const PEERS: usize = 8;
+const SCORE_METRIC: &str = "gateway_pool_score_microseconds";
+/// Gateways compare themselves within teams. Unless there are fewer in all, each has this many or more, and under twice as many.
+const TEAM: usize = 9;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A peer's answer counts for this long.
 const MEMORY: Duration = timing::LEASE;
@@ -74,9 +76,15 @@ struct Figures {
     waits: [Option<Duration>; 2],
     /// The part of the full weight that it would withhold if no other gateway withheld any, from 0 to 1.
     penalties: [f64; 2],
+    /// See [`Membership::score`].
+    score: Option<Duration>,
 }
 
 impl Figures {
+    fn as_candidate(&self, id: NodeId) -> Option<Candidate> {
+        Some(Candidate { id, score: self.score?, capacity: 1.0 - self.penalties[Clients::Readers as usize] })
+    }
+
     fn is_clearly_worse(&self, other: &Figures) -> bool {
         self.delay.zip(other.delay).is_some_and(|(own, other)| own > other.mul_f64(CLEARLY_WORSE))
     }
@@ -138,6 +146,8 @@ pub struct Weight {
     penalties: [Penalty; 2],
     /// The part of each full weight that is withheld, from 0 to 1.
     withheld: [f64; 2],
+    membership: Membership,
+    me: NodeId,
     /// A balancer has asked since the last turn.
     is_wanted: bool,
     wanted_until: Time,
@@ -149,6 +159,17 @@ impl Weight {
     pub fn publish(&mut self, clients: Clients) -> u8 {
         self.is_wanted = true;
         self.percent(clients)
+    }
+
+    /// The same, for a balancer that has every gateway in both pools, and wants this share of them to serve the writers.
+    pub fn publish_for_pool(&mut self, clients: Clients, writers_share: f64) -> u8 {
+        self.membership.writers_share = Some(writers_share);
+        (f64::from(self.publish(clients)) * self.part_for(clients)).round() as u8
+    }
+
+    /// How much of this gateway serves these clients, from 0 to 1.
+    fn part_for(&self, clients: Clients) -> f64 {
+        self.membership.for_writers().map_or(1.0, |part| [1.0 - part, part][clients as usize])
     }
 
     /// `workers` gives their reports. Returns when it wants its next turn.
@@ -169,11 +190,19 @@ impl Weight {
             self.review_at = context.now + REVIEW_EVERY;
             self.review(context.now);
             let workers = workers();
-            self.own.delay = self.prober.delay();
-            self.own.waits = Clients::BOTH.map(|it| self.recent_waits[it as usize].sample(it, &workers));
+            let waits = Clients::BOTH.map(|it| self.recent_waits[it as usize].sample(it, &workers));
+            self.measure(context.me, self.prober.delay(), waits, leads_journal(topology, context.me));
             peers(topology, context.me).for_each(|peer| context.send(peer, Admin::Inspect));
         }
         self.prober.tick(topology, context).min(self.review_at)
+    }
+
+    /// Sets the figures that the peers are told.
+    fn measure(&mut self, me: NodeId, delay: Option<Duration>, waits: [Option<Duration>; 2], leads_journal: bool) {
+        (self.me, self.own.delay) = (me, delay);
+        // Waits compare only within a pool.
+        self.own.waits = Clients::BOTH.map(|it| waits[it as usize].filter(|_| self.part_for(it) > 0.0));
+        self.own.score = self.membership.score(delay, self.penalties[Clients::Writers as usize].load, leads_journal);
     }
 
     /// Takes an answer to a probe.
@@ -187,6 +216,7 @@ impl Weight {
         let of_both = |name| Clients::BOTH.map(|clients| report.metric(&clients.metric(name)));
         let figures = Figures {
             delay: report.metric(DELAY_METRIC).map(Duration::from_micros),
+            score: report.metric(SCORE_METRIC).map(Duration::from_micros),
             waits: of_both("recent_wait_microseconds").map(|micros| micros.map(Duration::from_micros)),
             penalties: of_both("penalty_percent").map(|percent| percent.unwrap_or(0) as f64 / 100.0),
         };
@@ -199,6 +229,8 @@ impl Weight {
         let micros = |time: Option<Duration>| time.map(|time| time.as_micros() as u64);
         let mut metrics = vec![
             (DELAY_METRIC.to_owned(), micros(self.prober.delay().or(self.own.delay))),
+            (SCORE_METRIC.to_owned(), micros(self.own.score)),
+            ("gateway_writers_pool_percent".to_owned(), self.membership.for_writers().map(|it| (it * 100.0).round() as u64)),
             ("gateway_weight_percent".to_owned(), Some(self.percent(Clients::Readers).into())),
             ("gateway_writers_weight_percent".to_owned(), Some(self.percent(Clients::Writers).into())),
         ];
@@ -220,6 +252,10 @@ impl Weight {
         self.peers.retain(|_, (_, heard)| now - *heard < MEMORY);
         let all: Vec<_> = self.peers.values().map(|(figures, _)| *figures).chain([self.own]).collect();
         let delays = self.own.delay.zip(median(all.iter().map(|it| it.delay)));
+        if let Some(me) = self.own.as_candidate(self.me) {
+            let peers = self.peers.iter().filter_map(|(id, (figures, _))| figures.as_candidate(*id));
+            self.membership.take_place(me, &Vec::from_iter(peers));
+        }
         let was_starved = self.penalties[Clients::Readers as usize].starvation > 0.0;
         for clients in Clients::BOTH {
             let (index, penalty) = (clients as usize, &mut self.penalties[clients as usize]);
@@ -269,13 +305,17 @@ fn median(times: impl Iterator<Item = Option<Duration>>) -> Option<Duration> {
     times.get(times.len().checked_sub(1)? / 2).copied()
 }
 
-/// The gateways with which `me` compares itself.
+fn leads_journal(topology: &Topology, gateway: NodeId) -> bool {
+    let machine = |node: &NodeId| topology.nodes.get(node).map(|spec| &spec.machine);
+    topology.journals.values().any(|journal| journal.replicas.first().and_then(machine) == machine(&gateway))
+}
+
+/// The gateways with which `me` compares itself: the others of its team.
 pub fn peers(topology: &Topology, me: NodeId) -> impl Iterator<Item = NodeId> + use<> {
-    let mut peers: Vec<_> = topology.nodes_in(Role::Gateway).filter(|it| *it != me).collect();
-    peers.sort_by_key(|peer| (*peer < me, *peer));
-    // They are spread over all, so that some are in the same pool, however the pools were drawn.
-    let stride = (peers.len() / PEERS).max(1);
-    peers.into_iter().step_by(stride).take(PEERS)
+    let all = Vec::from_iter(topology.nodes_in(Role::Gateway));
+    // A team is spread over all, so that some are in the same pool, however an operator has drawn those.
+    let (teams, rank) = ((all.len() / TEAM).max(1), all.partition_point(|it| *it < me));
+    all.into_iter().skip(rank % teams).step_by(teams).filter(move |it| *it != me)
 }
 
 #[cfg(test)]
@@ -307,7 +347,7 @@ mod tests {
                 for (index, gateway) in self.gateways.iter_mut().enumerate() {
                     let (delay, wait) = figures(index, f64::from(followed[index]) / mean);
                     let [delay, wait] = [delay, wait].map(|ms| Some(Duration::from_secs_f64(ms / 1e3)));
-                    (gateway.own.delay, gateway.own.waits) = (delay, [wait; 2]);
+                    gateway.measure(NodeId(index as u64), delay, [wait; 2], true);
                     reports.push(Report {
                         ready: true,
                         metrics: gateway.metrics().collect(),
@@ -322,6 +362,13 @@ mod tests {
                 self.history.push(self.gateways.iter().map(|it| it.percent(Clients::Writers)).collect());
             }
             self.history.last().unwrap()
+        }
+
+        /// The weights in the readers' pool and in the writers', which is to have half of the gateways, after so many reviews.
+        fn pools(&mut self, reviews: usize, delays: &[f64]) -> [Vec<u8>; 2] {
+            self.gateways.iter_mut().for_each(|it| _ = it.publish_for_pool(Clients::Writers, 0.5));
+            self.run(reviews, |index, _| (delays[index], 5.0));
+            Clients::BOTH.map(|clients| self.gateways.iter_mut().map(|it| it.publish_for_pool(clients, 0.5)).collect())
         }
     }
 
@@ -401,6 +448,37 @@ mod tests {
             Fleet::of(9).run(6, |index, _| (delays[index], 5.0)),
             [0, 58, 58, 58, 100, 100, 100, 100, 100]
         );
+    }
+
+    #[test]
+    fn the_calmest_gateways_take_the_writers_and_small_changes_move_nobody() {
+        let mut fleet = Fleet::of(5);
+        assert_eq!(fleet.pools(0, &[]), [[50; 5]; 2]);
+        let divided = [[100, 0, 50, 0, 100], [0, 100, 50, 100, 0]];
+        assert_eq!(fleet.pools(2, &[1.2, 0.9, 1.1, 1.0, 1.3]), divided);
+        assert_eq!(fleet.pools(40, &[0.9, 1.3, 1.1, 1.2, 1.0]), divided);
+    }
+
+    #[test]
+    fn a_calm_gateway_takes_the_place_of_a_starved_one_and_both_pools_bear_the_loss() {
+        let mut fleet = Fleet::of(6);
+        assert_eq!(fleet.pools(4, &[1.0; 6])[1], [100, 100, 100, 0, 0, 0]);
+        let relieved = [[0, 0, 0, 50, 100, 100], [0, 100, 100, 50, 0, 0]];
+        assert_eq!(fleet.pools(5, &[9.0, 1.0, 1.0, 1.0, 1.0, 1.0]), relieved);
+        assert_eq!(fleet.pools(40, &[1.0; 6]), [[100, 0, 0, 0, 100, 100], [0, 100, 100, 100, 0, 0]]);
+    }
+
+    #[test]
+    fn gateways_compare_themselves_with_those_that_compare_with_them() {
+        for count in [1, 2, 17, 18, 60] {
+            let mut topology = Topology::empty(0);
+            let all = Vec::from_iter((0..count).map(|_| topology.add_node(protocol::NodeSpec::new(Role::Gateway, "", ""))));
+            for &gateway in &all {
+                let size = 1 + peers(&topology, gateway).count();
+                assert!((TEAM.min(count)..2 * TEAM).contains(&size), "a team of {size} among {count}");
+                assert!(peers(&topology, gateway).all(|peer| peers(&topology, peer).any(|it| it == gateway)));
+            }
+        }
     }
 
     #[test]

@@ -24,7 +24,6 @@ use crate::plan::Scenario;
 use crate::record::Outcome;
 use crate::session::Session;
 use crate::shop::{self, Answer, Failure, Request};
-use crate::steering::MAX_SHARE;
 use crate::traffic::Traffic;
 
 /// A trial ends once fans wait this long for a connection.
@@ -86,10 +85,10 @@ async fn all(tasks: impl Iterator<Item = impl Future<Output = ()>>) {
 impl Worker<'_> {
     async fn open_loop(&self, sessions: &mut [Session<'_>], random: &mut SmallRng) {
         let (mix, threads) = (self.run.plan.scenario.mix(), self.run.records.len() as u64);
-        let drawn = if self.run.steering.is_some() { MAX_SHARE } else { 1.0 };
         let mut lanes = Vec::new();
         for (reads, weight) in [(false, mix.checkouts + mix.refunds), (true, mix.reads)] {
             if let Some(part) = self.run.client.part_for(reads).filter(|_| weight > 0.0) {
+                let drawn = self.run.steering.as_ref().map_or(1.0, |steering| steering.most_shares(reads));
                 let share =
                     (u64::from(part.index) * threads + self.thread as u64, u64::from(part.count) * threads);
                 lanes.push((
