@@ -107,6 +107,9 @@ def sample(metrics, rates):
             elif name == "gateway_waits_total":
                 keys = [(name, stage), ("gateway_wait_microseconds_total", stage)]
                 line["waits"][stage] = [rates.of(key, page[key]) for key in keys]
+            elif name == "checker_waits_total":
+                units = (name, "checker_wait_microseconds_total")
+                add_waits(line, f"checker/{stage}", [rates.of((port, stage, it), page[it, stage]) for it in units])
             elif name == "storage_read_wait_microseconds_total":
                 add_waits(line, "stream", [rates.of((port, "stream", it), page[it, ""]) for it in ("storage_reads_total", name)])
             elif name.endswith("_total") and not name.startswith(UNCOUNTED) and (rate := rates.of((port, name), page[name, stage])):

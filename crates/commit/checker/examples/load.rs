@@ -21,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const CHECKER: NodeId = NodeId(1);
 const ROUTER: NodeId = NodeId(2);
 const GENERATION: Generation = Generation(1);
-const TURN_MICROS: u64 = 250;
+const TURN_MICROS: u64 = 500;
 const CUT_MICROS: u64 = 4_000;
 /// The history is full after five seconds.
 const WARM_UP_MICROS: u64 = 6_000_000;
@@ -169,6 +169,7 @@ impl World {
             let ((_, number), step) = due.remove_entry();
             let script = &self.scripts[&number];
             let (transaction, snapshot) = (script.id, script.snapshot);
+            let deadline = self.position.after(Duration::from_millis(80));
             let message = match step {
                 Step::LockRequest => {
                     let (mode, keys) = (QueueMode::Exclusive, script.lock_requests.clone());
@@ -185,10 +186,12 @@ impl World {
                         },
                         WaitLimit::UntilChanged,
                     );
-                    ToChecker::Ask { id: number, question: Question::Lock { request, wait, check: None } }
+                    let check = Some(Box::new(script.check(0, deadline)));
+                    ToChecker::Ask { id: number, question: Question::Lock { request, wait, check } }
                 }
-                Step::Check => ToChecker::Check(script.check(self.position.after(Duration::from_millis(80)))),
+                Step::Check => ToChecker::Check(script.check(1, deadline)),
                 Step::Release => {
+                    self.send(transaction.gateway, ToChecker::Abandon(script.attempt()));
                     self.scripts.remove(&number);
                     ToChecker::Release { transaction, keys: None, after: u64::MAX }
                 }
@@ -248,6 +251,7 @@ impl World {
 
     fn hear(&mut self, message: FromChecker) {
         let (number, reply) = match message {
+            FromChecker::Checked { revision: 0, .. } => return,
             FromChecker::Checked { attempt, result: Ok(_), .. } => {
                 return self.plan(attempt.number, 15, Step::Commit);
             }
@@ -283,10 +287,12 @@ impl Script {
         AttemptId { gateway: self.id.gateway, number: self.id.number }
     }
 
-    fn check(&self, deadline: Epoch) -> Check {
+    /// Revision 0 goes with the lock request, and has only its rows.
+    fn check(&self, revision: u32, deadline: Epoch) -> Check {
+        let counters = if revision == 0 { &[] } else { &self.counters[..] };
         let (snapshot, adds) = (self.snapshot, Access { adds: Columns::only(1), ..Access::default() });
         let writes = self.writes.iter().map(|key| (key.clone(), Access::EXCLUSIVE));
-        let mut keys: Vec<_> = writes.chain(self.counters.iter().map(|key| (key.clone(), adds))).collect();
+        let mut keys: Vec<_> = writes.chain(counters.iter().map(|key| (key.clone(), adds))).collect();
         let guard =
             |(key, _): &(Key, _)| Key::new(key.bucket(), TableId::SCHEMA, &key[1..Key::PREFIX_LENGTH]);
         keys.extend(keys.iter().map(|it| (guard(it), Access::default())).collect::<Vec<_>>());
@@ -294,7 +300,7 @@ impl Script {
         keys.dedup();
         let counter =
             Counter { column: 1, amount: -2, low: 2, high: 1 << 31, base: 1 << 30, as_of: snapshot };
-        let counters = self.counters.iter().map(|key| (key.clone(), counter)).collect();
+        let counters = counters.iter().map(|key| (key.clone(), counter)).collect();
         let read_write_set = ReadWriteSet {
             generation: GENERATION,
             snapshot,
@@ -306,7 +312,7 @@ impl Script {
         };
         Check {
             attempt: self.attempt(),
-            revision: 0,
+            revision,
             transaction: self.id,
             deadline,
             read_write_set,

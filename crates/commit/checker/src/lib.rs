@@ -14,9 +14,11 @@ mod keys;
 mod lock_table;
 mod lock_transfer;
 mod moves;
+mod packed;
 mod recent;
 mod sequences;
 mod traces;
+mod waits;
 
 use backlog::Backlog;
 use following::Prospect;
@@ -36,6 +38,7 @@ use sequences::Sequences;
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
+use waits::{Stage, Waits};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -99,6 +102,7 @@ pub struct Checker {
     sequences: Sequences,
     huge: Huge,
     backlog: Backlog,
+    waits: Waits,
     meter: Meter<Key>,
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
@@ -138,6 +142,7 @@ impl Checker {
             sequences: Sequences::default(),
             huge: Huge::default(),
             backlog: Backlog::default(),
+            waits: Waits::default(),
             meter: Meter::default(),
             detours: Detours::default(),
             refreshes: Vec::new(),
@@ -270,7 +275,8 @@ impl Checker {
         if self.intents.get(attempt).is_some_and(|held| held.revision >= revision) {
             return;
         }
-        self.drop_intent(attempt);
+        // It keeps its slots alive, since most are about to be looked up again.
+        let _replaced = self.drop_intent(attempt);
         let allowances = std::mem::take(&mut read_write_set.allowances);
         let mut read_write_set = self.keys.look_up(read_write_set);
         if let Some(slots) = slots {
@@ -298,7 +304,11 @@ impl Checker {
             is_recalled,
             behind,
         };
+        let undecided = self.undecided.len();
         self.decide(Box::new(intent), context);
+        if self.undecided.len() > undecided {
+            self.waits.count(Stage::Stream);
+        }
     }
 
     fn take_due_checks(&mut self, context: &mut Context) {
@@ -512,6 +522,7 @@ impl Node for Checker {
             Message::Partitioning(message) => return self.hear_placement(from, message, context),
             _ => return,
         };
+        self.waits.count(Stage::Thread);
         match message {
             ToChecker::Check(check) => self.receive_check(check, context),
             ToChecker::Abandon(attempt) => {
@@ -539,6 +550,7 @@ impl Node for Checker {
         self.subscriber.check_history()?;
         self.follow_stream(context);
         self.backlog.observe(context);
+        self.waits.observe(context);
         self.attend_to_prospect(context);
         self.history.forget_some(&self.config);
         if std::mem::take(&mut self.streamed) {
@@ -556,6 +568,8 @@ impl Node for Checker {
         let next_huge = self.attend_to_huge(context);
         let next_lapse = self.lock_table.tick(&self.history, &self.intents, context);
         self.take_due_checks(context);
+        self.history.pack_some();
+        self.waits.left_waiting = [self.lock_table.waiting(), self.undecided.len()];
         self.detours.reroute(context);
         // A revision has dropped an intent, for which others may be waiting.
         let next_look = if self.progressed { context.now } else { Time::NEVER };
@@ -590,7 +604,10 @@ impl Node for Checker {
                 && (!assigned || self.history.position() >= self.generation.first_epoch()),
             leader: false,
             epoch: assigned.then(|| self.history.position()),
-            metrics: metrics.chain(self.subscriber.metrics()).collect(),
+            metrics: metrics
+                .chain(self.waits.metrics(self.lock_table.waits))
+                .chain(self.subscriber.metrics())
+                .collect(),
         }
     }
 }

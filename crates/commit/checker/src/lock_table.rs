@@ -66,6 +66,8 @@ pub struct LockTable {
     /// How many queue entries those had at the last sweep who have very many.
     pub entries_in_bulk: u32,
     pub waits: u64,
+    /// Each lock request whose reply is held back has a clone, which counts them.
+    tickets: Rc<()>,
     pub slow_gateways: slow_gateways::SlowGateways,
 }
 
@@ -95,6 +97,8 @@ pub struct LockRequest {
     waits_from: Option<Epoch>,
     /// The holder that was last asked for a preview.
     previewer: Option<TransactionId>,
+    /// See [`LockTable::tickets`].
+    ticket: Option<Rc<()>>,
 }
 
 #[derive(Default)]
@@ -269,6 +273,7 @@ impl LockRequest {
             check: None,
             waits_from: None,
             previewer: None,
+            ticket: None,
         }
     }
 
@@ -474,12 +479,18 @@ impl LockTable {
             next_sweep: Time::ZERO,
             entries_in_bulk: 0,
             waits: 0,
+            tickets: Rc::default(),
             slow_gateways: Default::default(),
         }
     }
 
     pub fn len(&self) -> usize {
         self.requesters.len()
+    }
+
+    /// How many lock requests wait for their replies.
+    pub fn waiting(&self) -> usize {
+        Rc::strong_count(&self.tickets) - 1
     }
 
     fn has_room_for(&self, request: &LockRequest) -> bool {
@@ -552,6 +563,7 @@ impl LockTable {
                 }
                 let requester = self.requesters.get_mut(&transaction).expect("it was admitted above");
                 request.waits_from = Some(history.position().max(request.snapshot));
+                request.ticket.get_or_insert_with(|| self.tickets.clone());
                 requester.waiting = Some(Box::new((id, request, wait)));
                 self.waits += 1;
                 return;
