@@ -1,6 +1,6 @@
 //! In a wide cluster, answers to requests for snapshots wait here for a cut.
 //!
-//! One to a gateway that is sent the cuts then shares the cut's packet. Any other gateway could do nothing with an
+//! If many gateways are sent the cuts, an answer to one of those then shares the cut's packet. Any other gateway could do nothing with an
 //! answer that shows an uncommitted cut, so it is answered once that is committed.
 //!
 //! Invariant: an answer vouches for what the replica had synced after the request came. To hold it back is only to

@@ -40,8 +40,9 @@ impl Audience {
         }
     }
 
-    pub fn has_gateway(&self, node: NodeId) -> bool {
-        self.gateways.contains_key(&node)
+    /// Whether `node` is one of so many gateways that are sent the cuts, that its answers have to share those packets.
+    pub fn is_one_of_many(&self, node: NodeId) -> bool {
+        self.gateways.len() > self.few_gateways && self.gateways.contains_key(&node)
     }
 
     pub fn has_router(&self, node: NodeId) -> bool {

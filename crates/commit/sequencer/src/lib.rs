@@ -183,7 +183,7 @@ impl Sequencer {
         let cuts_are_frequent = context.now - self.committed_at[1] < answers::LONGEST_WAIT * 3 / 2;
         for (asker, request) in askers {
             let awaits_cut = reply.committed.epoch < reply.synced
-                || cuts_are_frequent && self.leader.is_none() && self.audience.has_gateway(asker);
+                || cuts_are_frequent && self.leader.is_none() && self.audience.is_one_of_many(asker);
             if awaits_cut && self.audience.is_wide && !self.audience.has_router(asker) {
                 self.held_answers.hold(asker, request, reply.clone(), context.now);
             } else {

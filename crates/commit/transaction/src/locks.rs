@@ -265,6 +265,19 @@ impl Transaction {
         self.state().queue_entries.held_of_system()
     }
 
+    /// Fails with [`Error::Rerun`] if a lock request that was sent ahead has brought newer rows than the statement has read.
+    /// It has not wanted the old ones, and so has not looked at the reply.
+    pub(crate) async fn follow_unread_news(&self) -> Result<()> {
+        let unread = {
+            let state = &mut *self.state();
+            let snapshot = state.snapshot.filter(|_| state.can_refresh());
+            snapshot.and_then(|snapshot| state.queue_entries.ahead.as_mut()?.take_news(snapshot))
+        };
+        let Some((keys, mode, news)) = unread else { return Ok(()) };
+        self.prepare_rerun(&Vec::from_iter(&keys), mode, news).await?;
+        Err(Error::Rerun)
+    }
+
     /// Leaves the rows and the lock grant where the statement will look for them, so that as a rule it
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
     async fn prepare_rerun(&self, keys: &[&Key], mode: QueueMode, news: News) -> Result<()> {

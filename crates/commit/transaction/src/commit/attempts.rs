@@ -280,13 +280,15 @@ impl Attempts {
     /// every void.
     pub fn judge_by_cut(&mut self, last: &Cut, cut: &Cut, now: Time) {
         // Whoever changes the schema expects this gateway to know of it from then on.
-        let needs_stream = cut.schema_changed == cut.epoch;
+        let needs_stream = |live: &Live| {
+            cut.schema_changed == cut.epoch && live.changes.iter().any(|change| change.alters_schema())
+        };
         let mut placed = std::mem::take(&mut self.placed);
         placed.retain(|&(id, entry)| {
             match entry.verdict(last, cut) {
                 Verdict::NotYet => return true,
                 _ if !self.live.contains_key(&id) => {}
-                Verdict::Committed if !needs_stream => {
+                Verdict::Committed if !needs_stream(&self.live[&id]) => {
                     self.commits_by_cut += 1;
                     self.committed(id, cut.epoch, now);
                 }
@@ -555,6 +557,7 @@ impl Live {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use protocol::{Change, Key, Operation, TableId};
     use std::task::Waker;
 
     const JOURNAL: JournalId = JournalId(0);
@@ -581,6 +584,11 @@ mod tests {
     }
 
     fn acknowledges_by(latest_deadline: Option<Epoch>, next: Cut) -> bool {
+        acknowledges_write(TableId::SCHEMA, latest_deadline, next)
+    }
+
+    fn acknowledges_write(table: TableId, latest_deadline: Option<Epoch>, next: Cut) -> bool {
+        let key = Key::new(0, table, &[]);
         let (id, (sender, fate)) = (AttemptId::default(), crate::oneshot::channel());
         let attempt = Attempt {
             id,
@@ -588,7 +596,7 @@ mod tests {
             generation: Generation(1),
             read_write_sets: BTreeMap::new(),
             lease_ids: LeaseIds::new(),
-            changes: Changes::default(),
+            changes: [Change { key: &key, attempt: id, operation: Operation::Touch }].into_iter().collect(),
             voids: 0,
             may_hurry: true,
             latest_deadline,
@@ -607,6 +615,12 @@ mod tests {
     fn an_entry_is_void_beyond_the_lease_of_its_statements() {
         assert!(acknowledges_by(Some(Epoch(20)), cut(10, 20, PLACE)));
         assert!(!acknowledges_by(Some(Epoch(19)), cut(10, 20, PLACE)));
+    }
+
+    #[test]
+    fn no_commit_waits_for_the_stream_because_another_changes_the_schema() {
+        let next = Cut { schema_changed: Epoch(11), ..cut(10, 11, PLACE) };
+        assert!(acknowledges_write(TableId::FIRST_FOR_USERS, None, next));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use crate::Transaction;
 use crate::locks::request::PendingRequest;
 use crate::state::State;
 use crate::state::buffer::Write;
-use protocol::message::check::{LockLeaseId, LockRequest, Precedence, QueueMode};
+use protocol::message::check::{LockLeaseId, LockRequest, News, Precedence, QueueMode};
 use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,6 +118,11 @@ impl Ahead {
     /// Given that it covers them.
     pub fn is_only_for(&self, keys: &[&Key]) -> bool {
         self.keys.len() == keys.len()
+    }
+
+    /// See [`PendingRequest::take_news`]. With it come the keys and the mode that were asked for.
+    pub fn take_news(&mut self, snapshot: Epoch) -> Option<(SmallVec<[Key; 2]>, QueueMode, News)> {
+        self.pending.take_news(snapshot).map(|news| (self.keys.clone(), self.mode, news))
     }
 
     fn has(&self, key: &Key) -> bool {

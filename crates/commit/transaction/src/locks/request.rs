@@ -9,8 +9,8 @@ use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
-use protocol::message::check::{Question, QueueMode, ReadWriteSet, Reply};
-use protocol::{Generation, Key, Node, NodeId, TransactionId, limits, timing};
+use protocol::message::check::{News, Question, QueueMode, ReadWriteSet, Reply};
+use protocol::{Epoch, Generation, Key, Node, NodeId, TransactionId, limits, timing};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -40,6 +40,16 @@ impl PendingRequest {
         let number = database.checkers(|checkers| checkers.ask(checker, question, sender));
         self.latest = Some((checker, database.topology().generation, number));
         self.replies.push(receiver);
+    }
+
+    /// The reply, if it has come and tells of a change after `snapshot`.
+    pub fn take_news(&mut self, snapshot: Epoch) -> Option<News> {
+        let is_news = |reply: &Reply| matches!(reply, Reply::Changed(news) if news.epoch > snapshot);
+        self.replies.last().filter(|reply| reply.holds(is_news))?;
+        match self.reply().now_or_never()? {
+            Reply::Changed(news) => Some(news),
+            _ => None,
+        }
     }
 
     /// Prefers the reply to the latest asking.

@@ -252,7 +252,12 @@ impl Transaction {
             wait_limit = match self.listen(wait_limit, &mut lock_wait).await? {
                 Some(Reply::Granted(lease_id)) => return Ok(Waited::Granted(lease_id)),
                 // The lock request was sent from a tentative snapshot, which has since moved past this change.
-                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => WaitLimit::None,
+                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => {
+                    match news.lock_grant {
+                        Some(lease_id) => return Ok(Waited::Granted(lease_id)),
+                        None => WaitLimit::None,
+                    }
+                }
                 Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
                 Some(Reply::Blocked { key, .. }) if std::mem::take(&mut may_be_stale) => {
                     Box::pin(self.database.await_stream_of_checker(&key)).await?;

@@ -113,6 +113,10 @@ impl Transaction {
             return Err(Error::SchemaChanged);
         }
         let is_proven = self.await_evidence(fresh).await == Evidence::Unchanged;
+        if !is_proven {
+            // The checker has sent the newer rows, and as a rule has granted them from there. That spares two round trips.
+            Box::pin(self.follow_unread_news()).await?;
+        }
         let mut state = self.state();
         let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
         let was_current = state.snapshot >= Some(fresh);
