@@ -184,7 +184,10 @@ impl ClusterFile {
         let total = |role| self.total(role);
         ensure!(total(Role::Gateway) > 0, "a cluster needs a gateway");
         ensure!(total(Role::Checker) > 0, "a cluster needs a checker");
-        ensure!(total(Role::Sequencer) >= REPLICAS, "a cluster needs at least {REPLICAS} sequencer processes");
+        ensure!(
+            total(Role::Sequencer) >= REPLICAS,
+            "a cluster needs at least {REPLICAS} sequencer processes"
+        );
         ensure!(total(Role::Storage) >= REPLICAS, "a cluster needs at least {REPLICAS} storage processes");
         for (role, size) in [(Role::Journal, REPLICAS), (Role::Router, ROUTERS_PER_SHARD)] {
             let total = total(role);

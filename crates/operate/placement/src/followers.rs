@@ -45,7 +45,10 @@ impl Followers {
         }
         self.quiet_rounds = self.quiet_rounds.saturating_add(1);
         let is_settled = topology.nodes_in(Role::Sequencer).all(|node| !topology.nodes[&node].draining)
-            && topology.sequencer.iter().all(|it| survey.is_ready(*it) && !topology.stand_ins.contains_key(it));
+            && topology
+                .sequencer
+                .iter()
+                .all(|it| survey.is_ready(*it) && !topology.stand_ins.contains_key(it));
         if !is_settled || self.quiet_rounds < self.least_quiet_rounds {
             return;
         }
@@ -71,7 +74,8 @@ impl Followers {
             let others = Vec::from_iter(topology.sequencer.iter().copied().filter(|it| *it != follower));
             let crowding = |node| crowding(topology, &topology.nodes[&node], &others).unwrap_or(usize::MAX);
             let apart = spares(topology, Role::Sequencer).filter(|it| crowding(*it) <= crowding(follower));
-            let (worst, spare) = apart.filter(is_fit).filter_map(|it| Some((*readings(it)?.iter().max()?, it))).min()?;
+            let (worst, spare) =
+                apart.filter(is_fit).filter_map(|it| Some((*readings(it)?.iter().max()?, it))).min()?;
             (best >= Report::STARVED && best > worst * CONTRAST).then_some((best, place, spare))
         };
         let (_, place, spare) = topology.sequencer.iter().enumerate().filter_map(relieve).max()?;

@@ -122,7 +122,10 @@ mod tests {
     #[test]
     fn either_pool_may_name_its_share_and_nonsense_is_refused() {
         let share = |line| read_agent_check(line).map(|(_, share)| share);
-        assert_eq!(["writers 25%\n", "readers 75", "writers\n", "weight\n"].map(share), [Some(0.25), Some(0.25), None, None].map(Some));
+        assert_eq!(
+            ["writers 25%\n", "readers 75", "writers\n", "weight\n"].map(share),
+            [Some(0.25), Some(0.25), None, None].map(Some)
+        );
         assert_eq!(["writers 0%", "readers 100%", "writers NaN", "writers some"].map(share), [None; 4]);
     }
 }

@@ -62,7 +62,8 @@ impl Steering {
     pub fn chance(&self, reads: bool, arrival: Instant) -> f64 {
         let shares = self.shares.read().expect("no thread panics");
         let earlier = &shares[..shares.partition_point(|(since, _)| *since <= arrival)];
-        (earlier.last().map_or(1.0, |(_, shares)| shares[usize::from(!reads)]) / self.most_shares(reads)).min(1.0)
+        (earlier.last().map_or(1.0, |(_, shares)| shares[usize::from(!reads)]) / self.most_shares(reads))
+            .min(1.0)
     }
 }
 

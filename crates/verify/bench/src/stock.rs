@@ -206,8 +206,14 @@ mod tests {
     fn three_parts_sell_each_pair_exactly_once() {
         let sales = (0..3).flat_map(|part| {
             let next_places = vec![AtomicI64::new(part)];
-            let catalogue =
-                Catalogue { accounts: 1, event_on_sale: 0, seats_on_sale: 0, next_places, parts: 3, buyers_share: None };
+            let catalogue = Catalogue {
+                accounts: 1,
+                event_on_sale: 0,
+                seats_on_sale: 0,
+                next_places,
+                parts: 3,
+                buyers_share: None,
+            };
             std::iter::from_fn(move || catalogue.unsold_pair(0.5))
         });
         let sales: Vec<_> = sales.collect();

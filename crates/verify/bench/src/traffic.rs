@@ -50,7 +50,8 @@ impl<'a> Traffic<'a> {
         }
         let (event, first_seat) = match self.random.random_bool(self.mix.hot_share) {
             true => (0, best_seat),
-            false => (0..self.catalogue.events_tried()).find_map(|_| self.catalogue.unsold_pair(self.random.random()))?,
+            false => (0..self.catalogue.events_tried())
+                .find_map(|_| self.catalogue.unsold_pair(self.random.random()))?,
         };
         Some(Request::Checkout { purchase: self.purchase(event), first_seat })
     }

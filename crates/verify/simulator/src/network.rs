@@ -41,7 +41,6 @@ pub enum Effect {
     },
 }
 
-const BEAT: Duration = Duration::from_millis(2);
 const WITHIN_A_MACHINE: Duration = Duration::from_micros(50);
 
 pub struct Network {
@@ -49,8 +48,8 @@ pub struct Network {
     pub starved: Vec<NodeId>,
     /// Every link takes twice as long.
     pub is_in_slow_spell: bool,
-    /// A visitor's requests to these nodes leave on a beat, as they do from a busy switch.
-    pub behind_switches: protocol::HashSet<NodeId>,
+    /// A visitor's requests to these nodes leave on these beats, as they do from a busy switch.
+    pub beats: HashMap<NodeId, Duration>,
     /// Pairs of nodes that run on one machine, and so reach each other at once.
     pub neighbours: protocol::HashSet<[NodeId; 2]>,
     /// Where each node is, and how much longer the way between two regions takes.
@@ -65,7 +64,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(dice: Dice, latency_micros: u64) -> Network {
-        let (starved, neighbours, disturbances, is_in_slow_spell, behind_switches, last_arrival, last_packet) =
+        let (starved, neighbours, disturbances, is_in_slow_spell, beats, last_arrival, last_packet) =
             Default::default();
         Network {
             starved,
@@ -74,7 +73,7 @@ impl Network {
             latency_micros,
             disturbances,
             is_in_slow_spell,
-            behind_switches,
+            beats,
             last_arrival,
             last_packet,
             regions: Default::default(),
@@ -102,10 +101,11 @@ impl Network {
         }
         let dice = &mut self.dice;
         let mut departure = now;
-        if from.is_visitor() && self.behind_switches.contains(&to) {
+        if let Some(&beat) = self.beats.get(&to).filter(|_| from.is_visitor()) {
             let packet = self.last_packet.entry((from, to)).or_default();
             if *packet < now {
-                *packet = now.max(*packet + BEAT);
+                // The real link is kept busy by traffic that is not simulated, so it is anywhere in its beat.
+                *packet = now + dice.between(Duration::ZERO..=beat);
             }
             departure = *packet;
         }

@@ -20,6 +20,7 @@ pub struct Weather {
     dice: Dice,
     machines: BTreeMap<NodeId, Machine>,
     spell_ends: Time,
+    spares_gateways: bool,
 }
 
 #[derive(Default)]
@@ -32,8 +33,8 @@ struct Machine {
 }
 
 impl Weather {
-    pub fn new(dice: Dice) -> Weather {
-        Weather { dice, machines: BTreeMap::new(), spell_ends: Time::ZERO }
+    pub fn new(dice: Dice, spares_gateways: bool) -> Weather {
+        Weather { dice, machines: BTreeMap::new(), spell_ends: Time::ZERO, spares_gateways }
     }
 
     /// To be called every millisecond. It leaves alone a process that `is_frozen` for another reason.
@@ -43,7 +44,7 @@ impl Weather {
             self.spell_ends = now + SPELL;
             world.network.is_in_slow_spell = dice.percent(SLOW_SPELL_PERCENT);
         }
-        for id in world.running() {
+        for id in world.running().into_iter().filter(|id| !(self.spares_gateways && id.is_visitor())) {
             let machine = self.machines.entry(id).or_default();
             if now >= machine.mood_ends {
                 machine.mood_ends = now + dice.millis(MOOD_MILLIS);

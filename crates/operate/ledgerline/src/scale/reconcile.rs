@@ -103,7 +103,8 @@ impl<'a> Step<'a> {
     fn keep_spares(&mut self) -> Result<()> {
         let members = self.topology.sequencer.clone();
         for node in self.spares().into_iter().chain(members.iter().copied()) {
-            let must_wait = members.contains(&node) && members.iter().any(|it| self.topology.nodes[it].draining);
+            let must_wait =
+                members.contains(&node) && members.iter().any(|it| self.topology.nodes[it].draining);
             if self.needs()[self.host(node)] < 0 && !must_wait {
                 self.topology.drain(node);
             }

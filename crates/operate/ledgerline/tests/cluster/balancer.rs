@@ -121,7 +121,9 @@ fn gateways_choose_their_pools_and_a_starved_one_gives_up_its_writers() {
     let status: Value = serde_json::from_str(&fleet.command("status --json", 1).succeeds()).unwrap();
     let mut gateways = status["processes"].as_array().unwrap().iter().filter(|it| it["role"] == "gateway");
     let weights = |number| http_get(&checks_address(&fleet, number), "/weights?writers=50");
-    let place = eventually("a gateway that only writes", || (1..=3).position(|it| weights(it).trim_end().ends_with("\n0 100")));
+    let place = eventually("a gateway that only writes", || {
+        (1..=3).position(|it| weights(it).trim_end().ends_with("\n0 100"))
+    });
     let victim = gateways.nth(place).unwrap();
     let (node, for_writers) = (victim["node"].as_i64().unwrap(), fleet.url(4).parse().unwrap());
     let mut writers = Vec::from_iter((0..20).map(|_| None));

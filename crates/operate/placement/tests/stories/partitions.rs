@@ -158,7 +158,8 @@ fn a_starved_follower_moves_nothing() {
 /// The sequencer also has spares, on machines 7 and 8.
 fn with_spares() -> Fleet {
     let mut fleet = calm();
-    fleet.edit(|topology| (7..9).for_each(|machine| _ = topology.add_node(spec(Role::Sequencer, machine, 0))));
+    fleet
+        .edit(|topology| (7..9).for_each(|machine| _ = topology.add_node(spec(Role::Sequencer, machine, 0))));
     fleet
 }
 

@@ -49,7 +49,8 @@ impl Membership {
     /// Gateways with lower scores get the writers. `load` is the weight that they have lost for their commits' waits.
     pub fn score(&mut self, delay: Option<Duration>, load: f64, leads_journal: bool) -> Option<Duration> {
         let (delay, for_writers) = delay.zip(self.for_writers())?;
-        let mean = self.mean_delay.map_or(delay, |mean| mean.mul_f64(1.0 - SMOOTHING) + delay.mul_f64(SMOOTHING));
+        let mean =
+            self.mean_delay.map_or(delay, |mean| mean.mul_f64(1.0 - SMOOTHING) + delay.mul_f64(SMOOTHING));
         self.mean_delay = Some(mean);
         let handicap = (1.0 + OUTSIDERS_HANDICAP * (1.0 - for_writers))
             * (1.0 + 2.0 * load)

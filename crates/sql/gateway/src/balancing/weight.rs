@@ -198,11 +198,18 @@ impl Weight {
     }
 
     /// Sets the figures that the peers are told.
-    fn measure(&mut self, me: NodeId, delay: Option<Duration>, waits: [Option<Duration>; 2], leads_journal: bool) {
+    fn measure(
+        &mut self,
+        me: NodeId,
+        delay: Option<Duration>,
+        waits: [Option<Duration>; 2],
+        leads_journal: bool,
+    ) {
         (self.me, self.own.delay) = (me, delay);
         // Waits compare only within a pool.
         self.own.waits = Clients::BOTH.map(|it| waits[it as usize].filter(|_| self.part_for(it) > 0.0));
-        self.own.score = self.membership.score(delay, self.penalties[Clients::Writers as usize].load, leads_journal);
+        self.own.score =
+            self.membership.score(delay, self.penalties[Clients::Writers as usize].load, leads_journal);
     }
 
     /// Takes an answer to a probe.
@@ -230,7 +237,10 @@ impl Weight {
         let mut metrics = vec![
             (DELAY_METRIC.to_owned(), micros(self.prober.delay().or(self.own.delay))),
             (SCORE_METRIC.to_owned(), micros(self.own.score)),
-            ("gateway_writers_pool_percent".to_owned(), self.membership.for_writers().map(|it| (it * 100.0).round() as u64)),
+            (
+                "gateway_writers_pool_percent".to_owned(),
+                self.membership.for_writers().map(|it| (it * 100.0).round() as u64),
+            ),
             ("gateway_weight_percent".to_owned(), Some(self.percent(Clients::Readers).into())),
             ("gateway_writers_weight_percent".to_owned(), Some(self.percent(Clients::Writers).into())),
         ];
@@ -368,7 +378,8 @@ mod tests {
         fn pools(&mut self, reviews: usize, delays: &[f64]) -> [Vec<u8>; 2] {
             self.gateways.iter_mut().for_each(|it| _ = it.publish_for_pool(Clients::Writers, 0.5));
             self.run(reviews, |index, _| (delays[index], 5.0));
-            Clients::BOTH.map(|clients| self.gateways.iter_mut().map(|it| it.publish_for_pool(clients, 0.5)).collect())
+            Clients::BOTH
+                .map(|clients| self.gateways.iter_mut().map(|it| it.publish_for_pool(clients, 0.5)).collect())
         }
     }
 
@@ -472,7 +483,9 @@ mod tests {
     fn gateways_compare_themselves_with_those_that_compare_with_them() {
         for count in [1, 2, 17, 18, 60] {
             let mut topology = Topology::empty(0);
-            let all = Vec::from_iter((0..count).map(|_| topology.add_node(protocol::NodeSpec::new(Role::Gateway, "", ""))));
+            let all = Vec::from_iter(
+                (0..count).map(|_| topology.add_node(protocol::NodeSpec::new(Role::Gateway, "", ""))),
+            );
             for &gateway in &all {
                 let size = 1 + peers(&topology, gateway).count();
                 assert!((TEAM.min(count)..2 * TEAM).contains(&size), "a team of {size} among {count}");

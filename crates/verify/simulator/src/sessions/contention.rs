@@ -91,6 +91,15 @@ pub struct Contention {
     /// spells, and requests wait for their link's beat
     #[arg(long)]
     bad_weather: bool,
+    /// In bad weather, no gateway is starved, as if a balancer had emptied those that are
+    #[arg(long)]
+    steered: bool,
+    /// In bad weather, the beat of the links to storage, and of those to checkers
+    #[arg(long, num_args = 2, default_values_t = [4_000, 4_000])]
+    beat_micros: Vec<u64>,
+    /// Changes of schema each second, to tables that the sale does not use
+    #[arg(long, default_value_t = 0)]
+    schema_changes: u32,
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
@@ -230,6 +239,12 @@ impl Contention {
             cluster.world.network.neighbours.extend(beside.map(|(node, _)| [id, *node]));
         }
         cluster.block_on(clock.sleep(start + warm_up - clock.now()));
+        if let Some(gap) = Duration::from_secs(1).checked_div(self.schema_changes) {
+            cluster.start_gateway(None, |database| {
+                let connection = Connection::open(engine(database, clock.clone(), dice.fork()));
+                vec![change_schema(connection, clock.clone(), gap).boxed_local()]
+            });
+        }
         let listener = tally.clone();
         cluster.world.wiretap =
             Box::new(move |from, to, message| listener.borrow_mut().hear(from, to, message));
@@ -320,8 +335,10 @@ impl Contention {
         others.retain(|_| dice.percent(self.starved_percent));
         cluster.world.network.starved = [routers, others].concat();
         if self.bad_weather {
-            let asked = topology.nodes_in(Role::Storage).chain(topology.nodes_in(Role::Checker));
-            cluster.world.network.behind_switches = asked.collect();
+            for (role, &micros) in [Role::Storage, Role::Checker].into_iter().zip(&self.beat_micros) {
+                let beats = topology.nodes_in(role).map(|node| (node, Duration::from_micros(micros)));
+                cluster.world.network.beats.extend(beats);
+            }
         }
     }
 
@@ -333,7 +350,7 @@ impl Contention {
             Frozen::Processes => cluster.world.running().into_iter().map(|id| vec![id]).collect(),
             _ => cluster.topology().journals.values().map(|journal| journal.replicas.clone()).collect(),
         };
-        let mut weather = self.bad_weather.then(|| crate::weather::Weather::new(dice.fork()));
+        let mut weather = self.bad_weather.then(|| crate::weather::Weather::new(dice.fork(), self.steered));
         while cluster.world.now() < end || !thaws.is_empty() {
             weather
                 .iter_mut()
@@ -381,6 +398,17 @@ fn load(
             let last = count.min(first + LOAD_ROWS as i64) - 1;
             run(&format!("INSERT INTO {rows} FROM generate_series({first}, {last}) n"));
         }
+    }
+}
+
+/// Creates a table and drops it, in turns, for ever.
+async fn change_schema(mut connection: Connection, clock: Clock, gap: Duration) {
+    for text in
+        ["CREATE TABLE IF NOT EXISTS notes (id int PRIMARY KEY)", "DROP TABLE IF EXISTS notes"].iter().cycle()
+    {
+        let next = clock.now() + gap;
+        _ = connection.simple(text).await;
+        clock.sleep(next - clock.now()).await;
     }
 }
 
