@@ -27,7 +27,7 @@ use huge::{CommittedSlots, Huge, Slots};
 use intents::{Intent, Intents};
 use keys::{Keys, ReadWriteSet};
 use lock_table::{LockRequest, LockTable};
-use lock_transfer::Incoming;
+use lock_transfer::{Incoming, Outgoing};
 use protocol::message::check::{Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::{
@@ -90,6 +90,7 @@ pub struct Checker {
     /// The topology from which `ranges` were taken.
     assigned_by: Arc<Topology>,
     incoming: Incoming,
+    outgoing: Outgoing,
     /// The newest generation known. No other is granted.
     generation: Generation,
     keys: Keys,
@@ -132,6 +133,7 @@ impl Checker {
             prospect: None,
             assigned_by: seed,
             incoming: Incoming::default(),
+            outgoing: Outgoing::new(),
             generation,
             keys: Keys::default(),
             next_tidying: Time::ZERO,
@@ -578,6 +580,7 @@ impl Node for Checker {
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
         self.subscriber.disconnected(peer, context);
+        self.send_locks_again(peer, context);
     }
 
     fn topology(&self) -> Arc<Topology> {

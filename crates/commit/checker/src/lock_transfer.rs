@@ -2,6 +2,7 @@
 //!
 //! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
 //! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
+//! So they are sent again if their connection breaks within that time.
 //! After them goes a [summary](crate::inherited) of the keys' history, for those who lock one later.
 //! Very many locks take longer to send and to adopt, so their checker has asked for grace, which goes to both.
 //! A checker that loses its partitions for being hard to reach may only have stalled, so it is waited for too, but briefly.
@@ -14,10 +15,16 @@ use crate::lock_table::tables;
 use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
 use protocol::{
     Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Succession, Time, Topology, TransactionId,
-    timing,
+    limits, timing,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+/// No copy is kept of a transfer with more queues than this. To make it would delay the transfer itself.
+const MOST_KEPT: usize = limits::LONG_QUEUE;
+
+/// The transfers that this checker has sent, each with its heir and the time until which that may be waiting for it.
+pub type Outgoing = Vec<(NodeId, Time, LockTransfer)>;
 
 /// The locks that are on their way to this checker.
 #[derive(Default)]
@@ -75,13 +82,28 @@ impl Checker {
         }
         for (heir, queues) in transfers {
             tell_gateways(&queues, heir, context);
-            context.send(heir, ToChecker::Transfer(LockTransfer { generation: new.generation, queues }));
+            let transfer = LockTransfer { generation: new.generation, queues };
+            if transfer.queues.len() <= MOST_KEPT {
+                self.outgoing.push((
+                    heir,
+                    context.now + timing::LINGER + new.succession.grace,
+                    transfer.clone(),
+                ));
+            }
+            context.send(heir, ToChecker::Transfer(transfer));
         }
         // One that is hard to reach would only make its link worse.
         if new.succession.well.iter().any(|owner| owner.node == context.me) {
             for (heir, inherited) in self.histories_for_heirs(new, context.me) {
                 context.send(heir, ToChecker::InheritedHistory(inherited));
             }
+        }
+    }
+
+    /// What was on its way to `peer` may be lost. An heir ignores a transfer that it has had already.
+    pub(crate) fn send_locks_again(&self, peer: NodeId, context: &mut Context) {
+        for (.., transfer) in self.outgoing.iter().filter(|(heir, ..)| *heir == peer) {
+            context.send(peer, ToChecker::Transfer(transfer.clone()));
         }
     }
 
@@ -144,6 +166,7 @@ impl Checker {
 
     /// Stops waiting for transfers that are overdue, and returns when the next will be.
     pub(crate) fn expire_awaited_locks(&mut self, now: Time) -> Time {
+        self.outgoing.retain(|(_, until, _)| now < *until);
         for Awaited { from, .. } in self.incoming.awaited.extract_if(.., |it| it.deadline <= now) {
             tracing::warn!(%from, "the last checker of some keys has not sent their locks, which are lost");
             self.progressed = true;

@@ -693,6 +693,21 @@ fn a_lock_that_is_handed_over_in_time_keeps_its_holder() {
 }
 
 #[test]
+fn locks_are_sent_again_if_their_connection_breaks_while_the_heir_may_be_waiting() {
+    let mut world = World::new(Config::default());
+    world.tell("claim a@10 x => a turn \n cede p => a is transferred");
+    for (pause, expected) in [("wait 100 =>", vec![key("x")]), ("wait 1000 =>", Vec::new())] {
+        world.tell(pause);
+        world.checker.disconnected(OTHER_OWNER.node, &mut world.context);
+        let sent = world.context.outbox.drain(..).flat_map(|(_, message)| match message {
+            Message::ToChecker(ToChecker::Transfer(transfer)) => transfer.queues,
+            _ => Vec::new(),
+        });
+        assert_eq!(Vec::from_iter(sent.map(|(key, _)| key)), expected, "after {pause}");
+    }
+}
+
+#[test]
 fn a_lock_that_is_handed_over_too_late_is_lost() {
     check(
         "
