@@ -20,6 +20,7 @@ GAUGES = {
     "machine_lateness_microseconds": "lateness",
     "gateway_weight_percent": "weight",
     "gateway_writers_weight_percent": "writers_weight",
+    "gateway_writers_pool_percent": "writers_pool",
     "gateway_probe_delay_microseconds": "delay",
 }
 # Kept as running totals, so that any two lines give the latencies between them.

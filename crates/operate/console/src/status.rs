@@ -73,6 +73,8 @@ pub enum Condition {
     Ready,
     /// A restarted Raft replica, which does not vote until it has heard from its peers.
     Rejoining,
+    /// A process of the sequencer that is none of its members, and has no log.
+    Spare,
 }
 
 impl fmt::Display for Condition {
@@ -85,6 +87,7 @@ impl fmt::Display for Condition {
             Condition::NotHeardFromYet => "not heard from yet",
             Condition::Ready => "ready",
             Condition::Rejoining => "rejoining",
+            Condition::Spare => "spare",
         })
     }
 }
@@ -247,11 +250,13 @@ fn process(state: &State, node: NodeId) -> Process {
     let word = state.contacts.get(&node).map_or(&Word::Awaited, |contact| &contact.word);
     let report = state.report(node).cloned().unwrap_or_default();
     let is_rejoining = report.metrics.iter().any(|(name, value)| name == "raft_recovering" && *value > 0);
+    let is_spare = spec.role == Role::Sequencer && !state.topology.sequencer.contains(&node);
     let (condition, pid, lag_ms) = match *word {
         Word::Awaited => (Condition::NotHeardFromYet, None, None),
         Word::Unreachable => (Condition::Down, None, None),
         Word::Silent => (Condition::NotAnswering, None, None),
         Word::Heard { pid, lag_ms, .. } if is_rejoining => (Condition::Rejoining, Some(pid), lag_ms),
+        Word::Heard { pid, .. } if is_spare && report.epoch.is_none() => (Condition::Spare, Some(pid), None),
         Word::Heard { pid, lag_ms, .. } if !report.ready => (Condition::CatchingUp, Some(pid), lag_ms),
         Word::Heard { pid, lag_ms, .. } if lag_ms > Some(MAX_LAG_MS) => {
             (Condition::Lagging, Some(pid), lag_ms)

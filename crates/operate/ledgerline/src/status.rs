@@ -121,7 +121,7 @@ fn summary(status: &Status) -> Vec<String> {
         );
     }
     let mut by_role = BTreeMap::<Role, Vec<&Process>>::new();
-    for process in &status.processes {
+    for process in status.processes.iter().filter(|process| process.state != Condition::Spare) {
         by_role.entry(process.role).or_default().push(process);
     }
     lines.push(String::new());

@@ -23,7 +23,7 @@ const WORTHWHILE: f64 = 0.8;
 const NEARLY_FULL: f64 = 2.0;
 /// A checker that works for this part of its time is nearly full too. Requests and cuts come in bursts, so they
 /// already queue: see journal/room-at-the-checkers.md.
-const NEARLY_FULL_TIME: f64 = 0.3;
+const NEARLY_FULL_TIME: f64 = 0.35;
 /// However slow the checkers are, bounds do not move for less than this part of the usual least load. Their time may be
 /// going to a stream of large commits, which other bounds would not help.
 const SLOWEST: f64 = 0.25;
