@@ -123,7 +123,8 @@ fn a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child() {
         CREATE TABLE notes (part int REFERENCES parts ON DELETE CASCADE);
         INSERT INTO parts VALUES (1, 1); {READ_COMMITTED}"
     ));
-    let (mut holder, mut other) = (world.connect(), world.connect());
+    // Connections take turns at two gateways.
+    let [mut holder, mut other, _, mut rival] = [(); 4].map(|()| world.connect());
     let probe = holder.database.begin(Isolation::Snapshot);
     world.cluster.block_on(probe.snapshot()).unwrap();
     // The cascade has found the children, and waits for theirs.
@@ -133,11 +134,11 @@ fn a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child() {
     world.cluster.block_on(select(delete.as_mut(), Box::pin(other.wait(100))));
     disturb(&mut world, vec![probe.id().gateway], Effect::Lose { percent: 100 }, 1000);
     let adopt = async {
-        other.wait(700).await;
-        other.ask("INSERT INTO parts VALUES (2, 1); COMMIT").await
+        assert_eq!(rival.ask("INSERT INTO parts VALUES (2, 1)").await, "INSERT 0 1");
+        other.ask("COMMIT").await
     };
     let answers = world.cluster.block_on(futures_util::future::join(delete, adopt));
-    assert_eq!(answers, ("ERROR 40001".into(), "INSERT 0 1; COMMIT".into()));
+    assert_eq!(answers, ("ERROR 40001".into(), "COMMIT".into()));
 }
 
 #[test]
