@@ -18,4 +18,6 @@ At that level, a statement or a deferred check that fails while its transaction 
 
 ## Test
 
-`a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child` and `a_lost_lock_is_not_reported_as_a_broken_rule`, in `lock_holders.rs`.
+`tests/bugs/locks/a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child.py`, and `a_lost_lock_is_not_reported_as_a_broken_rule` in `lock_holders.rs`. Both fail without the fix.
+
+Three tries to tell the cascade's story on the simulated cluster failed, two with 40P01 and one by hanging. They only cut the gateway from the checkers, and one that is waiting for a lock seems to get around such a cut.

@@ -116,32 +116,6 @@ fn a_lost_lock_is_not_reported_as_a_broken_rule() {
 }
 
 #[test]
-fn a_cascade_that_has_lost_its_lock_does_not_blame_a_new_child() {
-    let mut world = World::new();
-    world.set_up(&format!(
-        "{SETUP}; CREATE TABLE parts (id int PRIMARY KEY, job int REFERENCES jobs ON DELETE CASCADE);
-        CREATE TABLE notes (part int REFERENCES parts ON DELETE CASCADE);
-        INSERT INTO parts VALUES (1, 1); {READ_COMMITTED}"
-    ));
-    // Connections take turns at two gateways.
-    let [mut holder, mut other, _, mut rival] = [(); 4].map(|()| world.connect());
-    let probe = holder.database.begin(Isolation::Snapshot);
-    world.cluster.block_on(probe.snapshot()).unwrap();
-    // The cascade has found the children, and waits for theirs.
-    world.ask(&mut other, "BEGIN; INSERT INTO notes VALUES (1)");
-    world.ask(&mut holder, "BEGIN");
-    let mut delete = Box::pin(holder.ask("DELETE FROM jobs WHERE id = 1"));
-    world.cluster.block_on(select(delete.as_mut(), Box::pin(other.wait(100))));
-    disturb(&mut world, vec![probe.id().gateway], Effect::Lose { percent: 100 }, 1000);
-    let adopt = async {
-        assert_eq!(rival.ask("INSERT INTO parts VALUES (2, 1)").await, "INSERT 0 1");
-        other.ask("COMMIT").await
-    };
-    let answers = world.cluster.block_on(futures_util::future::join(delete, adopt));
-    assert_eq!(answers, ("ERROR 40001".into(), "COMMIT".into()));
-}
-
-#[test]
 fn silence_costs_no_lock_that_nobody_wants() {
     let rival = "UPDATE jobs SET note = 'other' WHERE id = 2";
     for lock in [TRY, "UPDATE jobs SET note = 'mine' WHERE id = 1"] {
