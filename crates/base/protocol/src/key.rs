@@ -58,8 +58,13 @@ impl Key {
     /// The same table and columns in another bucket.
     pub fn in_bucket(&self, bucket: u8) -> Key {
         let mut key = self.clone();
-        key.bytes_mut()[0] = bucket;
+        key.set_bucket(bucket);
         key
+    }
+
+    #[inline]
+    pub fn set_bucket(&mut self, bucket: u8) {
+        self.bytes_mut()[0] = bucket;
     }
 
     /// Before every key.
@@ -113,6 +118,7 @@ impl Key {
         }
     }
 
+    #[inline]
     fn bytes_mut(&mut self) -> &mut [u8] {
         match &mut self.0 {
             Form::Short { length, bytes } => &mut bytes[..usize::from(*length)],
@@ -158,9 +164,15 @@ impl Ord for Key {
         else {
             return self[..].cmp(&other[..]);
         };
-        let head = |bytes: &[u8; SHORT_BYTES]| bytes.first_chunk().copied().map(u128::from_be_bytes);
+        let head = |bytes: &[u8; SHORT_BYTES]| bytes.first_chunk().copied().map(u64::from_be_bytes);
+        if head(bytes) != head(others) {
+            return head(bytes).cmp(&head(others));
+        }
+        let middle = |bytes: &[u8; SHORT_BYTES]| bytes[8..].first_chunk().copied().map(u64::from_be_bytes);
         let tail = |bytes: &[u8; SHORT_BYTES]| bytes.last_chunk().copied().map(u128::from_be_bytes);
-        head(bytes).cmp(&head(others)).then_with(|| (tail(bytes), length).cmp(&(tail(others), other_length)))
+        middle(bytes)
+            .cmp(&middle(others))
+            .then_with(|| (tail(bytes), length).cmp(&(tail(others), other_length)))
     }
 }
 

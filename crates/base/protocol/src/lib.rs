@@ -40,7 +40,7 @@ pub use message::Message;
 pub use meter::Meter;
 pub use node::{Context, FORKED, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
-pub use seldom::{Seldom, Vacant};
+pub use seldom::{Seldom, Vacant, rarely};
 pub use spread::Spread;
 pub use table_id::TableId;
 pub use throttled::Throttled;

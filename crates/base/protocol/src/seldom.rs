@@ -45,3 +45,13 @@ impl<T: 'static> Vacant for BTreeSet<T> {
 impl<K: 'static, V: 'static> Vacant for BTreeMap<K, V> {
     const VACANT: &'static Self = &BTreeMap::new();
 }
+
+/// Makes the future of a branch that is seldom taken. It is made and polled out of line, so that its caller's future,
+/// stack frame and code all stay small.
+#[cold]
+#[inline(never)]
+pub fn rarely<'a, F: Future + 'a>(
+    make: impl FnOnce() -> F,
+) -> std::pin::Pin<Box<dyn Future<Output = F::Output> + 'a>> {
+    Box::pin(make())
+}

@@ -20,7 +20,7 @@ use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use protocol::message::check::{QueueMode, Refusal};
-use protocol::{Epoch, Key, Node, NodeId, TableId};
+use protocol::{Epoch, Key, Node, NodeId, TableId, rarely};
 use std::future::poll_fn;
 use std::hash::BuildHasher;
 use std::task::{self, Poll};
@@ -78,7 +78,7 @@ impl Transaction {
         })?;
         if let Some(epoch) = epoch.filter(|_| self.state().writes.bytes() > SLOW_TO_APPLY_BYTES) {
             // It has committed, whatever becomes of this.
-            _ = unless_stopped(stop, Box::pin(self.await_storage(epoch))).await;
+            _ = unless_stopped(stop, rarely(|| self.await_storage(epoch))).await;
         }
         Ok(epoch)
     }
@@ -113,7 +113,7 @@ impl Transaction {
     ) -> Result<Option<Epoch>> {
         self.state().schema.check_current()?;
         if self.should_renew_snapshot() {
-            Box::pin(self.renew_snapshot()).await?;
+            rarely(|| self.renew_snapshot()).await?;
         }
         self.check_size()?;
         self.record_outcome();
@@ -121,7 +121,7 @@ impl Transaction {
         self.use_up_turns();
         if !self.state().changes_anything() {
             if self.state().queue_entries.has_locks() {
-                Box::pin(self.confirm_locks_without_writes()).await?;
+                rarely(|| self.confirm_locks_without_writes()).await?;
             }
             return Ok(None);
         }
@@ -129,7 +129,7 @@ impl Transaction {
         if self.state().statements.has_moved_on() {
             // The check travels beside the confirmation.
             self.check_ahead(&Expected::default());
-            Box::pin(self.confirm_earlier_statements()).await?;
+            rarely(|| self.confirm_earlier_statements()).await?;
         }
         let config = self.database.config();
         let knows_all_reads = self.state().reads.is_complete();
@@ -154,12 +154,12 @@ impl Transaction {
                 Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
                 Step::Pause(duration) => unless_stopped(stop, self.database.sleep(duration).map(Ok)).await?,
                 Step::Rebase(key) => unless_stopped(stop, self.rebase_on(key, wait)).await?,
-                Step::ConfirmLocks => Box::pin(self.confirm_locks()).await?,
+                Step::ConfirmLocks => rarely(|| self.confirm_locks()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {
                         return Err(machine.obstacle);
                     }
-                    Box::pin(self.reread_at_new_snapshot()).await?;
+                    rarely(|| self.reread_at_new_snapshot()).await?;
                     // A million rows take longer than the commit's timeout, and that work is owed an attempt.
                     give_up.get_or_insert(self.database.now() + config.commit_timeout);
                     continue;

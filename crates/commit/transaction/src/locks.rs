@@ -24,7 +24,7 @@ use crate::locks::request::PendingRequest;
 use crate::locks::waiting::Waited;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
 use protocol::message::check::{News, Question, QueueMode, Reply, WaitLimit};
-use protocol::{Epoch, Key, Node, Topology};
+use protocol::{Epoch, Key, Node, Topology, rarely};
 use std::time::Duration;
 
 pub(crate) use picking::Skipping;
@@ -82,12 +82,12 @@ impl Transaction {
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         let earlier = self.deltas_to_queue_for(keys);
         if !earlier.is_empty() && !keys.is_empty() && wait != Wait::No {
-            Box::pin(self.queue_for_deltas(earlier, wait)).await?;
+            rarely(|| self.queue_for_deltas(earlier, wait)).await?;
         }
         let originals = self.state().staged.originals_of(keys);
         let keys = originals.as_deref().unwrap_or(keys);
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
-            Box::pin(self.escalate(keys)).await?;
+            rarely(|| self.escalate(keys)).await?;
         }
         self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
@@ -99,7 +99,7 @@ impl Transaction {
         let originals = self.state().staged.originals_of(keys);
         let keys = originals.as_deref().unwrap_or(keys);
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
-            Box::pin(self.escalate(keys)).await?;
+            rarely(|| self.escalate(keys)).await?;
         }
         self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await
     }
@@ -119,7 +119,7 @@ impl Transaction {
         };
         let locked = self.lock(keys, mode, wait).await;
         if let (Err(Error::Rerun), Some(found_at)) = (&locked, found_at) {
-            Box::pin(self.chase_rows(keys.to_vec(), found_at, mode, wait)).await?;
+            rarely(|| self.chase_rows(keys.to_vec(), found_at, mode, wait)).await?;
         }
         locked
     }
@@ -166,16 +166,16 @@ impl Transaction {
         let generation = self.database.stream(|stream| stream.topology().generation);
         self.settle_intention_locks(|key| keys.contains(key));
         if self.state().statements.has_gone_back() {
-            Box::pin(self.catch_up_with_inner_locks(keys)).await?;
+            rarely(|| self.catch_up_with_inner_locks(keys)).await?;
         }
         if !self.state().queue_entries.tables.is_empty() {
-            Box::pin(self.catch_up_with_tables(keys)).await?;
+            rarely(|| self.catch_up_with_tables(keys)).await?;
         }
         let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode, is_write, wait).await? {
             // It waits for that row alone, so a cycle that remains is the client's own.
             if self.backs_off(keys) {
-                Box::pin(self.await_head_of_queue(&awaited, mode, wait)).await?;
+                rarely(|| self.await_head_of_queue(&awaited, mode, wait)).await?;
                 continue;
             }
             self.request_lock(&awaited, mode, wait).await?;
@@ -188,7 +188,7 @@ impl Transaction {
         }
         if self.isolation() == Isolation::ReadCommitted && self.database.topology().generation != generation {
             // After a long wait, a new checker could not confirm writes that rest on the statement's snapshot.
-            return Err(Box::pin(self.catch_up_with_sharers()).await);
+            return Err(rarely(|| self.catch_up_with_sharers()).await);
         }
         Ok(())
     }

@@ -56,6 +56,11 @@ impl<T> Receiver<T> {
         )
     }
 
+    /// The value, if it has arrived.
+    pub fn try_take(&mut self) -> Option<T> {
+        self.0.value.take()
+    }
+
     /// Whether a value has arrived that passes `test`.
     pub fn holds(&self, test: impl FnOnce(&T) -> bool) -> bool {
         let value = self.0.value.take();

@@ -30,8 +30,10 @@ use std::sync::{Arc, RwLock};
 
 /// Every transaction is learned from until its first statement has been this often…
 const FIRST_LESSONS: u32 = 24;
-/// …and from then on one in this many.
+/// …and from then on one in this many…
 const LESSON_EVERY: u64 = 16;
+/// …and after so many lessons in which no forecast has lost our trust, one in four times as many.
+const MANY_LESSONS: u32 = 128;
 /// Only so many of a transaction's last moments are learned from.
 const MOST_MOMENTS: usize = 32;
 /// Beyond this many shapes, all are forgotten and learned again.
@@ -62,8 +64,20 @@ pub(crate) struct Predictor {
     due_reads: Vec<Key>,
     due_check: Option<Expected>,
     has_checked_ahead: bool,
+    foresight: Foresight,
     /// Kept only by a transaction that is learned from.
     lesson: Option<Vec<Moment>>,
+}
+
+/// Whether later statements have anything left to foresee.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Foresight {
+    #[default]
+    Partial,
+    /// The forecast of the rest also had every row that is still to be read.
+    Complete,
+    /// So a statement's values have been passed over, and no recipe can find its own any more.
+    Ended,
 }
 
 /// A point in a transaction, with what was known and what had been done by then.
@@ -98,26 +112,37 @@ impl std::fmt::Debug for Shapes {
 
 impl Transaction {
     /// To be called as a statement starts, once the transaction has a snapshot. `statement` is the same for every
-    /// run of the same statement, and `parameters` adds the values that differ between runs.
+    /// run of the same statement, and `parameters` adds the values that differ between runs. It must not
+    /// use the transaction, or let other sessions run.
     pub fn predict_from_statement(&self, statement: u64, parameters: impl FnOnce(&mut Values)) {
         let mut state = self.state();
         let (id, predictor) = (state.id, &mut state.predictor);
         let previous = predictor.last_statement.replace(statement);
         let hasher = foldhash::fast::FixedState::default();
         let name = hasher.hash_one((previous, statement));
+        let is_complete = predictor.foresight == Foresight::Complete && predictor.has_checked_ahead;
+        if is_complete && predictor.lesson.is_none() || predictor.foresight == Foresight::Ended {
+            (predictor.shape, predictor.foresight) = (Some((name, None)), Foresight::Ended);
+            return;
+        }
         let shape = self.database.config().shapes.get(name);
-        let is_new = shape.as_ref().is_none_or(|shape| shape.lessons < FIRST_LESSONS);
-        if previous.is_none() && (is_new || hasher.hash_one(id).is_multiple_of(LESSON_EVERY)) {
+        let every = match shape.as_ref().map_or(0, |shape| shape.lessons) {
+            ..FIRST_LESSONS => 1,
+            FIRST_LESSONS..MANY_LESSONS => LESSON_EVERY,
+            _ => 4 * LESSON_EVERY,
+        };
+        if previous.is_none() && hasher.hash_one(id).is_multiple_of(every) {
             predictor.lesson = Some(Vec::new());
             predictor.first_shape = name;
         }
         predictor.shape = Some((name, shape));
-        let mut values = std::mem::take(&mut predictor.values);
+        predictor.values.forget_old();
+        parameters(&mut predictor.values);
+        let has_news = state.reach_moment(false, &self.database);
         drop(state);
-        values.forget_old();
-        parameters(&mut values);
-        self.reach_moment(&values, false);
-        self.state().predictor.values = values;
+        if has_news {
+            self.act_on_predictions();
+        }
     }
 
     /// To be called after [`Self::predict_from_statement`], if the statement neither writes nor locks. It may then be
@@ -129,47 +154,21 @@ impl Transaction {
 
     /// To be called with the first row that the statement finds or makes, before that is locked.
     pub fn predict_from_row(&self, row: impl FnOnce(&mut Values)) {
-        let mut values = {
-            let predictor = &self.state().predictor;
-            let Some((_, shape)) = &predictor.shape else { return };
-            let has_use = |shape: &Arc<Shape>| shape.at_first_row.has_advice(predictor.has_checked_ahead);
-            if predictor.lesson.is_none() && !shape.as_ref().is_some_and(has_use) {
-                return;
-            }
-            predictor.values.clone()
-        };
-        row(&mut values);
-        self.reach_moment(&values, true);
-    }
-
-    fn reach_moment(&self, values: &Values, is_first_row: bool) {
-        {
-            let State { predictor, reads, writes, nearby, tentative, .. } = &mut *self.state();
-            let Some((name, shape)) = &predictor.shape else { return };
-            if let Some(lesson) = &mut predictor.lesson {
-                // A statement that is run again finds its first row again.
-                lesson.pop_if(|last| is_first_row && last.is_first_row);
-                lesson.drain(..lesson.len().saturating_sub(MOST_MOMENTS - 1));
-                let (values, time) = (values.clone(), self.database.now());
-                lesson.push(Moment {
-                    shape: *name,
-                    is_first_row,
-                    values,
-                    time,
-                    reads: reads.mark(),
-                    writes: writes.mark(),
-                });
-            }
-            let Some(shape) = shape else { return };
-            let forecast = if is_first_row { &shape.at_first_row } else { &shape.at_start };
-            // As a rule an earlier moment has foreseen the same. A tentative snapshot may yet lose what is nearby.
-            let is_due = |key: &Key| tentative.is_some() || !nearby.contains(key);
-            predictor.due_reads.extend(forecast.reads(values).filter(is_due));
-            if !predictor.has_checked_ahead {
-                predictor.due_check = forecast.rest(values).or(predictor.due_check.take());
-            }
+        let mut state = self.state();
+        let predictor = &mut state.predictor;
+        let Some((_, shape)) = &predictor.shape else { return };
+        let has_use = |shape: &Arc<Shape>| shape.at_first_row.has_advice(predictor.has_checked_ahead);
+        if predictor.lesson.is_none() && !shape.as_ref().is_some_and(has_use) {
+            return;
         }
-        self.act_on_predictions();
+        let parameters = predictor.values.count();
+        row(&mut predictor.values);
+        let has_news = state.reach_moment(true, &self.database);
+        state.predictor.values.truncate(parameters);
+        drop(state);
+        if has_news {
+            self.act_on_predictions();
+        }
     }
 
     /// Does nothing while the snapshot is tentative, and is called again once it is not.
@@ -216,6 +215,13 @@ impl Transaction {
 }
 
 impl Predictor {
+    /// The rows that were prefetched have been dropped, so later statements should foresee them again.
+    pub fn forget_reads(&mut self) {
+        if self.foresight == Foresight::Complete {
+            self.foresight = Foresight::Partial;
+        }
+    }
+
     /// The early grants have been given back, so a later forecast may ask for others.
     pub fn forget_check(&mut self) {
         self.has_checked_ahead = false;
@@ -223,6 +229,35 @@ impl Predictor {
 }
 
 impl State {
+    /// Returns whether anything has been foreseen that is yet to be acted on.
+    fn reach_moment(&mut self, is_first_row: bool, database: &crate::Database) -> bool {
+        let State { predictor, reads, writes, nearby, tentative, .. } = self;
+        let Predictor { shape: Some((name, shape)), values, due_reads, .. } = predictor else { return false };
+        if let Some(lesson) = &mut predictor.lesson {
+            // A statement that is run again finds its first row again.
+            lesson.pop_if(|last| is_first_row && last.is_first_row);
+            lesson.drain(..lesson.len().saturating_sub(MOST_MOMENTS - 1));
+            let (values, time, reads, writes) = (values.clone(), database.now(), reads.mark(), writes.mark());
+            lesson.push(Moment { shape: *name, is_first_row, values, time, reads, writes });
+        }
+        let Some(shape) = shape else { return false };
+        let forecast = if is_first_row { &shape.at_first_row } else { &shape.at_start };
+        // As a rule an earlier moment has foreseen the same. A tentative snapshot may yet lose what is nearby.
+        for key in forecast.reads(values) {
+            if (tentative.is_some() || !nearby.contains(&key)) && !due_reads.contains(&key) {
+                due_reads.push(key);
+            }
+        }
+        if !predictor.has_checked_ahead
+            && let rest @ Some(_) = forecast.rest(values)
+        {
+            predictor.due_check = rest;
+            predictor.foresight =
+                if forecast.foresees_all_reads() { Foresight::Complete } else { Foresight::Partial };
+        }
+        !due_reads.is_empty() || predictor.due_check.is_some()
+    }
+
     /// The first few keys that were looked up after `moment`, and not before it.
     fn reads_since(&self, moment: &Moment) -> Vec<Key> {
         let (before, since) = self.reads.as_slice().split_at(moment.reads.min(self.reads.mark()));

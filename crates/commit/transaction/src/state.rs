@@ -8,6 +8,7 @@ mod absence;
 pub(crate) mod buffer;
 pub(crate) mod change_list;
 mod departures;
+mod few_rows;
 mod following;
 pub(crate) mod found_rows;
 pub(crate) mod lease;
@@ -56,7 +57,7 @@ use cache::{Budget, Found};
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::{Columns, Filter};
-use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Time, TransactionId, limits};
+use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Time, TransactionId, limits, rarely};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -194,6 +195,7 @@ impl State {
     pub fn move_snapshot(&mut self, to: Epoch) {
         self.set_snapshot(to);
         self.nearby.clear();
+        self.predictor.forget_reads();
         self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
     }
 
@@ -273,11 +275,13 @@ impl Transaction {
     }
 
     /// Never held across an await.
+    #[inline]
     pub(crate) fn state(&self) -> RefMut<'_, State> {
         self.state.borrow_mut()
     }
 
     /// Only before the first read, or once all have been undone.
+    #[inline]
     pub fn set_isolation(&self, isolation: Isolation) {
         self.state().isolation = isolation;
     }
@@ -287,6 +291,7 @@ impl Transaction {
         self.state().trace = trace;
     }
 
+    #[inline]
     pub fn isolation(&self) -> Isolation {
         self.state().isolation
     }
@@ -317,6 +322,7 @@ impl Transaction {
         self.state().exchanges
     }
 
+    #[inline]
     pub fn has_snapshot(&self) -> bool {
         self.state().snapshot.is_some()
     }
@@ -376,7 +382,7 @@ impl Transaction {
     pub async fn import_snapshot(&self, snapshot: Epoch) -> Result<()> {
         if self.has_locks() {
             // The export may be newer than the locks.
-            Box::pin(self.renew_first_snapshot()).await?;
+            rarely(|| self.renew_first_snapshot()).await?;
         }
         if snapshot > self.export_snapshot().await? {
             return Err(Error::InTheFuture("the snapshot"));
@@ -398,6 +404,7 @@ impl Transaction {
     /// Says that the statement reads in order to write, as an insert does to see that its key is free. Only a
     /// query is promised an answer within two seconds, so until the statement ends its lookups wait for as
     /// long as a commit would. Its deltas count as the whole rows that they change.
+    #[inline]
     pub fn expect_writes(&self) {
         self.state().statement_is_writing = true;
     }
@@ -441,7 +448,7 @@ impl Transaction {
         state.short_read = None;
         state.statement_is_writing = false;
         state.earlier_bytes = state.writes.bytes();
-        state.row_sizes = RowSizes::default();
+        state.row_sizes.forget();
         state.end_query();
         state.go_on_to_newest_snapshot();
         state.skipping = Skipping::Stale;
@@ -483,6 +490,7 @@ impl Transaction {
     }
 
     /// Whether the transaction might go on after one of its writes has failed or has been undone.
+    #[inline]
     pub fn has_made_savepoint(&self) -> bool {
         self.state().has_made_savepoint
     }
@@ -578,8 +586,25 @@ impl Transaction {
         reading: Reading,
     ) -> Result<Vec<Option<Bytes>>> {
         if self.intends_to_write(keys.iter()) {
-            Box::pin(self.take_intention_locks(keys, true)).await?;
+            rarely(|| self.take_intention_locks(keys, true)).await?;
         }
+        let is_plain = past.is_none() && filters.is_empty() && earlier_snapshot(reading).is_none();
+        if keys.is_empty() {
+            Ok(Vec::new())
+        } else if is_plain && keys.len() < prefetch::MOST_ROWS {
+            self.get_few(keys, reading).await
+        } else {
+            rarely(|| self.get_any(past, keys, filters, reading)).await
+        }
+    }
+
+    async fn get_any(
+        &self,
+        past: Option<&Past>,
+        keys: &[Key],
+        filters: &[Filter],
+        reading: Reading,
+    ) -> Result<Vec<Option<Bytes>>> {
         let (no_match, earlier) = (Selection::of(filters, &[]), earlier_snapshot(reading));
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
@@ -625,10 +650,7 @@ impl Transaction {
             || state.writes.visible(None, &key).overwrites(&key)
             || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
-            let lookup = Lookup::Key(key.clone());
-            let epoch = state.staged.epoch_for(&lookup, snapshot);
-            let answer =
-                self.database.read(epoch, lookup, state.waited, state.may_block_others(), &state.inflow);
+            let answer = self.start_lookup(&state, &key, snapshot);
             state.nearby.expect(key, answer);
         }
     }
@@ -693,7 +715,7 @@ impl Transaction {
             && self.intends_to_write(rows.iter().map(|(key, _)| key))
         {
             let keys = Vec::from_iter(rows.iter().map(|(key, _)| key.clone()));
-            Box::pin(self.take_intention_locks(&keys, false)).await?;
+            rarely(|| self.take_intention_locks(&keys, false)).await?;
         }
         Ok(pages)
     }
@@ -729,8 +751,9 @@ impl Transaction {
                     let state = self.state();
                     items.iter().filter_map(|item| lookup(&state.writes, item)).collect()
                 };
-                if !self.may_look_up(lookups.iter().cloned()) {
-                    self.read_ahead_if_quiet(lookups);
+                let keys = lookups.iter().map(|it| if let Lookup::Key(key) = it { Some(key) } else { None });
+                if !self.may_look_up(keys.clone()) {
+                    self.read_ahead_if_quiet(keys);
                     self.confirm_snapshot().await?;
                 }
             }
@@ -774,7 +797,7 @@ impl Transaction {
             let mut state = self.state();
             if asked > 0 {
                 let arriving = state.inflow.borrow().time - inflow_time_before;
-                state.count_exchange(began..self.database.now(), arriving, &answers);
+                state.count_exchange(began..self.database.now(), arriving, short_read::rows_in(&answers));
             }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));
@@ -882,6 +905,7 @@ impl Transaction {
 
     /// Sets columns of a row to which it has just [added](Self::add), still without a lock. They must be stored in
     /// the row, and be of a type that no counter has. Of several transactions' stamps, the last to commit stays.
+    #[inline]
     pub fn stamp(&self, key: &Key, values: &[(u16, i128)]) {
         if !values.is_empty() {
             self.state().writes.stamp(key, values);

@@ -431,8 +431,8 @@ impl Context {
 
     /// Fails if a statement itself writes, and the transaction is read-only. Its routines' statements are asked in turn.
     pub fn check_program(&self, program: &Program) -> Result<()> {
-        let writes = program.nesting.is_refused_if_read_only;
-        if writes { self.check_writable(program.tag.trim_end_matches(" 0")) } else { Ok(()) }
+        let is_refused = program.nesting.is_refused_if_read_only && self.state.borrow().read_only;
+        if is_refused { self.check_writable(program.tag.trim_end_matches(" 0")) } else { Ok(()) }
     }
 
     /// Side effects are refused until the guard is dropped.

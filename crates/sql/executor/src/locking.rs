@@ -289,45 +289,14 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// Locks up to `wanted` of the rows that have these keys, and returns their places.
-    pub(super) async fn lock_first(
-        &self,
-        lock: &Lock,
-        rows: &[Vec<Key>],
+    /// See [`lock_first`].
+    pub(super) fn lock_first<'b>(
+        &'b self,
+        lock: &'b Lock,
+        rows: &'b [Vec<Key>],
         wanted: usize,
-    ) -> Outcome<Vec<usize>> {
-        let first = &rows[..rows.len().min(wanted)];
-        self.check_room_for_locks(first)?;
-        let taken = match lock.wait {
-            LockWait::Skip => self.transaction.lock_free_rows(rows, wanted, lock.mode).await?,
-            wait => {
-                let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
-                lock_found_rows(self.transaction, &first.concat(), lock.mode, wait).await?;
-                (0..first.len()).collect()
-            }
-        };
-        if !taken.is_empty() {
-            if let Some(present) = self.transaction.present_if_snapshot_is_old() {
-                let keys = Vec::from_iter(taken.iter().flat_map(|&place| rows[place].iter().cloned()));
-                Box::pin(self.transaction.catch_up_if_forgotten(&keys, present)).await?;
-            }
-            self.transaction.note_lock_is_asked_for();
-            // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
-            for (layout, _) in &lock.tables {
-                let leaves = layout.family.iter().flat_map(|family| &family.leaves).map(|leaf| &leaf.layout);
-                leaves.chain([layout]).for_each(|it| self.transaction.guard_schema(TableId(it.table.oid)));
-            }
-        }
-        Ok(taken)
-    }
-
-    fn check_room_for_locks(&self, rows: &[Vec<Key>]) -> types::Result<()> {
-        let room = MOST_LOCKS.saturating_sub(self.transaction.locks_held());
-        if rows.iter().flatten().filter(|key| !self.transaction.has_locked(key)).nth(room).is_none() {
-            return Ok(());
-        }
-        let message = format!("a transaction cannot hold more than {MOST_LOCKS} row locks");
-        Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message))
+    ) -> impl Future<Output = Outcome<Vec<usize>>> {
+        lock_first(self.context, self.transaction, lock, rows, wanted)
     }
 
     /// Remembers the unique keys of the new rows that a routine may go on to lock.
@@ -384,4 +353,46 @@ impl Execution<'_> {
         let matched = lock.tables.iter().filter(|(layout, first)| !frame[first + layout.key[0]].is_null());
         matched.map(|(layout, first)| layout.row_key(&frame[*first..], &mut scratch)).collect()
     }
+}
+
+/// Locks up to `wanted` of the rows that have these keys, and returns their places.
+pub(super) async fn lock_first(
+    context: &context::Context,
+    transaction: &Transaction,
+    lock: &Lock,
+    rows: &[Vec<Key>],
+    wanted: usize,
+) -> Outcome<Vec<usize>> {
+    let first = &rows[..rows.len().min(wanted)];
+    check_room_for_locks(transaction, first)?;
+    let taken = match lock.wait {
+        LockWait::Skip => transaction.lock_free_rows(rows, wanted, lock.mode).await?,
+        wait => {
+            let wait = if wait == LockWait::Fail { Wait::No } else { context.lock_wait() };
+            lock_found_rows(transaction, &first.concat(), lock.mode, wait).await?;
+            (0..first.len()).collect()
+        }
+    };
+    if !taken.is_empty() {
+        if let Some(present) = transaction.present_if_snapshot_is_old() {
+            let keys = Vec::from_iter(taken.iter().flat_map(|&place| rows[place].iter().cloned()));
+            Box::pin(transaction.catch_up_if_forgotten(&keys, present)).await?;
+        }
+        transaction.note_lock_is_asked_for();
+        // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
+        for (layout, _) in &lock.tables {
+            let leaves = layout.family.iter().flat_map(|family| &family.leaves).map(|leaf| &leaf.layout);
+            leaves.chain([layout]).for_each(|it| transaction.guard_schema(TableId(it.table.oid)));
+        }
+    }
+    Ok(taken)
+}
+
+fn check_room_for_locks(transaction: &Transaction, rows: &[Vec<Key>]) -> types::Result<()> {
+    let room = MOST_LOCKS.saturating_sub(transaction.locks_held());
+    if rows.iter().flatten().filter(|key| !transaction.has_locked(key)).nth(room).is_none() {
+        return Ok(());
+    }
+    let message = format!("a transaction cannot hold more than {MOST_LOCKS} row locks");
+    Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message))
 }

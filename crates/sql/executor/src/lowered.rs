@@ -3,7 +3,9 @@
 //! Invariant: it gives the rows that the plan's operators would, in their order, or else gives up. It has no rules of
 //! its own: keys, filters, decoding and expressions are those of the operators.
 
+mod in_transaction;
 mod read;
+mod write;
 
 use context::Context;
 use context::failure::{Failure, Outcome};
@@ -12,8 +14,10 @@ use planner::plan::lowered::{Lowered, Read, Source, Stage, Step};
 use planner::plan::{AggregateCall, JoinKind, Limit, Program, SortKey};
 use types::{Result, Value};
 
+pub use self::in_transaction::InTransaction;
 pub use self::read::Rows;
 use self::read::{Found, Wave};
+pub use self::write::Writer;
 use crate::query::sort::compare_by;
 
 /// Takes a row of the result. Returns false if it has no room for it.
@@ -121,8 +125,7 @@ impl<'a, R: Rows> Query<'a, R> {
         parameters: &'a [Value],
         output: Output<'a>,
     ) -> Option<Self> {
-        let lowered =
-            program.lowered.as_ref().filter(|it| context.settings().lowers && it.takes_its_turn())?;
+        let lowered = program.lowered.as_ref().filter(|it| context.settings().lowers && it.turns.take())?;
         let mut values = Vec::new();
         values.resize_with(program.slot_names.len() + program.outputs.len(), Value::default);
         let frame = Frame { values, parameters, context };
@@ -135,7 +138,7 @@ impl<'a, R: Rows> Query<'a, R> {
             Ok(()) => Ok(Some(self.made.length as u64)),
             Err(Halt::Failed(failure)) => Err(failure),
             Err(Halt::GivenUp) => {
-                self.lowered.sit_out();
+                self.lowered.turns.sit_out();
                 Ok(None)
             }
         }

@@ -1,6 +1,6 @@
 //! The operators that read, join, group and sort rows, and the memory that they may use.
 
-mod by_key;
+pub(crate) mod by_key;
 mod contest;
 mod distinct;
 mod effect;
@@ -8,7 +8,7 @@ pub(crate) mod first_key;
 mod first_rows;
 mod group;
 mod hash_join;
-mod inverted;
+pub(crate) mod inverted;
 mod join;
 pub(crate) mod memory;
 mod operators;

@@ -10,6 +10,7 @@ mod dry_run;
 mod exception;
 mod fetch;
 mod interpret;
+mod lowered;
 pub(crate) mod nesting;
 mod query;
 mod settings;
@@ -21,9 +22,11 @@ use std::rc::Rc;
 use catalog::{Event, Object, Table, Timing, Trigger};
 use context::failure::Outcome;
 use context::suspension::Frame;
+use governor::pinned;
 use planner::bind::row_type;
 use planner::plan::{Callee, OutputColumn};
 use protocol::TableId;
+use protocol::rarely;
 use transaction::Isolation;
 use types::{Error, Type, Value, code as sql_state};
 
@@ -57,7 +60,7 @@ impl Execution<'_> {
             return Ok(Vec::from_iter((!routine.returns_set).then_some(Value::Null)));
         }
         if routine.oid != 0 && self.needs_newer_catalog([TableId(routine.oid)].into_iter()) {
-            Box::pin(self.transaction.catch_up_with_sharers_of_rows()).await?;
+            rarely(|| self.transaction.catch_up_with_sharers_of_rows()).await?;
         }
         let code = Code::of(routine, routine.oid, &self.context.catalog())?;
         if routine.security_definer {
@@ -122,8 +125,8 @@ impl Execution<'_> {
         let code = activation.code;
         let imposed = Imposed::by(&code.routine, self.context)?;
         match &code.source {
-            Source::Sql(statements) => Box::pin(activation.run_statements(statements)).await?,
-            Source::PlPgSql(body) => Box::pin(activation.run_body(body)).await?,
+            Source::Sql(statements) => pinned(|| activation.run_statements(statements)).await?,
+            Source::PlPgSql(body) => pinned(|| activation.run_body(body)).await?,
         }
         imposed.map(Imposed::lift).transpose()?;
         Ok(activation.results)

@@ -4,39 +4,36 @@ pub(crate) mod apply;
 mod beside_draw;
 pub mod change_list;
 mod checks;
+pub(crate) mod conflicts;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
 mod routing;
-mod stamp;
 pub(crate) mod unsteady;
+pub(crate) mod update;
 pub(crate) mod with_writes;
 
 use std::ops::RangeInclusive;
-use std::pin::pin;
 use std::rc::Rc;
 
-use catalog::{Column, Event, corrupt};
+use catalog::Event;
 use context::failure::{Failure, Outcome};
 use context::pace;
 use futures_util::future::LocalBoxFuture;
 use governor::pinned;
 use planner::expression::{Comparison, Expr, Op};
-use planner::plan::{Action, Counter, Layout, Node, OnConflict, Plan, Update, Write};
-use protocol::row::{self, Cell, Columns};
+use planner::plan::{Action, Layout, Node, OnConflict, Plan, Update, Write};
 use protocol::{HashSet, Key};
-use transaction::{Addition, Isolation, LockMode, existence_key};
-use types::{Error, Type, Value, Volatility, code};
+use transaction::Isolation;
+use types::{Error, Value, Volatility, code};
 
-use self::apply::{Change, Changes, complete_row, complete_update};
+use self::apply::{Change, Changes, complete_row};
+use self::conflicts::find_conflicts;
+use self::update::Updating;
 use crate::Execution;
 use crate::locking::found_rows::Finder;
-use crate::locking::{catch_up_if_stale, lock_rows, uncharged_if_many};
 use crate::query::memory::Spool;
 use crate::routine::trigger::{Operation, Step};
-
-/// Keeps sums of counters and their bounds far from overflow.
-const LARGEST_MANTISSA: i128 = 10i128.pow(36);
 
 /// Present if triggers or routines must be allowed for.
 type Watched<'a> = Option<&'a Rc<Operation>>;
@@ -291,95 +288,27 @@ impl Execution<'_> {
     ) -> Outcome<Option<Change>> {
         let operation = operation.filter(|_| update.counters.is_empty());
         let is_in_domain = |column| update.is_in_domain(&write.layout.table, column);
-        let new = async {
-            if !self.passes(&update.condition).await? {
-                return Ok(None);
-            }
-            let mut new = old.clone();
-            for (place, value) in &update.assignments {
-                new[*place] = self.evaluate(value).await?;
-            }
-            if operation.is_none() && write.checks.is_none() {
-                let is_assigned = |place| update.assignments.iter().any(|assignment| assignment.0 == place);
-                complete_update(&write.layout, &mut new, self.context, is_assigned, is_in_domain)?;
-            }
-            Ok::<_, Failure>(Some(new))
-        };
-        let new = match (new.await, update.counters.is_empty()) {
-            (Ok(Some(new)), is_plain) if write.checks.is_some() => {
-                let (operation, old) = (operation.map(Rc::as_ref), Some(old.clone()));
-                match Box::pin(self.checked_change(write, operation, old, new, &is_in_domain)).await {
-                    change if is_plain => return change,
-                    Ok(Some(Change::Row { new: Some(new), .. })) => new,
-                    Ok(_) | Err(Failure::Sql(_)) => return Err(Failure::CounterMatters),
-                    Err(other) => return Err(other),
-                }
-            }
-            (Ok(new @ Some(_)), _) if let Some(operation) = operation => {
-                return Box::pin(self.before_row(operation, Some(old), new, &is_in_domain, None)).await;
-            }
-            (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
-            (Ok(Some(new)), false) => new,
-            (Ok(None) | Err(Failure::Sql(_)), false) => return Err(Failure::CounterMatters),
-            (Err(other), false) => return Err(other),
-        };
-        let mut additions = Vec::with_capacity(update.counters.len());
-        for (counter, (place, value)) in update.counters.iter().zip(&update.assignments) {
-            let column = &write.layout.table.columns[*place];
-            let is_rounded =
-                matches!(value.op, Op::Cast(_)) && self.evaluate(&value.arguments[0]).await? != new[*place];
-            if is_rounded || column.missing_value.is_some() && !Box::pin(self.is_stored(&key, *place)).await?
-            {
-                return Err(Failure::CounterMatters);
-            }
-            let addition = self.addition(counter, column, *place, &old[*place], &new[*place]).await?;
-            additions.push(addition.ok_or(Failure::CounterMatters)?);
+        let mut new = self.assign(write, update, &old, operation.is_none() && write.checks.is_none()).await;
+        if write.checks.is_some()
+            && let Ok(Some(row)) = new
+        {
+            let (operation, old) = (operation.map(Rc::as_ref), Some(old.clone()));
+            new = match Box::pin(self.checked_change(write, operation, old, row, &is_in_domain)).await {
+                change if update.counters.is_empty() => return change,
+                Ok(Some(Change::Row { new, .. })) => Ok(new),
+                other => other.map(|_| None),
+            };
         }
-        let stamps = match update.stamps() {
-            [] => Box::default(),
-            _ => Box::pin(self.stamps(write, update, &key, &old, &new)).await?,
-        };
-        Ok(Some(Change::Add { key, additions, stamps }))
-    }
-
-    /// A row that was written before a column was added has no cell to add to.
-    async fn is_stored(&self, key: &Key, place: usize) -> Outcome<bool> {
-        let stored = self.transaction.get(std::slice::from_ref(key), Columns::NONE).await?.remove(0);
-        Ok(stored.is_some_and(|stored| row::cells(&stored).count() > place))
-    }
-
-    /// `None` if the change cannot be put as an amount and bounds at the stored scale.
-    async fn addition(
-        &self,
-        counter: &Counter,
-        column: &Column,
-        place: usize,
-        old: &Value,
-        new: &Value,
-    ) -> Outcome<Option<Addition>> {
-        let (Some((seen, scale)), Some((sum, new_scale))) = (number(old), number(new)) else {
-            return Ok(None);
-        };
-        let amount = sum - seen;
-        let (least, most) = mantissa_range(column, scale);
-        let (mut low, mut high) = (least.max(least - amount), most.min(most - amount));
-        for bound in &counter.bounds {
-            let mut limit = if bound.before { 0 } else { -amount };
-            for (subtracted, term) in &bound.terms {
-                let term = number(&self.evaluate(term).await?).and_then(|(mantissa, own)| {
-                    mantissa.checked_mul(10i128.checked_pow(scale.checked_sub(own)?.into())?)
-                });
-                let sum = term.and_then(|term| {
-                    if *subtracted { limit.checked_sub(term) } else { limit.checked_add(term) }
-                });
-                let Some(sum) = sum else { return Ok(None) };
-                limit = sum;
-            }
-            let Some(allowed) = integers_where(bound.comparison, limit) else { return Ok(None) };
-            (low, high) = (low.max(*allowed.start()), high.min(*allowed.end()));
+        if !update.counters.is_empty() {
+            let delta = self.delta(write, update, &key, &old, new).await?;
+            return Ok(Some(Change::Add { key, delta }));
         }
-        let addition = Addition { column: place as u16, amount, seen, allowed: low..=high };
-        Ok(Some(addition).filter(|addition| scale == new_scale && addition.allowed.contains(&seen)))
+        match new? {
+            new @ Some(_) if let Some(operation) = operation => {
+                Box::pin(self.before_row(operation, Some(old), new, &is_in_domain, None)).await
+            }
+            new => Ok(new.map(|new| Change::Row { old: Some(old), new: Some(new) })),
+        }
     }
 
     async fn upsert(&self, write: &Write, values: &[Expr], clause: &OnConflict, input: &Plan) -> Outcome<()> {
@@ -441,7 +370,8 @@ impl Execution<'_> {
                 let (context, transaction) = (self.context, self.transaction);
                 Box::pin(self::apply::remove_if_left_over(context, transaction, layout, *index, key)).await?;
             }
-            let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
+            let mut found =
+                find_conflicts(self.context, self.transaction, clause, &probes).await?.into_iter();
             for (keys, row) in proposals {
                 pace(1);
                 let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
@@ -489,85 +419,6 @@ impl Execution<'_> {
                 return Ok(());
             }
         }
-    }
-
-    /// For each key in an index, the key and contents of the row that has it. Waits its turn for
-    /// what will be written, so that a rival's insert is seen rather than collided with.
-    async fn find_conflicts(
-        &self,
-        clause: &OnConflict,
-        probes: &[&(usize, Key)],
-    ) -> Outcome<Vec<Option<(Key, bytes::Bytes)>>> {
-        let (columns, locks_rows) = match &clause.update {
-            None => (Columns::NONE, false),
-            Some(update) if update.counters.is_empty() => (Columns::ALL, true),
-            Some(update) => (update.looked_at, false),
-        };
-        // All of an entry matters if it is followed, since it says which row is meant.
-        let follows = clause.update.is_some() && clause.arbiters.iter().any(|index| *index != 0);
-        let probed = if follows { Columns::ALL } else { columns };
-        let keys: Vec<Key> = probes.iter().map(|probe| probe.1.clone()).collect();
-        let (mut found, mut to_lock, mut to_follow) = (Vec::new(), Vec::new(), Vec::new());
-        for (&(index, key), stored) in probes.iter().zip(self.transaction.get(&keys, probed).await?) {
-            let Some(stored) = stored else {
-                to_lock.push(key.clone());
-                found.push(None);
-                continue;
-            };
-            let key = if *index == 0 { key.clone() } else { Layout::decode_entry(&stored)? };
-            to_lock.extend(locks_rows.then(|| key.clone()));
-            to_follow.extend((*index != 0 && clause.update.is_some()).then(|| (found.len(), key.clone())));
-            found.push(Some((key, stored)));
-        }
-        let keys: Vec<Key> = to_follow.iter().map(|(_, key)| key.clone()).collect();
-        for ((place, key), stored) in to_follow.into_iter().zip(self.transaction.get(&keys, columns).await?) {
-            found[place] = Some((key, stored.ok_or_else(|| corrupt("an index entry leads to no row"))?));
-        }
-        if self.context.locks_keys() && !locks_rows {
-            // A key is known to be taken only once whoever may be removing it has ended.
-            let present: Vec<Key> = found.iter().flatten().map(|row| existence_key(&row.0)).collect();
-            let wait = self.context.lock_wait();
-            uncharged_if_many(
-                &present,
-                pin!(self.transaction.acquire_grant(&present, LockMode::Share, wait)),
-            )
-            .await?;
-        }
-        if !to_lock.is_empty() {
-            let wait = self.context.lock_wait();
-            uncharged_if_many(&to_lock, pin!(self.transaction.hint(&to_lock, LockMode::Write, wait))).await?;
-            // Unless keys are locked, the turn at one that is absent only spares a rival its failure.
-            if !self.context.locks_keys() {
-                to_lock = found.iter().flatten().filter(|_| locks_rows).map(|row| row.0.clone()).collect();
-            }
-            lock_rows(self.transaction, &to_lock, LockMode::Write, wait).await?;
-            catch_up_if_stale(self.transaction, &to_lock).await?;
-        }
-        Ok(found)
-    }
-}
-
-/// A number's mantissa and scale, as they are stored.
-fn number(value: &Value) -> Option<(i128, u8)> {
-    match value.to_cell(&mut Vec::new()) {
-        Cell::Number { mantissa, scale } if mantissa.unsigned_abs() < LARGEST_MANTISSA as u128 => {
-            Some((mantissa, scale))
-        }
-        _ => None,
-    }
-}
-
-fn mantissa_range(column: &Column, scale: u8) -> (i128, i128) {
-    match (column.ty, column.ty.unpack(column.modifier)) {
-        (Type::INT2, _) => (i16::MIN.into(), i16::MAX.into()),
-        (Type::INT4, _) => (i32::MIN.into(), i32::MAX.into()),
-        (Type::INT8, _) => (i64::MIN.into(), i64::MAX.into()),
-        (_, (Some(precision), Some(declared)))
-            if let digits @ 0..36 = precision - declared + i32::from(scale) =>
-        {
-            (1 - 10i128.pow(digits as u32), 10i128.pow(digits as u32) - 1)
-        }
-        _ => (1 - LARGEST_MANTISSA, LARGEST_MANTISSA - 1),
     }
 }
 

@@ -206,6 +206,21 @@ fn with_parameters(shape: &str) -> String {
     text
 }
 
+/// How many bytes at the start of `text`, up to `most`, are whole words and single spaces that a shape has as they are.
+fn plain_words(text: &str, most: usize) -> usize {
+    let (mut length, mut previous) = (0, b' ');
+    for (place, byte) in text.bytes().take(most).enumerate() {
+        match byte {
+            b'a'..=b'z' | b'A'..=b'Z' | b'_' => {}
+            b' ' if previous != b' ' => length = place,
+            b',' | b'=' | b'(' | b')' => length = place + 1,
+            _ => break,
+        }
+        previous = byte;
+    }
+    length
+}
+
 /// Writes the start of `statement` on one line, with [`LITERAL`] for each number and string. It stops at the
 /// first quoting that it would take a real lexer to see the end of.
 fn without_literals(statement: &str, out: &mut String) {
@@ -215,6 +230,9 @@ fn without_literals(statement: &str, out: &mut String) {
     while let Some(first) = rest.chars().next() {
         let run = |of: &dyn Fn(char) -> bool| rest.find(|letter| !of(letter)).unwrap_or(rest.len());
         let (length, token) = match first {
+            'a'..='z' | 'A'..='Z' if let length @ 1.. = plain_words(rest, MAX_SHAPE_BYTES - out.len()) => {
+                (length, None)
+            }
             '\'' => match rest[1..].find(['\'', '\\']).filter(|end| rest[1 + end..].starts_with('\'')) {
                 Some(end) => (end + 2, Some(if out.ends_with(LITERAL) { "" } else { LITERAL })),
                 None => break,

@@ -404,6 +404,7 @@ impl<'a> Binder<'a> {
             nesting,
             assumptions: Vec::new(),
             lowered: None,
+            short_write: None,
         };
         if program.nesting.tables.iter().any(|layout| layout.router.is_some()) {
             optimize::expand_partitions(&mut program);
@@ -417,6 +418,9 @@ impl<'a> Binder<'a> {
         }
         optimize::program_with(&mut program, &|layout| self.context.statistics(layout));
         program.lowered = crate::plan::lowered::Lowered::of(&program);
+        let layout_of =
+            |table| Binder::new(self.context, self.catalog).layout_for_statement(self.catalog.table(table));
+        program.short_write = crate::plan::short_write::ShortWrite::of(&program, layout_of);
         Ok(program)
     }
 

@@ -15,6 +15,7 @@ mod pinned;
 mod rivals;
 mod router;
 mod routine;
+pub mod short_write;
 mod statistics;
 
 use std::collections::BTreeSet;
@@ -129,6 +130,8 @@ pub struct Program {
     pub assumptions: Vec<Assumption>,
     /// The same plan in a form that is cheaper to run, if it is short.
     pub lowered: Option<lowered::Lowered>,
+    /// Likewise, if it writes or locks.
+    pub short_write: Option<Box<short_write::ShortWrite>>,
 }
 
 /// Whether a statement has literals whose meaning depends on when and where they are read.
@@ -688,6 +691,7 @@ impl Program {
             nesting: Nesting::default(),
             assumptions: Vec::new(),
             lowered: None,
+            short_write: None,
         }
     }
 

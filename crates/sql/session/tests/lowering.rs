@@ -105,6 +105,54 @@ fn writes_and_locking_reads_do_the_same_either_way() {
     }
 }
 
+/// Each is followed by a look at all that it could have changed, by way of the tables and of their indexes.
+const SHORT_WRITES: &[&str] = &[
+    "UPDATE orders SET note = note || $2::int WHERE id = $1 RETURNING *",
+    "UPDATE orders SET total = total + $2 WHERE id IN ($1, $2, 30) AND buyer <> 3 RETURNING 6 / (id - 9)",
+    "UPDATE orders SET buyer = nullif($2 * 2, 2) WHERE id = $1",
+    "UPDATE orders SET id = id + $2 * 20 WHERE id = nullif($1, 4)",
+    "UPDATE users SET credit = credit - $2 WHERE id IN ($1, 6) AND credit >= $2 RETURNING name",
+    "UPDATE users SET id = $2 + 20 WHERE email = 'u' || $1::int",
+    "UPDATE lines SET count = nullif($2, 7) WHERE parent = $1 AND place = 1",
+    "INSERT INTO orders VALUES (200 + $1, nullif($2 * 2, 0), 1) RETURNING id, note",
+    "INSERT INTO orders VALUES (300 + $1, $2), (301 + $2, $1), (400 + $1, $2)",
+    "INSERT INTO users VALUES ($1 + 8, 'u' || $2::int * 5) ON CONFLICT DO NOTHING RETURNING xmax = 0",
+    "INSERT INTO users VALUES ($1 * 2, NULL, 'x', 5) ON CONFLICT (id) DO UPDATE SET credit = users.credit - $2",
+    "INSERT INTO orders VALUES ($1 * 5, $2) ON CONFLICT (id) DO UPDATE SET buyer = excluded.buyer
+        WHERE orders.total > 1 RETURNING *, xmax = 0",
+    "SELECT id, note FROM orders WHERE id IN ($1, $2, 33) ORDER BY id LIMIT $2 FOR SHARE",
+    "SELECT * FROM users WHERE id = $1 LIMIT 1 OFFSET $2 % 2 FOR UPDATE NOWAIT",
+    "DELETE FROM lines WHERE parent = $1 AND place BETWEEN $2 AND $2 + 2 RETURNING *",
+];
+
+#[test]
+fn short_writes_leave_the_same_rows_and_index_entries_either_way() {
+    let everything = "SELECT $1::int + $2::int, md5(string_agg(row, ' ' ORDER BY row)) FROM (
+        SELECT users::text FROM users UNION ALL SELECT orders::text FROM orders UNION ALL SELECT lines::text FROM lines
+        UNION ALL SELECT (id, total)::text FROM orders WHERE buyer BETWEEN 0 AND 30
+        UNION ALL SELECT (parent, place)::text FROM lines WHERE item BETWEEN 0 AND 15 AND count > 1) rows (row)";
+    let statements = Vec::from_iter(SHORT_WRITES.iter().flat_map(|write| [write, everything]));
+    assert_alike("", &statements);
+    assert_alike("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT start", &statements);
+}
+
+#[test]
+fn routines_do_the_same_either_way() {
+    let routine = "CREATE FUNCTION buy(who int, amount int) RETURNS text LANGUAGE plpgsql AS $$
+        DECLARE first int; left_over int;
+        BEGIN
+            SELECT place INTO first FROM lines WHERE parent = who ORDER BY place;
+            PERFORM FROM users WHERE id = who FOR UPDATE;
+            UPDATE users SET credit = credit - amount WHERE id = who;
+            INSERT INTO orders VALUES (100 + who, who, amount) ON CONFLICT (id) DO UPDATE SET note = 'again';
+            DELETE FROM lines WHERE parent = who AND place = first;
+            SELECT credit INTO STRICT left_over FROM users WHERE id IN (who, amount * 12);
+            RETURN concat_ws(' ', first, left_over, (SELECT note FROM orders WHERE id = 100 + who));
+        EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE;
+        END $$";
+    assert_alike(routine, &["SELECT buy($1, $2)", "SELECT buy(n, $2) FROM generate_series($1, $1 + 2) n"]);
+}
+
 const NAME: &str = "SELECT name FROM users WHERE id = $1";
 
 /// The founder, and an ordinary role on another gateway that has run [`NAME`].

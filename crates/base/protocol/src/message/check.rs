@@ -245,7 +245,7 @@ impl ReadWriteSet {
                 || self.deltas().any(|(own, allowance)| own == key && allowance.includes(delta))
         };
         self.generation == needed.generation
-            && needed.keys.iter().all(has_key)
+            && (self.keys == needed.keys || needed.keys.iter().all(has_key))
             && needed.ranges.iter().all(has_range)
             && needed.deltas().all(has_room)
             && self.images.iter().all(is_kept)

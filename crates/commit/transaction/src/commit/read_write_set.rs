@@ -11,6 +11,8 @@ use protocol::row::{Columns, Filter};
 use protocol::{Epoch, Key, KeyRange, NodeId, PartitionOwner, TableId, Topology};
 use std::collections::BTreeMap;
 
+const FEW_KEYS: usize = 24;
+
 /// What a transaction has not done yet, and is expected to do before it commits.
 #[derive(Clone, Debug, Default)]
 pub struct Expected {
@@ -46,10 +48,19 @@ impl<'a> Divider<'a> {
         self.of_checker(&self.topology.checkers.get(key).1)
     }
 
+    /// Most keys that are read are written too. While they are few, to find that out here is cheaper than to sort them twice.
+    fn add(&mut self, key: &Key, access: Access) {
+        let few = if self.keys.len() <= FEW_KEYS { &mut self.keys[..] } else { &mut [] };
+        match few.iter_mut().find(|(known, _)| known == key) {
+            Some((_, known)) => *known = known.union(access),
+            None => self.keys.push((key.clone(), access)),
+        }
+    }
+
     fn read(&mut self, read: &Read) {
         let access = Access::reading(read.columns);
         match (&read.target, &read.selection) {
-            (Target::Key(key), None) => self.keys.push((key.clone(), access)),
+            (Target::Key(key), None) => self.add(key, access),
             (Target::Range(range), None) => self.read_range(range, read.columns, &[]),
             (target, Some(selection)) => {
                 self.keys.extend(selection.matches.iter().map(|key| (key.clone(), access)));
@@ -66,17 +77,34 @@ impl<'a> Divider<'a> {
 
     /// A table has a guard in every bucket, so take one whose checker is asked anyway. The choice depends only
     /// on the keys that are changed, so it comes out the same whether they are expected or done.
-    fn guard(&mut self, table: TableId) {
-        let rank =
-            |(key, access): &&(Key, Access)| (!access.changes(), key.table() != Some(table), key.bucket());
-        if let Some(bucket) = self.keys.iter().min_by_key(rank).map(|(key, _)| key.bucket()) {
-            self.keys.push((guard_key(bucket, table), Access::reading(Columns::NONE)));
+    fn guard(&mut self, tables: impl Iterator<Item = TableId>) {
+        let used = self.keys.len();
+        for table in tables {
+            let rank = |(key, access): &(Key, Access)| {
+                u32::from_be_bytes([
+                    0,
+                    (!access.changes()).into(),
+                    (key.table() != Some(table)).into(),
+                    key.bucket(),
+                ])
+            };
+            if let Some(best) = self.keys[..used].iter().map(rank).min() {
+                self.keys.push((guard_key(best as u8, table), Access::reading(Columns::NONE)));
+            }
         }
     }
 
     /// Each read and write set has its keys in order, and each once.
     fn finish(mut self) -> BTreeMap<NodeId, ReadWriteSet> {
-        let mut keys = merged(std::mem::take(&mut self.keys)).into_iter();
+        let keys = merged(std::mem::take(&mut self.keys));
+        if let (Some((first, _)), Some((last, _))) = (keys.first(), keys.last())
+            && let (partition, checker) = self.topology.checkers.get(first)
+            && *last < partition.end
+        {
+            self.of_checker(checker).keys = keys;
+            return self.read_write_sets;
+        }
+        let mut keys = keys.into_iter();
         while let Some((first, _)) = keys.as_slice().first() {
             let (partition, checker) = self.topology.checkers.get(first);
             let count = keys.as_slice().partition_point(|(key, _)| *key < partition.end).max(1);
@@ -136,9 +164,8 @@ impl State {
             let guard = |table| (guard_key(change.key[0], table), Access::reading(Columns::NONE));
             divider.keys.extend(self.guarded_tables(validated).map(guard));
         }
-        self.guarded_tables(validated)
-            .chain(expected.guarded.iter().copied())
-            .for_each(|table| divider.guard(table));
+        let is_new = |table: &TableId| self.guarded_tables(validated).all(|known| known != *table);
+        divider.guard(self.guarded_tables(validated).chain(expected.guarded.iter().copied().filter(is_new)));
         let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
         reads.iter().filter(|read| validated || read.required).for_each(|read| divider.read(read));
         divider.finish()
@@ -151,6 +178,9 @@ impl State {
         topology: &Topology,
         read_write_sets: &mut BTreeMap<NodeId, ReadWriteSet>,
     ) {
+        if holdings.iter().all(|holding| read_write_sets.contains_key(&holding.checker)) {
+            return;
+        }
         let mut divider = Divider {
             read_write_sets: std::mem::take(read_write_sets),
             ..Divider::new(self, topology, Vec::new())
@@ -166,7 +196,7 @@ impl State {
         topology: &Topology,
     ) -> BTreeMap<NodeId, ReadWriteSet> {
         let mut divider = Divider::new(self, topology, keys);
-        self.guarded_tables(true).for_each(|table| divider.guard(table));
+        divider.guard(self.guarded_tables(true));
         divider.finish()
     }
 

@@ -508,7 +508,10 @@ impl Transaction {
     pub(crate) fn leave_unwanted_queues(&self, state: &mut State) {
         state.queue_entries.ahead = None;
         let asked = std::mem::take(&mut state.queue_entries.asked);
-        self.downgrade_if(state, asked.iter().cloned(), QueueEntry::awaits_upgrade);
+        if asked.iter().any(|key| state.queue_entries.by_key.get(key).is_some_and(QueueEntry::awaits_upgrade))
+        {
+            self.downgrade_if(state, asked.iter().cloned(), QueueEntry::awaits_upgrade);
+        }
         if state.queue_entries.queued > 0 {
             self.leave_if(state, asked, |_, entry| entry.hold.is_none());
         }
@@ -538,11 +541,21 @@ impl Transaction {
     }
 
     /// Between two statements: leaves all that the first has not come to rely on.
+    #[inline]
     pub(crate) fn settle_queue_entries(&self, state: &mut State) {
+        let entries = &mut state.queue_entries;
+        (entries.has_met_deadlock, entries.backoffs) = (false, 0);
+        let mark = std::mem::replace(&mut entries.grants_before_statement, entries.grants);
+        if entries.ahead.is_some() || !entries.asked.is_empty() || !entries.granted.is_empty() {
+            self.leave_needless_queues(state, mark);
+        }
+        state.queue_entries.keep_reliances();
+    }
+
+    /// For a statement that has asked for locks. Those up to `mark` were granted before it.
+    #[inline(never)]
+    fn leave_needless_queues(&self, state: &mut State, mark: u64) {
         self.leave_unwanted_queues(state);
-        (state.queue_entries.has_met_deadlock, state.queue_entries.backoffs) = (false, 0);
-        let mark =
-            std::mem::replace(&mut state.queue_entries.grants_before_statement, state.queue_entries.grants);
         self.leave_provisional_queues(state, mark);
         let granted = std::mem::take(&mut state.queue_entries.granted);
         if std::mem::take(&mut state.queue_entries.has_upgraded) {
@@ -552,7 +565,6 @@ impl Transaction {
                 QueueEntry::is_stronger_than_needed,
             );
         }
-        state.queue_entries.keep_reliances();
     }
 
     /// Leaves the keys that have been granted since `mark`, and are neither locks nor hints.

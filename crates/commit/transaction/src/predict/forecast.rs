@@ -15,6 +15,8 @@ const TRUST: i8 = 4;
 pub struct Forecast {
     reads: Vec<Guess<Recipe>>,
     rest: Option<Guess<Rest>>,
+    /// In how many lessons in a row no other rows were read.
+    complete_lessons: i8,
 }
 
 /// What did follow, in one transaction.
@@ -71,6 +73,10 @@ impl Forecast {
         self.rest.as_ref().is_some_and(|guess| guess.trusted().is_some())
     }
 
+    pub fn foresees_all_reads(&self) -> bool {
+        self.complete_lessons >= TRUST && self.reads.iter().all(|guess| guess.trusted().is_some())
+    }
+
     /// The keys to prefetch.
     pub fn reads(&self, values: &Values) -> impl Iterator<Item = Key> {
         self.reads.iter().filter_map(|guess| guess.trusted()?.key(values))
@@ -93,6 +99,8 @@ impl Forecast {
         let recipes = unforeseen.iter().map(|key| Recipe::for_key(key, values));
         let recipes = recipes.filter(|recipe| !(skips_constants && recipe.is_constant()));
         self.reads.extend(recipes.take(MOST_KEYS - self.reads.len()).map(Guess::new));
+        let is_complete = unforeseen.is_empty() && self.reads.len() < MOST_KEYS / 2;
+        self.complete_lessons = if is_complete { self.complete_lessons.saturating_add(1) } else { 0 };
 
         let is_kept = self.rest.as_mut().is_some_and(|guess| {
             let Some(expected) = guess.what.expected(values) else { return sequel.rest.is_none() };
@@ -119,10 +127,11 @@ impl Rest {
     }
 
     fn expected(&self, values: &Values) -> Option<Expected> {
-        let mut expected = Expected { guarded: self.guarded.clone(), ..Expected::default() };
+        let (keys, guarded) = (Vec::with_capacity(self.keys.len()), self.guarded.clone());
+        let mut expected = Expected { keys, guarded, allowances: Vec::new() };
         for PredictedKey { recipe, access, allowances } in &self.keys {
             let key = recipe.key(values)?;
-            expected.allowances.extend(allowances.iter().map(|allowance| (key.clone(), *allowance)));
+            allowances.iter().for_each(|allowance| expected.allowances.push((key.clone(), *allowance)));
             expected.keys.push((key, *access));
         }
         Some(expected)

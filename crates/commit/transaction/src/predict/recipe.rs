@@ -2,7 +2,6 @@
 
 use protocol::{Key, Spread, TableId};
 use smallvec::SmallVec;
-use std::ops::Range;
 
 /// Beyond this many, the older half of a transaction's values is forgotten.
 const MOST_VALUES: usize = 128;
@@ -10,20 +9,40 @@ const MOST_VALUES: usize = 128;
 /// Parameters and columns, each encoded as it would be in a key.
 #[derive(Clone, Default)]
 pub struct Values {
-    bytes: SmallVec<[u8; 96]>,
-    places: SmallVec<[Range<u32>; 12]>,
+    bytes: Vec<u8>,
+    /// Where each begins.
+    starts: SmallVec<[u16; 16]>,
 }
 
 impl Values {
     /// An empty encoding holds the place of a value from which no key is made, such as a NULL.
     pub fn push(&mut self, encoded: &[u8]) {
-        let start = self.bytes.len() as u32;
-        self.bytes.extend_from_slice(encoded);
-        self.places.push(start..self.bytes.len() as u32);
+        self.push_with(|bytes| bytes.extend_from_slice(encoded));
     }
 
+    /// The same for an encoding that `encode` appends. It must be short.
+    #[inline]
+    pub fn push_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        if self.bytes.capacity() == 0 {
+            self.bytes = Vec::with_capacity(128);
+        }
+        self.starts.push(self.bytes.len().try_into().expect("values are few and short"));
+        encode(&mut self.bytes);
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.starts.len()
+    }
+
+    /// Keeps the oldest `count`.
+    pub(super) fn truncate(&mut self, count: usize) {
+        self.starts.get(count).inspect(|&&start| self.bytes.truncate(start.into()));
+        self.starts.truncate(count);
+    }
+
+    #[inline]
     pub(super) fn forget_old(&mut self) {
-        if self.places.len() > MOST_VALUES {
+        if self.count() > MOST_VALUES {
             let mut kept = Values::default();
             (0..MOST_VALUES / 2).rev().for_each(|age| kept.push(self.get(age).unwrap_or_default()));
             *self = kept;
@@ -31,9 +50,11 @@ impl Values {
     }
 
     /// The latest has age 0.
+    #[inline]
     fn get(&self, age: usize) -> Option<&[u8]> {
-        let place = self.places.iter().nth_back(age).filter(|place| !place.is_empty())?;
-        Some(&self.bytes[place.start as usize..place.end as usize])
+        let starts = &self.starts[self.count().checked_sub(age + 1)?..];
+        let end = starts.get(1).map_or(self.bytes.len(), |&next| next.into());
+        self.bytes.get(usize::from(starts[0])..end).filter(|value| !value.is_empty())
     }
 }
 
@@ -57,7 +78,7 @@ impl Recipe {
 
     fn from_values(key: &Key, values: &Values) -> Option<Recipe> {
         let (mut rest, mut ages) = (key.columns(), SmallVec::<[u8; 8]>::new());
-        let mut ages_known = 0..values.places.len().min(u8::MAX.into()) as u8;
+        let mut ages_known = 0..values.count().min(u8::MAX.into()) as u8;
         while let Some((age, after)) =
             ages_known.find_map(|age| Some((age, rest.strip_prefix(values.get(age.into())?)?)))
         {
@@ -85,12 +106,17 @@ impl Recipe {
             Recipe::Always(key) => Some(key.clone()),
             Recipe::FromValues { table, spread, ages, suffix } => {
                 let mut key = Key::new(0, *table, &[]);
-                let first_bytes = values.get((*ages.first()?).into())?.len();
-                for &age in ages {
-                    key.extend(values.get(age.into())?);
+                let mut first_bytes = None;
+                for &age in ages.as_slice() {
+                    let value = values.get(age.into())?;
+                    first_bytes.get_or_insert(value.len());
+                    key.extend(value);
                 }
-                key.extend(suffix);
-                Some(key.in_bucket(spread.bucket(key.columns(), first_bytes)))
+                if !suffix.is_empty() {
+                    key.extend(suffix);
+                }
+                key.set_bucket(spread.bucket(key.columns(), first_bytes?));
+                Some(key)
             }
         }
     }

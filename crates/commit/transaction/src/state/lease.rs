@@ -15,7 +15,7 @@ use crate::oneshot::Receiver;
 use crate::stream::LEASE;
 use crate::{Database, Error, Result, Transaction};
 use futures_util::future::{Either, select};
-use protocol::{Epoch, Node};
+use protocol::{Epoch, Node, rarely};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -87,7 +87,7 @@ impl Transaction {
     pub(crate) async fn latest_deadline(&self, voids: u32) -> Result<Option<Epoch>> {
         let Some(version) = self.leased_version() else { return Ok(None) };
         match self.deadline_under_lease(version).filter(|_| voids == 0) {
-            None if !Box::pin(self.confirm_lease()).await? => Err(Error::LeaseBroken),
+            None if !rarely(|| self.confirm_lease()).await? => Err(Error::LeaseBroken),
             deadline => Ok(deadline),
         }
     }

@@ -108,8 +108,10 @@ impl Statements {
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
         (self.has_met_move, self.fresh_starts) = (false, 0);
-        self.awaited.clear();
-        self.log_excerpts.clear();
+        if !self.awaited.is_empty() || !self.log_excerpts.is_empty() {
+            self.awaited.clear();
+            self.log_excerpts.clear();
+        }
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.

@@ -33,6 +33,13 @@ impl RowSizes {
         }
     }
 
+    #[inline]
+    pub fn forget(&mut self) {
+        if !self.bytes.is_empty() || self.doublings > 0 {
+            *self = RowSizes::default();
+        }
+    }
+
     /// Zero for a short row.
     pub fn bytes_of(&self, key: &Key) -> usize {
         let estimate = if self.doublings == 0 { 0 } else { self.threshold_bytes() / 2 };

@@ -42,18 +42,12 @@ impl ShortRead {
 }
 
 impl State {
-    /// Counts the `wait` for some `answers` against the timeout of a short read, but for the time in which they were `arriving`.
-    pub(super) fn count_exchange(
-        &mut self,
-        wait: Range<Time>,
-        arriving: Duration,
-        answers: &[Option<Answer>],
-    ) {
+    /// Counts the `wait` for so many `rows` against the timeout of a short read, but for the time in which they were `arriving`.
+    pub(super) fn count_exchange(&mut self, wait: Range<Time>, arriving: Duration, rows: usize) {
         self.exchanges += 1;
         let Some(read) = &mut self.short_read else { return };
-        let rows = |answer: &Answer| if let Answer::Page(page) = answer { given_rows(page) } else { 1 };
         read.exchanges += 1;
-        read.rows += answers.iter().flatten().map(rows).sum::<usize>();
+        read.rows += rows;
         if read.unfinished.is_empty() {
             let time = wait.end - wait.start.max(read.counted_until);
             read.unanswered += time.saturating_sub(arriving);
@@ -85,6 +79,11 @@ impl State {
             self.waited += read.charged;
         }
     }
+}
+
+pub(super) fn rows_in(answers: &[Option<Answer>]) -> usize {
+    let rows = |answer: &Answer| if let Answer::Page(page) = answer { given_rows(page) } else { 1 };
+    answers.iter().flatten().map(rows).sum()
 }
 
 fn given_rows(page: &Page) -> usize {

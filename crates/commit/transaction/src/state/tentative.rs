@@ -17,8 +17,7 @@ use crate::read::prefetch;
 use crate::state::State;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{Either, select};
-use protocol::message::read::Lookup;
-use protocol::{Epoch, Key};
+use protocol::{Epoch, Key, rarely};
 use smallvec::SmallVec;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -65,41 +64,43 @@ impl Transaction {
         let snapshot = self.state().snapshot;
         match snapshot {
             Some(snapshot) => Ok(snapshot),
-            None => self.snapshot().await,
+            None => rarely(|| self.snapshot()).await,
         }
     }
 
     /// Makes the snapshot fresh, if it is tentative. Fails with [`Error::Rerun`] if the statement may have read
     /// stale rows, and with [`Error::SchemaChanged`] if it was planned under a stale catalog.
     pub async fn confirm_snapshot(&self) -> Result<()> {
-        if self.is_tentative() { Box::pin(self.leave_tentative_snapshot()).await } else { Ok(()) }
+        if self.is_tentative() { rarely(|| self.leave_tentative_snapshot()).await } else { Ok(()) }
     }
 
-    /// Whether these lookups may be made at the snapshot as it stands. If so, they count as made.
-    pub(super) fn may_look_up(&self, lookups: impl Iterator<Item = Lookup>) -> bool {
-        let State { tentative: Some(tentative), early_attempt, .. } = &mut *self.state() else { return true };
-        let is_reserved = |key: &Key| {
+    /// Whether lookups of these `keys` may be made at the snapshot as it stands. If so, they count as made. `None` stands
+    /// for a lookup of more than a key.
+    pub(super) fn may_look_up<'k>(&self, keys: impl Iterator<Item = Option<&'k Key>>) -> bool {
+        let State { tentative: Some(tentative), early_attempt, writes, .. } = &mut *self.state() else {
+            return true;
+        };
+        let is_reserved = |key: &&Key| {
             let reserves =
                 |id| self.database.attempts(|it| it.early(id).is_some_and(|grants| grants.reserves(key)));
             early_attempt.is_some_and(reserves)
         };
-        let reserved = |lookup| match lookup {
-            Lookup::Key(key) if is_reserved(&key) => Some(key),
-            _ => None,
-        };
-        let keys: Option<SmallVec<[Key; 2]>> = lookups.map(reserved).collect();
-        keys.map(|keys| tentative.read.extend(keys)).is_some()
+        let earlier = tentative.read.len();
+        for key in keys.filter(|key| !key.is_some_and(|key| writes.visible(None, key).overwrites(key))) {
+            let Some(key) = key.filter(is_reserved) else {
+                tentative.read.truncate(earlier);
+                return false;
+            };
+            tentative.read.push(key.clone());
+        }
+        true
     }
 
     /// Sends lookups that have no grant beside the request for the snapshot. They are of use only if that turns out to
     /// be the tentative one, which is likely if it was so for the thread's last transaction.
-    pub(super) fn read_ahead_if_quiet(&self, lookups: SmallVec<[Lookup; 2]>) {
-        if lookups.len() <= prefetch::MOST_ROWS && self.database.stream(|stream| stream.was_current.get()) {
-            for lookup in lookups {
-                if let Lookup::Key(key) = lookup {
-                    self.read_ahead(key);
-                }
-            }
+    pub(super) fn read_ahead_if_quiet<'k>(&self, keys: impl ExactSizeIterator<Item = Option<&'k Key>>) {
+        if keys.len() <= prefetch::MOST_ROWS && self.database.stream(|stream| stream.was_current.get()) {
+            keys.flatten().for_each(|key| self.read_ahead(key.clone()));
         }
     }
 

@@ -55,18 +55,23 @@ impl Execution<'_> {
             && !self.is_testing_again()
             && self.repeated_statement().is_none()
             && !self.program.is_index_only(scan, scan.access.index);
-        let mut keys = is_plain.then(Keys::default)?;
-        for bounds in &scan.access.ranges {
-            self.add_bounds(scan, scan.access.index, bounds, &mut keys).now_or_never()?.ok()?;
-        }
-        if !keys.ranges.is_empty() || !(1..=MOST_REQUESTED_AHEAD).contains(&keys.points.len()) {
-            return None;
-        }
-        keys.remove_overlaps();
-        keys.points.sort_unstable_by(|left, right| left.columns().cmp(right.columns()));
-        if scan.access.ordered && scan.access.reverse {
-            keys.points.reverse();
-        }
-        Some(keys.points)
+        is_plain.then(|| few_keys(self, scan))?
     }
+}
+
+/// The keys that a scan names, in the order of its rows, if they are few.
+pub(crate) fn few_keys(frame: &impl Bounding, scan: &Scan) -> Option<SmallVec<[Key; 1]>> {
+    let mut keys = Keys::default();
+    for bounds in &scan.access.ranges {
+        std::pin::pin!(frame.add_bounds(scan, scan.access.index, bounds, &mut keys)).now_or_never()?.ok()?;
+    }
+    if !keys.ranges.is_empty() || !(1..=MOST_REQUESTED_AHEAD).contains(&keys.points.len()) {
+        return None;
+    }
+    keys.remove_overlaps();
+    keys.points.sort_unstable_by(|left, right| left.columns().cmp(right.columns()));
+    if scan.access.ordered && scan.access.reverse {
+        keys.points.reverse();
+    }
+    Some(keys.points)
 }

@@ -170,7 +170,7 @@ impl Execution<'_> {
 }
 
 /// The same kind of reading, of all columns.
-pub(super) fn in_full(reading: Reading) -> Reading {
+pub(crate) fn in_full(reading: Reading) -> Reading {
     match reading {
         Reading::Columns(_) => Reading::Columns(Columns::ALL),
         Reading::Required(_) => Reading::Required(Columns::ALL),

@@ -246,13 +246,10 @@ impl Execution<'_> {
         is_one_row: bool,
         is_indirect: bool,
     ) -> Option<LockMode> {
-        // A lock request for a row that turns out not to be wanted is briefly in others' way.
-        let wants_most = scan.limit.is_none() && (!is_indirect || scan.filter.is_empty());
+        let locks = locks_to_request_ahead(scan, is_one_row, is_indirect);
         // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
-        let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
-        // A path that is only tried must keep nobody waiting.
-        let locks = locks.filter(|_| scan.rivals.is_none());
-        locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get())
+        let locks = locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
+        locks.filter(|_| is_one_row || !self.makes_candidates.get())
     }
 
     /// How many of the scan's rows will probably be taken.
@@ -273,6 +270,14 @@ impl Execution<'_> {
         keys.give_to(&mut reader);
         Ok(reader.keys_to_read())
     }
+}
+
+/// As [`Execution::locks_to_request_ahead`], as far as the scan itself tells.
+pub(crate) fn locks_to_request_ahead(scan: &Scan, is_one_row: bool, is_indirect: bool) -> Option<LockMode> {
+    // A lock request for a row that turns out not to be wanted is briefly in others' way.
+    let wants_most = scan.limit.is_none() && (!is_indirect || scan.filter.is_empty());
+    // A path that is only tried must keep nobody waiting.
+    scan.locks.filter(|_| scan.rivals.is_none() && (is_one_row || wants_most))
 }
 
 /// What a scan reads.

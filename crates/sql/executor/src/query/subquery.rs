@@ -3,9 +3,10 @@
 use std::future::ready;
 
 use context::failure::Outcome;
-use futures_util::FutureExt;
 use futures_util::future::Either;
+use governor::pinned;
 use planner::expression::{Expr, Inputs, Notes, Op, Subquery, SubqueryKind, Suspended};
+use protocol::rarely;
 use types::{Error, Result, Value, code};
 
 use crate::Execution;
@@ -21,7 +22,7 @@ impl Execution<'_> {
         };
         match attempted {
             Ok(Ok(value)) => Either::Left(ready(Ok(value))),
-            Ok(Err(suspended)) => Either::Right(self.resume(expr, suspended).boxed_local()),
+            Ok(Err(suspended)) => Either::Right(rarely(|| self.resume(expr, suspended))),
             Err(error) => Either::Left(ready(Err(error.into()))),
         }
     }
@@ -66,9 +67,9 @@ impl Execution<'_> {
             let ((node, arguments), mut notes) = *suspended;
             let answer = match &node.op {
                 Op::Subquery(subquery) => self.subquery(subquery, arguments).await?,
-                Op::Effect(effect) => self.effect(*effect, &arguments).await?,
+                Op::Effect(effect) => pinned(|| self.effect(*effect, &arguments)).await?,
                 Op::Routine(callee) => {
-                    Box::pin(self.call_routine(callee, &arguments)).await?.pop().unwrap_or_default()
+                    pinned(|| self.call_routine(callee, &arguments)).await?.pop().unwrap_or_default()
                 }
                 other => unreachable!("{other:?} never waits"),
             };

@@ -4,11 +4,13 @@ use context::failure::Outcome;
 use context::pace;
 use context::suspension::{Frame, Rounds};
 use futures_util::future::LocalBoxFuture;
+use governor::pinned;
 use parser::plpgsql::{
     Action, Block, Body, Branch, CASE_SUBJECT, Declaration, Into, Loop, Query, Sql, Statement, Target,
 };
 use parser::{refuse, syntax_error};
 use planner::bind::Reference;
+use protocol::rarely;
 use types::{Error, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
@@ -66,7 +68,7 @@ impl<'a> Activation<'a> {
         }
         let flow = match block.handlers.is_empty() {
             true => self.statements(&block.body).await,
-            false => Box::pin(self.guarded(block)).await,
+            false => rarely(|| self.guarded(block)).await,
         };
         let flow = self.leaving(flow, || Frame::Scope(outer))?;
         self.forget_beyond(outer);
@@ -106,7 +108,7 @@ impl<'a> Activation<'a> {
         &'s mut self,
         statements: &'a [Statement],
     ) -> LocalBoxFuture<'s, Outcome<Flow<'a>>> {
-        Box::pin(async move {
+        pinned(|| async move {
             // With no frame left, the statement at that place is the one that ended the transaction.
             let first = match self.resumed() {
                 Some(Frame::Place(place)) => place + usize::from(!self.is_resuming()),
@@ -133,7 +135,7 @@ impl<'a> Activation<'a> {
             Action::Choose { subject, branches, otherwise } => {
                 return self.choose(subject.as_deref(), branches, otherwise.as_deref()).await;
             }
-            Action::Loop { label, kind, body } => return Box::pin(self.repeat(label, kind, body)).await,
+            Action::Loop { label, kind, body } => return pinned(|| self.repeat(label, kind, body)).await,
             Action::Leave { condition: Some(condition), .. } if !self.holds(condition).await? => {}
             Action::Leave { continues, label, .. } => {
                 return Ok(Flow::Leave { continues: *continues, label: label.as_deref() });
@@ -142,7 +144,7 @@ impl<'a> Activation<'a> {
             Action::Return(Some(value)) => return self.give_value(value).await.map(|()| Flow::Return),
             Action::ReturnNext(Some(value)) => self.give_value(value).await?,
             Action::ReturnNext(None) => self.give_outputs()?,
-            Action::ReturnQuery(query) => Box::pin(self.return_query(query)).await?,
+            Action::ReturnQuery(query) => rarely(|| self.return_query(query)).await?,
             Action::Assign { target, subscript: None, value } => {
                 let (given, target) = (self.evaluate(value).await?, self.find(target)?);
                 if let (Value::Record(_), Type::RECORD) = (&given.value, given.ty)
@@ -159,15 +161,15 @@ impl<'a> Activation<'a> {
                 self.assign_element(self.find(target)?, &index, value)?;
             }
             Action::Perform(query) => {
-                let answer = Box::pin(self.run_sql(query, Wanted::None)).await?;
+                let answer = pinned(|| self.run_sql(query, Wanted::None)).await?;
                 self.note_count(answer.count, true);
             }
-            Action::Run { query, into } => Box::pin(self.run(query, into.as_ref())).await?,
-            Action::Raise(raise) => Box::pin(self.raise(raise)).await?,
+            Action::Run { query, into } => pinned(|| self.run(query, into.as_ref())).await?,
+            Action::Raise(raise) => rarely(|| self.raise(raise)).await?,
             Action::EndTransaction { commits, chains } => self.end_transaction(*commits, *chains)?,
             Action::RaiseAgain => return Err(self.caught_error()?.clone().into()),
             Action::Assert { condition, message } => {
-                Box::pin(self.assert(condition, message.as_deref())).await?
+                rarely(|| self.assert(condition, message.as_deref())).await?
             }
             Action::Diagnostics { stacked, items } => self.get_diagnostics(*stacked, items)?,
         }
@@ -209,7 +211,7 @@ impl<'a> Activation<'a> {
         self.label = label.into();
         let done = match kind {
             Loop::Rows { targets, query } if !(self.may_end_transaction() && may_suspend(body)) => {
-                Box::pin(self.loop_over(query, RowLoop { label, targets, body })).await
+                rarely(|| self.loop_over(query, RowLoop { label, targets, body })).await
             }
             _ => self.go_round(label, kind, body).await,
         };

@@ -125,7 +125,7 @@ impl<'a> Execution<'a> {
     }
 
     /// Whether a table differs from what this statement is meant to see.
-    fn is_disturbed(&self, layout: &Layout) -> bool {
+    pub(super) fn is_disturbed(&self, layout: &Layout) -> bool {
         self.writes_to(layout.table.oid) > 0
             || self.caller.is_some_and(|caller| !caller.is_volatile && caller.execution.is_disturbed(layout))
     }

@@ -4,11 +4,13 @@ use std::rc::Rc;
 
 use context::failure::{Failure, Outcome};
 use context::{Context, table_locks};
+use governor::pinned;
 use parser::plpgsql::{Precedence, Query, Sql};
 use parser::{Syntax, parse, syntax_error};
 use planner::bind::{Reference, Scope, Variable};
 use planner::expression::{Expr, Op};
 use planner::plan::{Node, OutputColumn, Program};
+use protocol::rarely;
 use transaction::{Isolation, Outer};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
@@ -38,6 +40,17 @@ pub enum Wanted {
     Kept(usize),
     /// It runs to its end all the same.
     None,
+}
+
+impl Wanted {
+    /// Whether the row with this `number` is kept. They count from 1.
+    pub(super) fn keeps(self, number: usize) -> bool {
+        match self {
+            Wanted::All => true,
+            Wanted::First(most) | Wanted::Kept(most) => number <= most,
+            Wanted::None => false,
+        }
+    }
 }
 
 /// The statements of an `EXECUTE`, and its arguments.
@@ -122,7 +135,7 @@ impl<'a> Activation<'a> {
             return Ok(plan);
         }
         let now = services.database.now();
-        Box::pin(services.samples.refresh(self.caller.transaction, &plan.program.assumptions, now)).await?;
+        rarely(|| services.samples.refresh(self.caller.transaction, &plan.program.assumptions, now)).await?;
         Ok(self.code.plan(sql, self.scope(), context)?)
     }
 
@@ -141,7 +154,7 @@ impl<'a> Activation<'a> {
                 ty: output.ty,
             });
         }
-        let mut rows = Box::pin(self.run_program(program, &parameters, Wanted::First(2))).await?.rows;
+        let mut rows = pinned(|| self.run_program(program, &parameters, Wanted::First(2))).await?.rows;
         if rows.len() > 1 {
             return Err(Error::new(code::CARDINALITY_VIOLATION, "query returned more than one row").into());
         }
@@ -180,7 +193,7 @@ impl<'a> Activation<'a> {
             Query::Static(sql) => self.run_sql(sql, wanted).await,
             Query::Dynamic { text, arguments } => {
                 self.atomic_depth.update(|depth| depth + 1);
-                let answer = Box::pin(self.run_dynamic(text, arguments, wanted)).await;
+                let answer = rarely(|| self.run_dynamic(text, arguments, wanted)).await;
                 self.atomic_depth.update(|depth| depth - 1);
                 answer
             }
@@ -190,7 +203,7 @@ impl<'a> Activation<'a> {
     pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
         self.review_rights().await?;
         if !is_planned(&sql.syntax) {
-            return self.afresh(self.run_utility(&sql.syntax)).await;
+            return self.afresh(|| self.run_utility(&sql.syntax)).await;
         }
         let plan = self.fresh_plan(sql).await?;
         self.run_program(&plan.program, &self.parameters_of(&plan), wanted).await
@@ -205,7 +218,7 @@ impl<'a> Activation<'a> {
                 let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
                 self.run_program(&plan.program, &parameters, wanted).await?
             } else {
-                self.afresh(self.run_utility(statement)).await?
+                self.afresh(|| self.run_utility(statement)).await?
             };
         }
         Ok(answer)
@@ -254,7 +267,7 @@ impl<'a> Activation<'a> {
     /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
     async fn review_rights(&self) -> Outcome<()> {
         let Execution { context, transaction, .. } = *self.caller;
-        if context.has_stale_rights() { Box::pin(context.review_rights(transaction)).await } else { Ok(()) }
+        if context.has_stale_rights() { rarely(|| context.review_rights(transaction)).await } else { Ok(()) }
     }
 
     fn parameters_of(&self, plan: &Planned) -> Vec<Value> {
@@ -297,19 +310,22 @@ impl<'a> Activation<'a> {
     ) -> Outcome<Answer> {
         self.admit(program)?;
         let plain = program.without_deltas.as_ref().map(|plain| (plain, self.caller.context.mark()));
-        match (self.afresh(self.execute(program, parameters, wanted)).await, plain) {
+        match (self.afresh(|| self.execute(program, parameters, wanted)).await, plain) {
             // It has written nothing yet, since a statement with deltas calls nothing that writes before its end.
             (Err(Failure::CounterMatters), Some((plain, mark))) => {
                 self.caller.context.go_back_to(&mark);
-                Box::pin(self.afresh(self.execute(plain, parameters, wanted))).await
+                rarely(|| self.afresh(|| self.execute(plain, parameters, wanted))).await
             }
             (done, _) => done,
         }
     }
 
-    async fn afresh(&self, statement: impl Future<Output = Outcome<Answer>>) -> Outcome<Answer> {
+    async fn afresh<F: Future<Output = Outcome<Answer>>>(
+        &self,
+        statement: impl FnOnce() -> F,
+    ) -> Outcome<Answer> {
         let outer = self.take_own_snapshot().await?;
-        let done = Box::pin(statement).await;
+        let done = pinned(statement).await;
         self.return_to(outer, done)
     }
 
@@ -317,7 +333,7 @@ impl<'a> Activation<'a> {
     pub async fn take_own_snapshot(&self) -> Outcome<Option<Outer>> {
         let transaction = self.caller.transaction;
         let is_fresh = self.code.routine.is_volatile() && transaction.isolation() == Isolation::ReadCommitted;
-        Ok(if is_fresh { Some(Box::pin(transaction.begin_inner_statement()).await?) } else { None })
+        Ok(if is_fresh { Some(rarely(|| transaction.begin_inner_statement()).await?) } else { None })
     }
 
     /// Follows [`Self::take_own_snapshot`], once the statement is `done`.
@@ -340,20 +356,18 @@ impl<'a> Activation<'a> {
     {
         let Execution { context, transaction, .. } = *self.caller;
         if table_locks::are_due(context, program) {
-            Box::pin(table_locks::lock_for_statement(context, transaction, program)).await?;
+            rarely(|| table_locks::lock_for_statement(context, transaction, program)).await?;
         }
         let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
         if self.caller.needs_newer_catalog(definitions.copied()) {
-            Box::pin(transaction.catch_up_with_sharers_of_rows()).await?;
+            rarely(|| transaction.catch_up_with_sharers_of_rows()).await?;
         }
+        Execution::inner(self.as_caller(), program, parameters, pauses).await
+    }
+
+    fn as_caller(&self) -> Caller<'a> {
         let (is_volatile, is_outside_block) = (self.code.routine.is_volatile(), self.is_outside_block());
-        Execution::inner(
-            Caller { execution: self.caller, is_volatile, is_outside_block },
-            program,
-            parameters,
-            pauses,
-        )
-        .await
+        Caller { execution: self.caller, is_volatile, is_outside_block }
     }
 
     /// Whether it is a procedure or a `DO` that PostgreSQL would allow to commit.
@@ -366,11 +380,26 @@ impl<'a> Activation<'a> {
     }
 
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+        let caller = self.as_caller();
+        if caller.may_run_lowered(program)
+            && let Some(answer) = caller.run_lowered(program, parameters, wanted).await?
+        {
+            return Ok(answer);
+        }
+        pinned(|| self.run_operators(program, parameters, wanted)).await
+    }
+
+    async fn run_operators(
+        &self,
+        program: &Program,
+        parameters: &[Value],
+        wanted: Wanted,
+    ) -> Outcome<Answer> {
         let Execution { context, transaction, .. } = *self.caller;
         let (mut first_run, mut start) = (None, None);
         if transaction.isolation() == Isolation::ReadCommitted && may_wait_after_effects(program) {
             // Written any later, the callers' changes would be undone with its own.
-            Box::pin(self.caller.write_early(None)).await?;
+            rarely(|| self.caller.write_early(None)).await?;
             start = Some(Box::new((transaction.savepoint(), context.mark())));
         }
         loop {
@@ -397,12 +426,7 @@ impl<'a> Activation<'a> {
             let mut row = Vec::new();
             execution.output(&mut row).await?;
             count += 1;
-            let is_kept = match wanted {
-                Wanted::All => true,
-                Wanted::First(most) | Wanted::Kept(most) => count <= most,
-                Wanted::None => false,
-            };
-            if is_kept {
+            if wanted.keeps(count) {
                 memory.add_row(&row)?;
                 rows.push(row);
             }

@@ -13,13 +13,14 @@ use context::{Context, pace, sequence, table_locks};
 use planner::expression::Expr;
 use planner::plan::{Entry, Layout};
 use protocol::row::Columns;
-use protocol::{HashSet, Key, TableId};
-use transaction::{Addition, Departures, LockMode, Reading, Transaction, Wait, existence_key};
+use protocol::{HashSet, Key, TableId, rarely};
+use transaction::{Departures, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
 use super::foreign;
 use super::mirror::mirror;
 use super::unsteady;
+use super::update::Delta;
 use crate::Execution;
 use crate::locking::lock_rows;
 use crate::write::change_list;
@@ -39,7 +40,13 @@ pub struct Changes {
 #[derive(Clone)]
 pub enum Change {
     Row { old: Option<Vec<Value>>, new: Option<Vec<Value>> },
-    Add { key: Key, additions: Vec<Addition>, stamps: Box<[(u16, i128)]> },
+    Add { key: Key, delta: Delta },
+}
+
+/// What becomes of a row that keeps its key and all its index entries.
+pub(crate) enum InPlace {
+    Put(Bytes),
+    Add(Delta),
 }
 
 /// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
@@ -151,13 +158,13 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
     let is_related = |changes: &Changes| !changes.layout.table.foreign_keys.is_empty();
     let uses_sequences = !context.sequence_values.borrow().is_empty();
     if changes.len() > 1 || changes.iter().any(is_related) || uses_sequences {
-        Box::pin(prefetch_probes(context, transaction, &changes)).await?;
+        rarely(|| prefetch_probes(context, transaction, &changes)).await?;
     }
     let written_before = foreign::written_before(statement, &changes);
     let mut related = statement.interference.unchecked.take();
     for mut changes in changes {
         match statement.has_borders() {
-            true => Box::pin(statement.write_in_order(&mut changes, &related, wait)).await?,
+            true => rarely(|| statement.write_in_order(&mut changes, &related, wait)).await?,
             false => write(context, transaction, &changes, wait).await?,
         }
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
@@ -168,7 +175,7 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
     if related.is_empty() {
         Ok(())
     } else {
-        Box::pin(foreign::enforce(statement, related, written_before, wait)).await
+        rarely(|| foreign::enforce(statement, related, written_before, wait)).await
     }
 }
 
@@ -191,6 +198,16 @@ async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Ch
             }
         }
     }
+    prefetch(context, transaction, all, keys).await
+}
+
+/// Starts to fetch some `keys` that `all` of a statement's changes need, and those that later inserts are likely to.
+pub(crate) async fn prefetch(
+    context: &Context,
+    transaction: &Transaction,
+    all: &[Changes],
+    mut keys: Vec<Key>,
+) -> Outcome<()> {
     keys.truncate(MOST_PREFETCHED);
     if let [Changes { layout, rows }] = all
         && let [Change::Row { old: None, new: Some(row) }] = &rows[..]
@@ -202,6 +219,27 @@ async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Ch
         transaction.confirm_snapshot().await?;
     }
     keys.into_iter().for_each(|key| transaction.read_ahead(key));
+    Ok(())
+}
+
+/// As [`write`], for changes that leave all else as it is. The table must have no successor, and its lock must not be due.
+pub(crate) fn write_in_place(
+    context: &Context,
+    transaction: &Transaction,
+    table: &Table,
+    changes: Vec<(Key, InPlace)>,
+) -> Outcome<()> {
+    let id = TableId(table.oid);
+    transaction.guard_schema(id);
+    if change_list::follows(context, transaction, table) {
+        changes.iter().for_each(|(key, _)| change_list::note_update(transaction, id, key));
+    }
+    for (key, change) in changes {
+        match change {
+            InPlace::Put(row) => transaction.put(key, row)?,
+            InPlace::Add(delta) => delta.write(transaction, &key)?,
+        }
+    }
     Ok(())
 }
 
@@ -219,12 +257,12 @@ pub async fn write(
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let settled = match adds_unsettled_key(changes) {
-        true => Some(Box::pin(unsteady::settle_keys(context, transaction, &changes.layout)).await?),
+        true => Some(rarely(|| unsteady::settle_keys(context, transaction, &changes.layout)).await?),
         false => None,
     };
     let layout = &**settled.as_ref().unwrap_or(&changes.layout);
     if wait.is_some() && table_locks::is_due(context, layout.table.oid) {
-        Box::pin(table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
+        rarely(|| table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }
     transaction.guard_schema(TableId(layout.table.oid));
     change_list::note_changes(context, transaction, changes)?;
@@ -237,9 +275,8 @@ pub async fn write(
         pace(1);
         let (old, new) = match change {
             Change::Row { old, new } => (old.as_deref(), new.as_deref()),
-            Change::Add { key, additions, stamps } => {
-                transaction.add(key.clone(), additions)?;
-                transaction.stamp(key, stamps);
+            Change::Add { key, delta } => {
+                delta.write(transaction, key)?;
                 continue;
             }
         };
@@ -255,7 +292,9 @@ pub async fn write(
             let mut entry = |row: Option<&[Value]>| {
                 row.map_or(Ok(None), |row| layout.entry(index, row, context, &mut scratch))
             };
-            let (before, after) = (entry(old)?, entry(new)?);
+            let is_same = old.zip(new).is_some_and(|(old, new)| layout.has_same_entry(index, old, new));
+            let before = entry(old)?;
+            let after = if is_same { before.clone() } else { entry(new)? };
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
                 if let [Some(old), new] = &row_keys
@@ -273,7 +312,7 @@ pub async fn write(
                 || old.zip(new).is_some_and(|(old, new)| layout.changes_included(index, old, new));
             let moves = before != after || !is_exact && holds_other;
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
-                && (is_exact || Box::pin(is_own(transaction, &before, row_key)).await?)
+                && (is_exact || rarely(|| is_own(transaction, &before, row_key)).await?)
             {
                 if locks_keys && before.unique {
                     vacated.extend([before.key.clone(), existence_key(row_key)]);
@@ -302,7 +341,7 @@ pub async fn write(
         if !vacated.is_empty() {
             // The reads travel beside the locks.
             probed.iter().take(MOST_QUEUED_FOR).for_each(|key| transaction.read_ahead(key.clone()));
-            Box::pin(lock_rows(transaction, &vacated, LockMode::Update, wait)).await?;
+            rarely(|| lock_rows(transaction, &vacated, LockMode::Update, wait)).await?;
         }
     }
     // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
@@ -313,11 +352,11 @@ pub async fn write(
     let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
     wait.inspect(|_| transaction.request_locks_ahead(&chosen, LockMode::Write));
     for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady) {
-        Box::pin(remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
+        rarely(|| remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
     }
     if !probed.is_empty() {
         let found = match probed.len() > MOST_LOOKED_UP {
-            true => Box::pin(transaction.get_likely_absent(&probed)).await?,
+            true => rarely(|| transaction.get_likely_absent(&probed)).await?,
             false => transaction.get(&probed, Columns::NONE).await?,
         };
         let mut seen = HashSet::default();
@@ -332,7 +371,7 @@ pub async fn write(
         }
     }
     if let Some(wait) = wait {
-        Box::pin(transaction.hint(&chosen, LockMode::Write, wait)).await?;
+        rarely(|| transaction.hint(&chosen, LockMode::Write, wait)).await?;
     }
     // A large write takes the most memory from here on.
     drop((probes, probed, vacated));
@@ -345,7 +384,7 @@ pub async fn write(
     }
     transaction.note_departures(departures);
     match &layout.table.successor {
-        Some(successor) => Box::pin(mirror(context, transaction, changes, successor)).await,
+        Some(successor) => rarely(|| mirror(context, transaction, changes, successor)).await,
         None => Ok(()),
     }
 }

@@ -317,6 +317,11 @@ pub(crate) fn note_changes(context: &Context, transaction: &Transaction, changes
     }
 }
 
+/// For a row of a table that is followed, which is about to be written under the key that it has.
+pub(super) fn note_update(transaction: &Transaction, table: TableId, key: &Key) {
+    transaction.add_step(table, [Some(key.clone()), Some(key.clone())], None, governor::memory_left);
+}
+
 fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, rows }: &Changes) -> Result<()> {
     let is_successor = |table: &Table| {
         table.successor.as_ref().is_some_and(|it| it.table.indexes[0].storage == layout.indexes[0].storage.0)
@@ -403,12 +408,7 @@ impl Steps<'_> {
         let rows = self.rows;
         match &rows[place] {
             Change::Row { new, .. } => self.add_change(place, new.as_deref()),
-            Change::Add { key, .. } => self.transaction.add_step(
-                TableId(self.layout.table.oid),
-                [Some(key.clone()), Some(key.clone())],
-                None,
-                governor::memory_left,
-            ),
+            Change::Add { key, .. } => note_update(self.transaction, TableId(self.layout.table.oid), key),
         }
     }
 

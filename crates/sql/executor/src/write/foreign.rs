@@ -8,6 +8,7 @@
 //! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
 mod circle;
+mod inserted;
 mod loaded;
 mod replaced;
 mod turns;
@@ -21,6 +22,7 @@ use context::{Context, Obligation, PackedKeys, Side, table_locks};
 use planner::bind::Binder;
 use planner::expression::{Comparison, Expr, Op};
 use planner::optimize;
+use planner::plan::short_write::ParentIndex;
 use planner::plan::{Layout, Node, Plan, Program};
 use protocol::row::Columns;
 use protocol::{Key, TableId};
@@ -28,6 +30,7 @@ use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key
 use types::{Error, Type, Value, code};
 
 pub(super) use self::circle::written_before;
+pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use crate::Execution;
@@ -107,7 +110,7 @@ fn retire_parents(
 }
 
 /// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
-pub(super) async fn enforce(
+pub(crate) async fn enforce(
     statement: &Execution<'_>,
     mut changes: Vec<Changes>,
     written_before: BTreeSet<Key>,
@@ -485,20 +488,7 @@ async fn verify_with(
         return Ok(());
     }
     let parents = parent_keys(context, key, &keys)?;
-    transaction.guard_schema(TableId(key.parent));
-    if let Protection::EachParent { wait: Some(wait) } = protection {
-        if let [parent] = &parents[..] {
-            transaction.read_ahead(parent.clone());
-        }
-        hold_parents(transaction, &parents, wait).await?;
-    }
-    if protection != Protection::WholeIndex {
-        parents.iter().for_each(|parent| transaction.require_existence(parent));
-    }
-    let is_serializable = context.isolation.get() == "serializable";
-    let found = transaction
-        .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
-        .await?;
+    let found = find_parents(context, transaction, key, &parents, protection).await?;
     if let (Protection::EachParent { wait: Some(wait) }, Side::Child) = (protection, side)
         && catalog.table(key.parent).indexes[0].oid != key.parent_index
     {
@@ -525,6 +515,31 @@ async fn verify_with(
     Err(violation(context, &catalog, child, key, side, &values).into())
 }
 
+/// What is stored at each of these keys of `parents`, which are made to stay.
+async fn find_parents(
+    context: &Context,
+    transaction: &Transaction,
+    key: &ForeignKey,
+    parents: &[Key],
+    protection: Protection,
+) -> Outcome<Vec<Option<bytes::Bytes>>> {
+    transaction.guard_schema(TableId(key.parent));
+    if let Protection::EachParent { wait: Some(wait) } = protection {
+        if let [parent] = parents {
+            transaction.read_ahead(parent.clone());
+        }
+        protocol::rarely(|| hold_parents(transaction, parents, wait)).await?;
+    }
+    if protection != Protection::WholeIndex {
+        parents.iter().for_each(|parent| transaction.require_existence(parent));
+    }
+    let is_serializable = context.isolation.get() == "serializable";
+    let found = transaction
+        .get(parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
+        .await?;
+    Ok(found)
+}
+
 /// Keeps others from removing `parents`. Those of several constraints take one round trip if they are asked for together.
 async fn hold_parents(transaction: &Transaction, parents: &[Key], wait: Wait) -> Outcome<()> {
     // Nobody can remove a key that this transaction has locked.
@@ -543,27 +558,20 @@ fn parent_keys<'k>(
     assert!(!keys.clone().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
     let catalog = context.catalog();
     let parent = Binder::new(context, &catalog).layout_for_statement(catalog.table(key.parent))?;
-    let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
-    let position = index.expect("it cannot be dropped");
-    let index = &parent.indexes[position];
-    let place_in_key =
-        |part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == part.as_slot());
-    let (order, mut scratch): (Vec<_>, _) =
-        (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
+    let (index, mut scratch) = (ParentIndex::new(key, parent), Vec::new());
+    let ParentIndex { layout: parent, index: position, order } = &index;
     let Some(family) = &parent.family else {
-        return Ok(keys
-            .map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch))
-            .collect());
+        return Ok(keys.map(|values| index.key(|place| &values[place], &mut scratch)).collect());
     };
     let mut row = vec![Value::Null; parent.width()];
     let in_leaf = |values: &Vec<Value>| {
         key.parent_columns.iter().zip(values).for_each(|(&place, value)| row[place].clone_from(value));
         let index = match family.route(&row, context) {
             Ok(leaf) => {
-                &leaf.layout.indexes[leaf.indexes[position].expect("a key refers only to a complete index")]
+                &leaf.layout.indexes[leaf.indexes[*position].expect("a key refers only to a complete index")]
             }
             // It has no partition, and the table's own storage is empty.
-            Err(error) if error.code == code::CHECK_VIOLATION => index,
+            Err(error) if error.code == code::CHECK_VIOLATION => &parent.indexes[*position],
             Err(error) => return Err(error),
         };
         Ok(index.key(order.iter().map(|&place| &values[place]), &mut scratch))

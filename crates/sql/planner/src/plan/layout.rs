@@ -218,6 +218,17 @@ impl Layout {
         Ok(Some(Entry { key, unique }))
     }
 
+    /// Whether two rows plainly have the same [entry](Self::entry) in an index.
+    pub fn has_same_entry(&self, index: usize, old: &[Value], new: &[Value]) -> bool {
+        let IndexLayout { keys, predicate, .. } = &self.indexes[index];
+        let is_same = |place: usize| {
+            matches!(old[place], Value::Int(_) | Value::Text(_) | Value::Bytes(_)) && old[place] == new[place]
+        };
+        predicate.is_empty()
+            && keys.iter().all(|part| part.as_slot().is_some_and(is_same))
+            && (index == 0 || self.key.iter().copied().all(is_same))
+    }
+
     #[inline]
     pub(super) fn check_key_size(&self, index: usize, key: &Key) -> Result<()> {
         if key.len() > MAX_KEY_BYTES {

@@ -23,6 +23,12 @@ const RUNS_TO_SIT_OUT: u32 = 32;
 #[derive(Debug)]
 pub struct Lowered {
     pub stages: Vec<Stage>,
+    pub turns: Turns,
+}
+
+/// Decides which runs of a plan are tried the lowered way.
+#[derive(Debug, Default)]
+pub struct Turns {
     runs_to_sit_out: Cell<u32>,
 }
 
@@ -79,16 +85,19 @@ impl Lowered {
             nesting: _,
             assumptions: _,
             lowered: _,
+            short_write: _,
         } = program;
         if *writes || !ctes.is_empty() || !are_calm(outputs) {
             return None;
         }
-        Some(Lowered { stages: stages_of(plan, 0)?, runs_to_sit_out: Cell::new(0) })
+        Some(Lowered { stages: stages_of(plan, 0)?, turns: Turns::default() })
     }
+}
 
+impl Turns {
     /// Whether this run should be tried the lowered way. Ask once for each.
     #[inline]
-    pub fn takes_its_turn(&self) -> bool {
+    pub fn take(&self) -> bool {
         self.runs_to_sit_out.replace(self.runs_to_sit_out.get().saturating_sub(1)) == 0
     }
 

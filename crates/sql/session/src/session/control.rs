@@ -6,6 +6,7 @@ use bulk::load;
 use context::Revocable;
 use context::failure::{Failure, Outcome};
 use parser::{Syntax, ast, literal_text, required, unpack};
+use protocol::rarely;
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
 
@@ -111,40 +112,42 @@ impl Session {
     async fn commit_and_end(&mut self) -> Outcome<()> {
         let _committing = self.context.defer_termination();
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
-            Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
+            rarely(|| self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
         }
         if self.context.has_work_on_commit() && self.context.has_snapshot.get() {
-            Box::pin(self.settle_temporary_tables()).await.inspect_err(|_| self.rollback())?;
+            rarely(|| self.settle_temporary_tables()).await.inspect_err(|_| self.rollback())?;
         }
         let has_checks = self.context.has_obligations() || !self.context.locks.are_none();
         if has_checks && self.needs_new_snapshot() {
-            Box::pin(self.load_catalog()).await.inspect_err(|_| self.rollback())?;
+            rarely(|| self.load_catalog()).await.inspect_err(|_| self.rollback())?;
         }
         if self.open.is_some() && self.context.state.borrow().channels.is_some() {
-            Box::pin(self.begin_listening()).await.inspect_err(|_| self.rollback())?;
+            rarely(|| self.begin_listening()).await.inspect_err(|_| self.rollback())?;
         }
         if let Some(spill) = self.spill_due(true) {
-            Box::pin(self.spill(spill)).await.inspect_err(|_| self.rollback())?;
+            rarely(|| self.spill(spill)).await.inspect_err(|_| self.rollback())?;
         }
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
             if open.transaction.leased_version().is_some() && self.commits_staged_work() {
-                Box::pin(self.interruptible(self.context.confirm_lease(&open.transaction))).await?;
+                rarely(|| self.interruptible(self.context.confirm_lease(&open.transaction))).await?;
             }
             if self.context.has_obligations() {
                 let checks = executor::check_deferred(&self.context, &open.transaction, |_| false);
-                Box::pin(self.interruptible(checks)).await?;
+                rarely(|| self.interruptible(checks)).await?;
             }
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 let fence = self.context.locks.fence(&self.context.services, &open.transaction);
-                Box::pin(self.interruptible(fence)).await?;
+                rarely(|| self.interruptible(fence)).await?;
             }
             if !open.transaction.given_up_tables().is_empty() {
-                Box::pin(executor::change_list::require_change_list(
-                    &self.context,
-                    &open.transaction,
-                    &open.before.catalog,
-                ))
+                rarely(|| {
+                    executor::change_list::require_change_list(
+                        &self.context,
+                        &open.transaction,
+                        &open.before.catalog,
+                    )
+                })
                 .await?;
             }
             Ok(())
@@ -156,13 +159,13 @@ impl Session {
         let committed = match checked {
             Err(failure) => Err(failure),
             Ok(()) if self.context.state.borrow().staged.has_rows() => {
-                Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog))
+                rarely(|| load::commit(&self.context, &open.transaction, &open.before.catalog))
                     .await
                     .map(|()| None)
             }
             Ok(()) => match self.commit_within_limits(&open.transaction).await {
                 Err(failure) if failure.is_timeout() || failure.is_lost_lock() => {
-                    Box::pin(self.commit_as_load(failure)).await.map(|()| None)
+                    rarely(|| self.commit_as_load(failure)).await.map(|()| None)
                 }
                 committed => committed,
             },
@@ -175,7 +178,7 @@ impl Session {
         let has_new_catalog = !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog);
         let committed = match committed {
             Ok(epoch) if has_new_catalog => {
-                Box::pin(self.context.enforce_revocations(&open.before.catalog)).await.map(|()| epoch)
+                rarely(|| self.context.enforce_revocations(&open.before.catalog)).await.map(|()| epoch)
             }
             // A deferred check's error may quote a row, and so may a conflict's.
             Err(failure)
@@ -184,7 +187,7 @@ impl Session {
                     || failure.is_lock_not_available())
                     && self.context.has_unconfirmed_writes(&open.transaction) =>
             {
-                Box::pin(self.context.confirm_lease(&open.transaction)).await.and(Err(failure))
+                rarely(|| self.context.confirm_lease(&open.transaction)).await.and(Err(failure))
             }
             committed => committed,
         };
@@ -201,7 +204,7 @@ impl Session {
         }
         self.end();
         if self.is_listening() {
-            Box::pin(self.await_notifications(seen)).await;
+            rarely(|| self.await_notifications(seen)).await;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use context::failure::Outcome;
 use context::services::Services;
 use governor::{Governor, Limits, Pause, Stop, WorkingSet};
-use protocol::{Epoch, HashMap};
+use protocol::{Epoch, HashMap, rarely};
 use transaction::Transaction;
 
 use super::Session;
@@ -29,7 +29,7 @@ impl governor::Host for Thread {
 
     fn pause(&self, duration: Duration) -> Pause {
         let turn = duration.is_zero().then(|| self.services.host.yield_now()).flatten();
-        turn.unwrap_or_else(|| Box::pin(self.services.database.sleep(duration)))
+        turn.unwrap_or_else(|| rarely(|| self.services.database.sleep(duration)))
     }
 
     fn transactions_begun(&self) -> u64 {
@@ -149,12 +149,12 @@ impl Session {
         }
         let wait = self.context.lock_wait();
         let committed = if self.context.state.borrow().staged.has_changed_shares() {
-            Box::pin(ddl::commit_within_shares(&self.context, transaction, &stop, wait)).await?
+            rarely(|| ddl::commit_within_shares(&self.context, transaction, &stop, wait)).await?
         } else {
             loop {
                 match transaction.commit_unless(&mut None, &stop, wait).await {
                     Err(transaction::Error::LeaseBroken) => {
-                        Box::pin(self.context.confirm_lease(transaction)).await?
+                        rarely(|| self.context.confirm_lease(transaction)).await?
                     }
                     committed => break committed,
                 }

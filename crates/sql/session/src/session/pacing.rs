@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use context::failure::{Failure, Outcome};
 use flow::TokenBucket;
-use protocol::{Time, timing};
+use protocol::{Time, rarely, timing};
 use types::Result;
 
 use super::Session;
@@ -54,13 +54,13 @@ impl Session {
             done.as_ref().is_err_and(|it| (it.is_conflict() || it.is_timeout()) && !it.is_deadlock());
         let done = self.conclude(done);
         if !self.context.locks.are_none() {
-            Box::pin(self.settle_advisory_locks(is_undone)).await;
+            rarely(|| self.settle_advisory_locks(is_undone)).await;
         }
         if std::mem::take(&mut self.has_released_locks) {
-            Box::pin(self.context.services.database.await_releases()).await;
+            rarely(|| self.context.services.database.await_releases()).await;
         }
         if has_lost {
-            Box::pin(self.pace_loser()).await;
+            rarely(|| self.pace_loser()).await;
         }
         done
     }

@@ -26,15 +26,17 @@ pub(super) fn predict_from_row(row: &[Value], transaction: &Transaction) {
 }
 
 fn encode(row: &[Value], values: &mut Values) {
-    let mut encoded = Vec::with_capacity(2 * LONGEST_VALUE);
     for value in row.iter().take(MOST_VALUES) {
-        encoded.clear();
-        match value {
-            Value::Int(_) => types::key::encode(value, &mut encoded),
-            Value::Text(text) if text.len() <= LONGEST_VALUE => types::key::encode(value, &mut encoded),
-            Value::Bytes(bytes) if bytes.len() <= LONGEST_VALUE => types::key::encode(value, &mut encoded),
-            _ => {}
-        }
-        values.push(&encoded);
+        let may_be_in_a_key = match value {
+            Value::Int(_) => true,
+            Value::Text(text) => text.len() <= LONGEST_VALUE,
+            Value::Bytes(bytes) => bytes.len() <= LONGEST_VALUE,
+            _ => false,
+        };
+        values.push_with(|out| {
+            if may_be_in_a_key {
+                types::key::encode(value, out);
+            }
+        });
     }
 }

@@ -10,6 +10,7 @@ use executor::{Execution, Lookout};
 use governor::boxed;
 use parser::Syntax;
 use planner::plan::Program;
+use protocol::rarely;
 use transaction::admission::Class;
 use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
@@ -87,7 +88,7 @@ impl Session {
             if let Some(spill) = self.spill_due(false)
                 && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))
             {
-                Box::pin(self.spill(spill)).await?;
+                rarely(|| self.spill(spill)).await?;
             }
             if !may_free_memory(&call.statement.syntax) {
                 self.check_may_grow()?;
@@ -97,7 +98,7 @@ impl Session {
                     Completion { tag: self.control(control).await?, rows: None }
                 }
                 syntax if is_planned_whole(syntax) => boxed(|| self.query(call, is_alone, sink)).await?,
-                _ => Box::pin(self.utility(call, is_alone, sink)).await?,
+                _ => rarely(|| self.utility(call, is_alone, sink)).await?,
             };
             // Unused numbers of sequences travel back beside the commit.
             self.context.give_back_numbers();
@@ -109,7 +110,7 @@ impl Session {
         let done = done.await;
         self.context.settle_numbers().await;
         if !self.context.locks.are_none() {
-            Box::pin(self.end_advisory_statement(done.as_ref().err())).await;
+            rarely(|| self.end_advisory_statement(done.as_ref().err())).await;
         }
         self.open.iter_mut().for_each(|open| open.is_snapshot_spent = true);
         match done {
@@ -131,10 +132,10 @@ impl Session {
         let transaction = self.load_catalog().await?;
         let mut program = self.program(call)?;
         if !program.assumptions.is_empty() {
-            program = Box::pin(self.plan_by_cost(call, &transaction)).await?;
+            program = rarely(|| self.plan_by_cost(call, &transaction)).await?;
         }
         if program.writes && (self.context.locks_keys() || table_locks::are_due(&self.context, &program)) {
-            return Box::pin(self.plan_under_table_locks(call)).await;
+            return rarely(|| self.plan_under_table_locks(call)).await;
         }
         Ok((transaction, program))
     }
@@ -210,7 +211,7 @@ impl Session {
                     self.context.go_back_to(&mark)
                 }
                 (done, _) if self.context.must_confirm_rights(done.as_ref().err()) => {
-                    return Box::pin(self.confirm_rights()).await.and(done);
+                    return rarely(|| self.confirm_rights()).await.and(done);
                 }
                 (done, _) => return done,
             }
@@ -255,19 +256,19 @@ impl Session {
             }
         }
         if program.writes && self.portals.iter().any(Portal::minds_writes) {
-            Box::pin(self.run_portals_ahead()).await?;
+            rarely(|| self.run_portals_ahead()).await?;
         }
         let rows = Some(match sink.wanted {
-            _ if program.nesting.calls_volatile => Box::pin(self.query_with_routines(call, sink)).await?,
+            _ if program.nesting.calls_volatile => rarely(|| self.query_with_routines(call, sink)).await?,
             Some(most) if !program.writes => {
-                Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
+                rarely(|| self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
             }
             Some(most)
                 if !(call.is_last && self.status == Status::Idle)
                     && sink.past.is_none()
                     && Locking::suits(&program, &self.context) =>
             {
-                Box::pin(self.start_locking_portal(&transaction, &program, call.parameters, most, sink))
+                rarely(|| self.start_locking_portal(&transaction, &program, call.parameters, most, sink))
                     .await?
             }
             _ => {
@@ -291,7 +292,7 @@ impl Session {
                     match done {
                         Err(failure) if program.may_rewrite && failure.is_too_many_rows() => {
                             let syntax = &statement.syntax;
-                            Box::pin(load::rewrite_table(context, &transaction, syntax, program, parameters))
+                            rarely(|| load::rewrite_table(context, &transaction, syntax, program, parameters))
                                 .await
                         }
                         done => done,
@@ -338,7 +339,7 @@ impl Session {
                     (Err(failure), _) if failure.is_rerun() => {}
                     (Err(Failure::Sql(error)), _) if error.code == code::DATA_CORRUPTED => {
                         // Own writes may not fit the snapshot's rows, if a fault has taken their locks away.
-                        Box::pin(transaction.confirm_earlier_statements()).await?;
+                        rarely(|| transaction.confirm_earlier_statements()).await?;
                         return Err(error.into());
                     }
                     (Err(Failure::Sql(error)), _) => return Err(Failure::confirmed(error, transaction).await),
@@ -363,10 +364,10 @@ impl Session {
     /// been tried enough, and then it stays failed.
     pub(super) async fn make_way(&mut self, attempt: &mut u32) -> bool {
         self.fail();
-        Box::pin(self.pace_loser()).await;
+        rarely(|| self.pace_loser()).await;
         let engine = &self.context.services;
         !self.context.locks.have_changed.get()
-            && Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) }))
+            && rarely(|| self.interruptible(async { Ok(engine.back_off(attempt).await) }))
                 .await
                 .unwrap_or(false)
     }
@@ -382,7 +383,7 @@ pub(super) async fn stream(
     sink: &mut Sink<'_>,
 ) -> Outcome<u64> {
     if load::is_plain_insert_of_query(program) {
-        return Box::pin(load::insert_rows_of_query(context, transaction, program, parameters)).await;
+        return rarely(|| load::insert_rows_of_query(context, transaction, program, parameters)).await;
     }
     let mut execution = Execution::new(context, transaction, program, parameters);
     (execution.lookout, execution.may_rewrite) = (Some(lookout), program.may_rewrite);

@@ -17,6 +17,7 @@ use std::time::Duration;
 use context::failure::{Failure, Outcome};
 use context::{Context, catalog_store, table_locks};
 use protocol::Time;
+use protocol::rarely;
 use transaction::{Isolation, Transaction};
 use types::Type;
 
@@ -94,15 +95,15 @@ impl Session {
     /// Fixes the transaction's snapshot, if it has none, and loads the catalog that goes with it.
     pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         if self.needs_new_snapshot() {
-            Box::pin(self.renew_snapshot()).await?;
+            rarely(|| self.renew_snapshot()).await?;
         }
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
         let transaction = open.transaction.clone();
         if context.has_unconfirmed_writes(&transaction) {
             // The two questions travel together.
             transaction.begin_confirming_lease();
-            Box::pin(context.review_rights(&transaction)).await?;
-            Box::pin(context.confirm_lease(&transaction)).await?;
+            rarely(|| context.review_rights(&transaction)).await?;
+            rarely(|| context.confirm_lease(&transaction)).await?;
         }
         if !context.has_snapshot.get() {
             transaction.set_isolation(context.isolation_level());
@@ -123,10 +124,10 @@ impl Session {
             self.preparation = None;
             self.begin().is_snapshot_spent = false;
         } else if transaction.advance_schema() {
-            Box::pin(self.follow_schema(&transaction)).await?;
+            rarely(|| self.follow_schema(&transaction)).await?;
         }
         if self.context.has_stale_rights() {
-            Box::pin(self.context.review_rights(&transaction)).await?;
+            rarely(|| self.context.review_rights(&transaction)).await?;
         }
         self.context.require_standing()?;
         Ok(transaction)
@@ -142,7 +143,7 @@ impl Session {
     /// Loads the catalog for work that reads no rows: the transaction's, or else that of a provisional snapshot.
     pub(super) async fn preview_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         if self.needs_new_snapshot() {
-            Box::pin(self.renew_snapshot()).await?;
+            rarely(|| self.renew_snapshot()).await?;
         }
         let transaction = self.begin().transaction.clone();
         if !self.context.has_snapshot.get() {
@@ -152,7 +153,7 @@ impl Session {
                 self.preparation = Some(began..self.context.services.database.now());
             }
         } else if transaction.advance_schema() {
-            Box::pin(self.follow_schema(&transaction)).await?;
+            rarely(|| self.follow_schema(&transaction)).await?;
         }
         Ok(transaction)
     }
@@ -203,7 +204,7 @@ impl Session {
         } else {
             if open.transaction.has_locks() {
                 // It has locked tables, and so could not be dropped with its provisional snapshot.
-                Box::pin(open.transaction.renew_first_snapshot()).await?;
+                rarely(|| open.transaction.renew_first_snapshot()).await?;
             }
             open.transaction.advance_schema();
         }

@@ -4,7 +4,7 @@
 //! Invariant: a template is used only where a parameter means what the literal did. Anything doubtful
 //! is left in the text, and if the template fails in any way the statement is run as it was written.
 
-use std::fmt::Write;
+use std::sync::LazyLock;
 
 use context::failure::{Outcome, stoppable};
 use planner::plan::Program;
@@ -16,6 +16,10 @@ use super::{Prepared, Session, Status};
 
 /// A longer list is worth planning for: it is sorted once, and then bisected.
 const MOST_LITERALS: usize = 64;
+
+/// What stands for each literal.
+static PARAMETERS: LazyLock<[String; MOST_LITERALS]> =
+    LazyLock::new(|| std::array::from_fn(|place| format!("${} ", place + 1)));
 
 /// After these words a number may be a column's position, or matter to the plan. So literals are left alone from
 /// there to the end of the subquery, or to its `WHERE`.
@@ -118,7 +122,12 @@ impl Template<'_> {
         let mut kept_at: Option<i32> = None;
         while let Some(first) = bytes.get(place) {
             let rest = &bytes[place..];
-            if let Some((length, blank)) = comment(rest) {
+            if matches!(first, b' ' | b'\n' | b',' | b'=') {
+                (place, follows_dot) = (place + 1, follows_dot && first.is_ascii_whitespace());
+                continue;
+            } else if matches!(first, b'-' | b'/')
+                && let Some((length, blank)) = comment(rest)
+            {
                 template.text.extend([&text[copied..place], blank]);
                 place += length;
                 copied = place;
@@ -158,17 +167,26 @@ impl Template<'_> {
             if let Some((ty, literal)) = literal.filter(|_| kept_at.is_none()) {
                 template.types.push(ty);
                 template.literals.push(literal);
-                write!(template.text, "{}${} ", &text[copied..place - length], template.types.len()).ok()?;
+                template.text.push_str(&text[copied..place - length]);
+                template.text.push_str(PARAMETERS.get(template.types.len() - 1)?);
                 copied = place;
             }
         }
         template.text.push_str(&text[copied..]);
-        Some(template).filter(|template| copied > 0 && template.types.len() <= MOST_LITERALS)
+        Some(template).filter(|_| copied > 0)
     }
 }
 
 fn is_word(byte: &u8) -> bool {
-    byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii()
+    const IS_WORD: [bool; 256] = {
+        let (mut table, mut byte) = ([true; 256], 0u8);
+        while byte.is_ascii() {
+            table[byte as usize] = byte.is_ascii_alphanumeric() || byte == b'_';
+            byte += 1;
+        }
+        table
+    };
+    IS_WORD[usize::from(*byte)]
 }
 
 fn word_length(text: &[u8]) -> usize {

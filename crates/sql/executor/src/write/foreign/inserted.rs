@@ -1,0 +1,49 @@
+//! The usual case of a few new rows, all of whose parents are there.
+
+use context::Context;
+use context::failure::Outcome;
+use planner::plan::short_write::ParentIndex;
+use smallvec::SmallVec;
+use transaction::Transaction;
+
+use super::{Protection, find_parents};
+use crate::write::apply::{Change, Changes, prefetch, write};
+
+/// Writes `changes`, which move no key, and checks the parents of those that are inserts. Keys must not be locked.
+/// Returns false if the foreign keys have yet to be [enforced](super::enforce): to put a check off, or to fail.
+pub(crate) async fn insert_children(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    indexes: &[ParentIndex],
+) -> Outcome<bool> {
+    let (foreign_keys, mut scratch) = (&changes.layout.table.foreign_keys, context.services.scratch.take());
+    let mut parents = Vec::with_capacity(indexes.len() * changes.rows.len());
+    let (mut shares, mut is_plain) = (SmallVec::<[_; 4]>::new(), true);
+    for (key, index) in foreign_keys.iter().zip(indexes) {
+        let first = parents.len();
+        for change in &changes.rows {
+            let Change::Row { old: None, new: Some(row) } = change else { continue };
+            if key.columns.iter().any(|&place| row[place].is_null()) {
+                is_plain &= !key.match_full;
+                continue;
+            }
+            let parent = index.key(|place| &row[key.columns[place]], &mut scratch);
+            if !parents[first..].contains(&parent) {
+                parents.push(parent);
+            }
+        }
+        is_plain &= !context.is_deferred(key);
+        shares.push(first..parents.len());
+    }
+    context.services.scratch.set(scratch);
+    prefetch(context, transaction, std::slice::from_ref(changes), parents.clone()).await?;
+    write(context, transaction, changes, Some(context.lock_wait())).await?;
+    for (key, share) in foreign_keys.iter().zip(shares).filter(|(_, share)| is_plain && !share.is_empty()) {
+        let protection = Protection::EachParent { wait: None };
+        if find_parents(context, transaction, key, &parents[share], protection).await?.contains(&None) {
+            return Ok(false);
+        }
+    }
+    Ok(is_plain)
+}
