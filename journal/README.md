@@ -108,6 +108,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Samples on demand](samples-on-demand.md): planning by cost with no stored statistics, and only where rules fail
 - [Indexes that compete](indexes-that-compete.md): a scan tries its indexes as it runs
 - [Pages in order](pages-in-order.md): stripes, merges and guesses in place of 256 scans
+- [Other spellings](other-spellings.md): casts of times, skip scans, outer joins and rankings
 - [One way to spill](one-way-to-spill.md): whatever does not fit is sorted
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change

@@ -282,6 +282,11 @@ impl<'a> Printer<'a> {
                     .map(|(comparison, value)| format!("{key} {} {}", comparison.symbol(), self.expr(value))),
             );
             parts.extend(range.pattern.iter().map(|pattern| format!("{key} LIKE {}", self.expr(pattern))));
+            for (place, comparison, value) in &access.later_limits {
+                let column = scan.layout.indexes[access.index].keys[*place].as_slot();
+                let key = column.map_or("expression", |place| &table.columns[place].name);
+                parts.push(format!("{key} {} {}", comparison.symbol(), self.expr(value)));
+            }
             details.push(("Index Cond", parts.join(" AND ")));
         }
     }
@@ -329,6 +334,9 @@ impl<'a> Printer<'a> {
                 format!("{} COLLATE \"{}\"", self.expr(&expr.arguments[0]), collation.name())
             }
             Op::Cast(cast) => format!("{}::{}", self.expr(&expr.arguments[0]), cast.to),
+            Op::BoundOnInput { cast, .. } => {
+                format!("about {}::{}", self.expr(&expr.arguments[0]), cast.from)
+            }
             Op::Not => format!("NOT {}", self.expr(&expr.arguments[0])),
             Op::IsNull => format!("({} IS NULL)", self.expr(&expr.arguments[0])),
             Op::Subquery(subquery) => {

@@ -18,6 +18,7 @@ pub(crate) mod reader;
 pub(crate) mod rescan;
 pub(crate) mod scan;
 mod size;
+mod skip;
 pub(crate) mod sort;
 mod sorter;
 mod subquery;

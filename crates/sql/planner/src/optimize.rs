@@ -9,13 +9,16 @@ mod access;
 mod disjunction;
 mod estimate;
 mod grouping;
+mod implied;
 mod join;
 mod liveness;
 mod order;
+mod outer_join;
 mod partition;
 mod rivals;
 mod row_by_row;
 mod semi_join;
+mod window;
 
 use std::rc::Rc;
 
@@ -26,8 +29,8 @@ pub(crate) use partition::expand_partitions;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
 use crate::plan::{
-    Assumption, Cte, Join, JoinKind, JoinMethod, Layout, Limit, Node, Plan, Program, Slots, SortKey,
-    Statistics,
+    Assumption, Cte, Join, JoinKind, JoinMethod, Layout, Limit, Node, Path, Plan, Program, Scan, Slots,
+    SortKey, Statistics,
 };
 
 /// What the operators above would like of a plan's rows.
@@ -72,8 +75,11 @@ pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Ca
 /// Optimizes by cost if the plan calls for it, and if there are `statistics` for all of its tables.
 pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
     liveness::prune(program);
-    let mut may_join = false;
+    let (mut may_join, only_reads) = (false, !program.writes);
     each_operator(program, &mut |plan| {
+        if let Node::Scan(scan) = &mut plan.node {
+            scan.may_join_sets = only_reads;
+        }
         may_join |= match &plan.node {
             Node::Filter(conjuncts) => conjuncts.iter().any(Expr::waits),
             Node::Aggregate { keys, .. } => !keys.is_empty(),
@@ -134,7 +140,15 @@ fn wants_statistics(program: &mut Program) -> bool {
 
 fn joins_a_whole_table(program: &mut Program) -> bool {
     fn reads_a_whole_table(plan: &Plan) -> bool {
-        matches!(&plan.node, Node::Scan(scan) if scan.access.ranges.is_empty() && scan.limit.is_none())
+        let is_whole = |scan: &Scan| {
+            let mut paths = scan.rivals.iter().flat_map(|rivals| &rivals.paths);
+            let is_keyed = |path: &Path| {
+                path.parts.len() > 1
+                    && scan.filter.iter().any(|it| it.reads(|slot| !scan.slots().contains(&slot)))
+            };
+            scan.access.ranges.is_empty() && scan.limit.is_none() && !paths.any(is_keyed)
+        };
+        matches!(&plan.node, Node::Scan(scan) if is_whole(scan))
             || plan.inputs.iter().any(reads_a_whole_table)
     }
     let mut found = false;
@@ -248,8 +262,11 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
             own.append(&mut conjuncts);
             return optimize(plan.inputs.remove(0), own, wish);
         }
-        Node::Scan(scan) => return access::scan(*scan, conjuncts, wish),
         Node::Partitions(node) => return partition::optimize_partitions(node, plan.inputs, conjuncts, wish),
+        Node::Scan(scan) => return semi_join::scan_with_sets(scan, conjuncts, wish),
+        Node::Window(ref windows) if let Some(limit) = window::first_rows(windows, &conjuncts) => {
+            return window::limited(plan, limit, wish).filter(conjuncts);
+        }
         Node::Join(_) => return join::optimize_join(plan, conjuncts, wish),
         Node::Sort { keys, .. } => return sort(plan.inputs.remove(0), keys, conjuncts, wish),
         _ => {}
@@ -336,6 +353,9 @@ fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option
         Node::With { .. } => Some(conjunct.clone()),
         Node::Limit(limit) if limit.is_barrier() && conjunct.is_leakproof() => Some(conjunct.clone()),
         Node::Aggregate { keys, .. } | Node::Distinct(keys) if reads_only(keys) => Some(conjunct.clone()),
+        Node::Window(windows) if windows.iter().all(|it| reads_only(&it.partition) && !it.is_volatile()) => {
+            Some(conjunct.clone())
+        }
         Node::Project(values) => substitute(conjunct, conjunct.waits(), |slot| {
             values.iter().find(|value| value.0 == slot).map(|value| &value.1)
         }),
@@ -413,6 +433,7 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
         // all of its input locked, however few rows are then taken.
         Node::Lock(_) if !wish.order.is_empty() => (Wish::default(), false),
         Node::With { .. } | Node::Lock(_) => (wish.clone(), true),
+        Node::Window(windows) if window::streams_in(windows, &wish.order) => (wish.clone(), true),
         Node::Distinct(keys)
             if wish.limit.is_some() && wish.order.iter().all(|key| keys.contains(&key.slot)) =>
         {

@@ -331,6 +331,8 @@ pub struct Scan {
     pub wants_statistics: bool,
     /// As a rule it names a few rows by a unique key, which costs nothing to compute twice.
     pub is_by_key: bool,
+    /// Its statement neither writes nor locks, so an `IN` among its conditions may become a join.
+    pub may_join_sets: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -345,6 +347,9 @@ pub struct Access {
     pub index: usize,
     /// The rows in any of these. None at all means the whole index.
     pub ranges: Vec<KeyBounds>,
+    /// Limits on keys of a secondary index that come too late to narrow the ranges, each with its key's place. An entry
+    /// that fails one is not followed, and a run of such entries is skipped. The scan's filter has them too.
+    pub later_limits: Vec<(usize, Comparison, Expr)>,
     /// Rows come in the index's order.
     pub ordered: bool,
     pub reverse: bool,
@@ -455,6 +460,11 @@ pub struct Window {
 impl Window {
     pub fn is_volatile(&self) -> bool {
         self.arguments.iter().chain(&self.filter).any(Expr::is_volatile)
+    }
+
+    /// Whether its value follows from the number of rows so far, and from which of them tie.
+    pub fn is_running_rank(&self) -> bool {
+        matches!(self.function, WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank)
     }
 
     pub fn is_aggregate(&self) -> bool {
@@ -730,6 +740,7 @@ impl Plan {
             rivals: None,
             wants_statistics: false,
             is_by_key: false,
+            may_join_sets: false,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

@@ -226,3 +226,120 @@ fn a_page_in_order_does_not_ask_every_bucket() {
     world.ask(&mut connection, "BEGIN; DELETE FROM orders WHERE id = 3000; INSERT INTO orders VALUES (4000)");
     assert_eq!(world.ask(&mut connection, "SELECT id FROM orders ORDER BY id DESC LIMIT 2"), "4000; 2999");
 }
+
+/// `plain_jobs` has the same rows, and no index or key. Their times straddle both of a year's changes of the clocks.
+const JOBS: &str = "
+    CREATE TABLE jobs (id int PRIMARY KEY, queue text, priority int, at timestamp, day date, made timestamptz, stuck bool, worker int);
+    CREATE INDEX ON jobs (queue, priority, at);
+    CREATE INDEX ON jobs (priority DESC NULLS LAST, queue NULLS FIRST, day DESC, worker);
+    CREATE INDEX ON jobs (at);
+    CREATE INDEX ON jobs (day);
+    CREATE INDEX ON jobs (made);
+    CREATE INDEX ON jobs (stuck);
+    CREATE INDEX ON jobs (worker);
+    INSERT INTO jobs SELECT n, nullif('q' || n % 3, 'q2'), nullif(n / 500, 2), at, at, at AT TIME ZONE 'UTC', nullif(n % 300, 7) = 0,
+            CASE WHEN n % 400 = 0 THEN n END
+        FROM generate_series(1, 3000) n,
+            LATERAL (SELECT CASE WHEN n % 2 = 0 THEN date '2026-03-31' ELSE date '2026-10-28' END - nullif(n, 9) * interval '5 min' AS at) it;
+    INSERT INTO jobs (id, at, day, made) VALUES (-1, '-infinity', '-infinity', '-infinity'), (-2, 'infinity', 'infinity', 'infinity');
+    CREATE TABLE plain_jobs AS SELECT * FROM jobs";
+
+#[test]
+fn other_spellings_of_a_query_for_few_rows_read_few() {
+    let (mut world, mut connection) = shop();
+    world.ask(&mut connection, JOBS);
+    for query in [
+        "SELECT id FROM jobs WHERE at > timestamptz '2026-10-27 20:00+00'",
+        "SELECT id FROM jobs WHERE day > timestamp '2026-10-28 20:00'",
+        "SELECT id FROM jobs WHERE made::date <= '2026-03-20'",
+        "SELECT id FROM jobs WHERE queue = 'q0' AND at <= timestamptz '2026-03-21 00:00+00' ORDER BY priority, at LIMIT 2",
+        "SELECT id FROM jobs WHERE stuck",
+        "SELECT id FROM jobs WHERE stuck IS TRUE",
+        "SELECT id FROM jobs WHERE worker IS NOT NULL",
+        "SELECT id FROM jobs WHERE NOT id < 2990",
+        "SELECT o.id FROM orders o LEFT JOIN fans f ON f.id = fan WHERE email IN ('f77', 'f78')",
+        "SELECT o.id FROM orders o LEFT JOIN fans f ON f.id = fan WHERE starts_with(email, 'f777')",
+        "SELECT o.id FROM orders o LEFT JOIN fans f ON f.id = fan WHERE f.id = 5 OR email = 'f77'",
+        "SELECT o.id FROM orders o FULL JOIN fans f ON f.id = fan WHERE f.id IN (77, 999)",
+        "SELECT o.id + e.id AS id FROM orders o LEFT JOIN fans e ON e.id = event JOIN fans f ON f.id = fan WHERE f.email LIKE 'f777%'",
+        "SELECT o.id FROM orders o JOIN fans f ON f.id = fan OR f.id = o.id WHERE email = 'f77'",
+        "SELECT o.id FROM orders o JOIN fans e ON e.id = event WHERE email = 'f0' ORDER BY rank DESC NULLS LAST, code DESC LIMIT 5",
+        "SELECT id FROM fans WHERE id = 77 AND id IN (SELECT fan FROM orders WHERE status = 'paid')",
+        "SELECT id FROM fans WHERE city = 7 AND id IN (SELECT fan FROM orders WHERE status = 'paid')",
+        "SELECT id FROM fans WHERE id IN (SELECT fan FROM orders WHERE status = 'paid') ORDER BY id LIMIT 5",
+        "SELECT id + n AS id FROM (SELECT *, rank() OVER (PARTITION BY fan ORDER BY status) n FROM orders) it WHERE fan = 77",
+        "SELECT id * n AS id FROM (SELECT id, row_number() OVER (ORDER BY id DESC) n FROM orders) it WHERE n BETWEEN 6 AND 10",
+        "SELECT dense_rank() OVER (ORDER BY made) AS id FROM orders ORDER BY made LIMIT 9",
+    ] {
+        let plan = world.ask(&mut connection, &format!("EXPLAIN ANALYZE {query}"));
+        assert!(
+            (1..100).contains(&total(&plan, "Rows Read: ")) && !plan.contains("Seq Scan"),
+            "{query}: {plan}"
+        );
+        let query = format!("SELECT array_agg(id ORDER BY id) FROM ({query}) found");
+        let plain = query.replace("orders", "twin").replace("jobs", "plain_jobs");
+        assert_eq!(world.ask(&mut connection, &query), world.ask(&mut connection, &plain), "{query}");
+    }
+    let before = lookups(&connection);
+    assert_eq!(world.ask(&mut connection, "SELECT count(*) FROM jobs WHERE now() < '2000-01-01'"), "0");
+    assert_eq!(lookups(&connection), before);
+}
+
+#[test]
+fn bounds_through_casts_and_skips_within_an_index_lose_no_row() {
+    let mut world = World::new();
+    let mut connection = world.set_up(JOBS);
+    let mut compare = |zone: &str, query: &str| {
+        world.ask(&mut connection, &format!("SET TIME ZONE '{zone}'"));
+        let [indexed, plain] = ["jobs", "plain_jobs"].map(|table| {
+            world.ask(
+                &mut connection,
+                &format!("SELECT count(*), sum(id) FROM (SELECT id FROM {table} WHERE {query}) it"),
+            )
+        });
+        assert!(
+            indexed == plain && !plain.starts_with("ERROR"),
+            "{query} in {zone}: {indexed} against {plain}"
+        );
+    };
+    for comparison in ["<", "<=", "=", ">=", ">"] {
+        for (column, value) in [
+            ("at", "timestamptz '2026-03-29 01:10+00'"),
+            ("at", "timestamptz '2026-10-25 00:35+00'"),
+            ("at", "timestamptz '2026-10-25 01:35+00'"),
+            ("at", "timestamptz 'infinity'"),
+            ("day", "timestamptz '2026-10-24 22:00+00'"),
+            ("day", "timestamp '-infinity'"),
+            ("made::date", "'2026-03-29'"),
+            ("made::timestamp", "'2026-10-25 02:35'"),
+        ] {
+            ["Europe/Oslo", "-11"]
+                .iter()
+                .for_each(|zone| compare(zone, &format!("{column} {comparison} {value}")));
+        }
+        for query in [
+            "queue = 'q1' AND at ? '2026-03-25 10:40' ORDER BY priority, at LIMIT 300",
+            "queue = 'q1' AND at ? '2026-03-25 10:40' ORDER BY priority DESC, at DESC LIMIT 300",
+            "priority IN (0, 3) AND day ? '2026-03-25'",
+            "priority > 0 AND queue ? 'q1' AND day >= '2026-03-23' AND worker ? 1600",
+            "day ? '2026-10-23' ORDER BY priority NULLS FIRST, queue DESC NULLS LAST, day, worker DESC, id DESC LIMIT 200",
+        ] {
+            compare("UTC", &query.replace('?', comparison));
+        }
+    }
+    for query in ["NOT stuck", "stuck IS FALSE", "stuck IS NOT TRUE", "at IS NOT NULL", "stuck OR id = 5"] {
+        compare("UTC", query);
+    }
+}
+
+#[test]
+fn a_scan_that_skips_depends_on_the_entries_that_would_pass() {
+    tell(
+        &format!("{JOBS}; DROP INDEX jobs_at_idx"),
+        "
+        a BEGIN
+        a SELECT count(worker) FROM jobs WHERE queue = 'q0' AND at < '2020-01-01'                  => 0
+        b UPDATE jobs SET at = '2019-01-01' WHERE id = 2400; UPDATE jobs SET worker = 1 WHERE id = 1
+        a UPDATE jobs SET worker = 2 WHERE id = 1                                                 => ERROR 40001",
+    );
+}

@@ -117,6 +117,32 @@ impl Cast {
         Cast { from: ty, to: ty, modifier: NO_MODIFIER, coercion, convert, is_of_letter: false }
     }
 
+    /// Whether it turns a date or a timestamp into another of those types, without rounding to a precision.
+    pub fn is_between_moments(&self) -> bool {
+        self.from != self.to
+            && self.modifier < 0
+            && [self.from, self.to].iter().all(|ty| MOMENTS.contains(ty))
+    }
+
+    /// For [such a cast](Self::is_between_moments), a lower bound on the inputs that come out as `result` or later. If it
+    /// `is_upper`, an upper bound on those that come out as `result` or earlier.
+    pub fn bound_on_input(&self, result: i64, is_upper: bool, environment: &dyn Environment) -> i64 {
+        let further = if is_upper { i64::max } else { i64::min };
+        let bound = || -> Result<i64> {
+            let moment = match self.to {
+                Type::DATE => calendar::timestamp(result, if is_upper { DAY - 1 } else { 0 })?,
+                _ => calendar::timestamp(0, result)?,
+            };
+            let sign = i64::from(self.to == Type::TIMESTAMPTZ) - i64::from(self.from == Type::TIMESTAMPTZ);
+            // Around a change of the clocks, either offset may apply. No two offsets differ by three days.
+            let zone = environment.time_zone();
+            let shift = |days: i64| sign * calendar::offset_at(moment + days * DAY, &zone);
+            Ok(moment + (-2..=3).map(shift).fold(shift(-3), further))
+        };
+        let bound = bound().unwrap_or(further(i64::MIN, i64::MAX));
+        if self.from == Type::DATE { calendar::timestamp_to_date(bound) } else { bound }
+    }
+
     /// Whether every value comes out as it went in.
     pub fn is_noop(&self) -> bool {
         self.convert.is_none() && self.modifier < 0

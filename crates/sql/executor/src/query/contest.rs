@@ -57,7 +57,7 @@ pub(super) fn is_due_for_review(rivals: &Rivals) -> bool {
 /// What a lookup join reads many keys by at once.
 pub(super) fn favoured_access(scan: &Scan) -> &Access {
     match scan.rivals.as_ref().map(|rivals| &rivals.paths[rivals.favourite.get()]) {
-        Some(Path { parts, unless })
+        Some(Path { parts, unless, is_doubtful: false })
             if parts.len() == 1 && unless.is_empty() && !parts[0].asks_every_bucket(scan) =>
         {
             &parts[0]
@@ -106,8 +106,9 @@ impl Execution<'_> {
         }
         // Many rows are neither united nor sorted in memory.
         let streams = |path: &Path| path.parts.len() == 1 && (path.is_ordered() || rivals.order.is_empty());
-        let streaming =
-            runners.iter().filter(|(_, runner)| runner.as_ref().is_some_and(|it| streams(it.path)));
+        let streaming = runners
+            .iter()
+            .filter(|(_, runner)| runner.as_ref().is_some_and(|it| streams(it.path) && !it.path.is_doubtful));
         let winner = best.map(|best| best.0).or(streaming.map(|runner| runner.0).min());
         self.measure(scan, |measures| measures.path = winner);
         let Some(winner) = winner else {

@@ -24,6 +24,7 @@ use transaction::{LockMode, Past, Reading, Transaction};
 use types::Value;
 
 use super::first_rows::FirstRows;
+use super::skip::EntryFilter;
 use crate::locking::first_run::Renewal;
 
 /// The most rows that one wave asks for, over all its ranges.
@@ -69,6 +70,7 @@ pub struct Reader {
     pub ranges: Vec<KeyRange>,
     /// Of the rows. The transaction does not depend on a row that fails one.
     pub filters: Vec<Filter>,
+    pub(super) entry_filter: Option<Box<EntryFilter>>,
     pub reduction: Option<Arc<Reduction>>,
     /// What storage has folded rows into, if the reduction asks for that.
     pub groups: Vec<Group>,
@@ -122,6 +124,7 @@ impl Reader {
             points,
             ranges,
             filters,
+            entry_filter: None,
             order: None,
             indirect: false,
             covering: None,
@@ -197,6 +200,10 @@ impl Reader {
             };
             self.first_rows = FirstRows::of(self, wanted).filter(|_| !is_cached && sharing == 1);
             self.page = self.page.min((wanted / self.ranges.len()).saturating_mul(2).saturating_add(margin));
+        }
+        if self.entry_filter.is_some() {
+            // A scan skips only between its pages, and a merge not at all.
+            (self.page, self.first_rows) = (self.page.clamp(4, 64), None);
         }
     }
 
@@ -456,6 +463,9 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         let mut is_short = reader.ranges.is_empty();
         for mut page in pages.by_ref().take(scans) {
             is_short &= page.rest.is_none() || page.rows.iter().map(size).sum::<usize>() >= enough_bytes;
+            if let Some(filter) = &reader.entry_filter {
+                filter.apply(&mut page, reader.order == Some(true))?;
+            }
             if reader.waiting.is_empty() {
                 reader.waiting = page.rows;
             } else {

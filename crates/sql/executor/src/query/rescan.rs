@@ -90,6 +90,7 @@ impl Execution<'_> {
             (self.context.settings().statement_memory_bytes / MEMORY_SHARE).min(u32::MAX as usize);
         let mut key = Vec::new();
         reader.filters.clear();
+        reader.entry_filter = None;
         reader.expect(usize::MAX, 1, self.transaction);
         while reader.advance(self.transaction).await? {
             while let Some(stored) = reader.take_ready() {

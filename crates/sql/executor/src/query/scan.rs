@@ -193,6 +193,15 @@ impl Execution<'_> {
         if let Some(statement) = self.repeated_statement() {
             Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
+        if !reader.ranges.is_empty() && self.rejects_every_row(scan) {
+            reader.ranges.clear();
+        }
+        // After a wait, rows are judged both as they were and as they are, which an entry cannot tell.
+        let is_first_look =
+            self.repeated_statement().is_none() && !self.is_testing_again() && !self.has_renewed_rows();
+        if !access.later_limits.is_empty() && is_first_look {
+            reader.entry_filter = Some(Box::pin(self.entry_filter(scan, access)).await);
+        }
         let may_be_long = reader.ranges.len() >= WIDE_RANGES
             || scan.layout.indexes[access.index].spread.common_home().is_some();
         if may_be_long && access.index == scan.access.index && reader.renewal.is_none() {
@@ -237,6 +246,14 @@ impl Execution<'_> {
             Box::pin(self.guess_at_first_rows(scan, access, &mut reader)).await?;
         }
         Ok(reader)
+    }
+
+    /// Whether a condition that reads no row is false, such as the `1 = 0` with which tools ask for a table's columns.
+    fn rejects_every_row(&self, scan: &Scan) -> bool {
+        scan.filter.iter().any(|conjunct| {
+            !(conjunct.reads(|_| true) || conjunct.waits() || conjunct.is_volatile())
+                && matches!(self.attempt(conjunct, Vec::new()), Ok(Ok(Value::Bool(false) | Value::Null)))
+        })
     }
 
     /// How the scan's rows are going to be locked, if it is worth asking for that while they are read.
@@ -383,7 +400,7 @@ pub(crate) trait Bounding {
     }
 }
 
-fn tighten(bound: &mut Bound<Value>, is_lower: bool, value: Value, strict: bool) {
+pub(super) fn tighten(bound: &mut Bound<Value>, is_lower: bool, value: Value, strict: bool) {
     let is_tighter = match &*bound {
         Bound::Unbounded => true,
         Bound::Included(known) | Bound::Excluded(known) if value == *known => strict,
@@ -422,7 +439,7 @@ impl Reader {
 
 /// The bounds as they follow a prefix, in the order of the keys. Any bound leaves out NULL, and an upper bound of
 /// NULL does only that.
-fn encode_bounds<'a>(
+pub(super) fn encode_bounds<'a>(
     lower: &Bound<Value>,
     upper: &Bound<Value>,
     order: Order,
@@ -450,7 +467,7 @@ fn encode_bounds<'a>(
     (lower.map(|span| &scratch[span]), upper.map(|span| &scratch[span]))
 }
 
-fn range_within(prefix: &Key, lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> KeyRange {
+pub(super) fn range_within(prefix: &Key, lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> KeyRange {
     let start = match lower {
         Bound::Included(column) => extended(prefix, column),
         Bound::Excluded(column) => extended(prefix, column).prefix_end(),

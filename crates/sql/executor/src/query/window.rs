@@ -11,7 +11,7 @@ use types::{Accumulator, Error, Result, Value, code};
 
 use super::memory::Spool;
 use super::sort::{compare_by, compare_values};
-use crate::Execution;
+use crate::{Cursor, Execution};
 
 struct Partition<'a> {
     window: &'a Window,
@@ -51,6 +51,9 @@ impl Execution<'_> {
             &windows[0].partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(),
             rows.slots,
         );
+        if windows.iter().all(Window::is_running_rank) {
+            return Box::pin(self.rank(windows, &keys, cursor, rows)).await;
+        }
         while cursor.next().await? {
             rows.push()?;
             let last = rows.len() - 1;
@@ -61,6 +64,41 @@ impl Execution<'_> {
             }
         }
         self.emit_partition(windows, &rows, rows.len()).await
+    }
+
+    /// Ranks need only the row before, so each row is given as soon as it has been read.
+    async fn rank(
+        &self,
+        windows: &[Window],
+        partition: &[SortKey],
+        mut cursor: Cursor<'_>,
+        mut rows: Spool<'_>,
+    ) -> Outcome<()> {
+        let order = SortKey::among(&windows[0].order, rows.slots);
+        let (mut number, mut rank, mut dense_rank) = (0i64, 0, 0);
+        while cursor.next().await? {
+            rows.push()?;
+            let last = rows.len() - 1;
+            let differs_in = |keys| compare_by(keys, rows.row(0), rows.row(last)).is_ne();
+            if differs_in(partition) {
+                (number, dense_rank) = (0, 0);
+            }
+            number += 1;
+            if number == 1 || differs_in(&order) {
+                (rank, dense_rank) = (number, dense_rank + 1);
+            }
+            rows.retain(&[last])?;
+            for window in windows {
+                let value = match window.function {
+                    WindowFunction::Rank => rank,
+                    WindowFunction::DenseRank => dense_rank,
+                    _ => number,
+                };
+                self.set(window.slot, value.into());
+            }
+            self.emit().await;
+        }
+        Ok(())
     }
 
     async fn emit_partition(&self, windows: &[Window], rows: &Spool<'_>, length: usize) -> Outcome<()> {

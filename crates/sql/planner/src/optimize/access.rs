@@ -2,13 +2,19 @@
 //!
 //! Invariant: the ranges hold every row that passes the filter. They may hold more.
 
-use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, rivals, thinned};
+use types::Collation;
+
+use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, implied, rivals, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::implication::follows;
 use crate::plan::{Access, IndexLayout, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
 
 /// What it costs, in rows, to ask every bucket.
 const ALL_BUCKETS: f64 = 256.0;
+
+/// The cost of an index that is narrowed only by a bare boolean or by `IS NOT NULL`. Such a condition is as often true of
+/// nearly all rows as of a few, so the rules never choose the index. It is only [tried](super::rivals).
+pub const DOUBTFUL: f64 = f64::INFINITY;
 
 pub struct Choice {
     pub access: Access,
@@ -135,7 +141,9 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     let unique = scan.layout.table.indexes[index].is_unique();
     let rows_in =
         |ranges: &[KeyBounds]| ranges.iter().map(|range| guess_rows(range, keys.len(), unique)).sum::<f64>();
-    let plain: Vec<&Expr> = conjuncts.iter().filter(|conjunct| conjunct.op != Op::Or).collect();
+    let pairs = || conjuncts.iter().flat_map(|conjunct| keys.iter().map(move |key| (conjunct, key)));
+    let truths = Vec::from_iter(pairs().filter_map(|(conjunct, key)| implied::truth(conjunct, key)));
+    let plain = Vec::from_iter(conjuncts.iter().filter(|conjunct| conjunct.op != Op::Or).chain(&truths));
     let mut ranges = vec![bounds(scan, layout, &keys, &plain)];
     for choice in conjuncts.iter().filter(|conjunct| conjunct.op == Op::Or) {
         let range = |alternative: &Expr| {
@@ -163,23 +171,66 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     // An index was given included columns so that its rows need not be fetched.
     let cost = if scan.layout.table.indexes[index].stored_columns().is_empty() { cost } else { 0.995 * cost };
     ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty() || range.pattern.is_some());
-    let access = Access { index, ranges, ordered: direction.is_some(), reverse: direction == Some(true) };
-    Choice { access, rows: rows.max(1.0), cost }
+    let later_limits =
+        if index == 0 { Vec::new() } else { later_limits(scan, layout, &keys, &ranges, &plain) };
+    let (ordered, reverse) = (direction.is_some(), direction == Some(true));
+    let access = Access { index, ranges, later_limits, ordered, reverse };
+    let is_weakly_narrowed = match narrowed_keys(&access) {
+        0 => keys[0].as_slot().is_some() && conjuncts.iter().any(|it| implied::is_present(it, &keys[0])),
+        1 => truths.iter().any(|truth| truth.arguments[0].is_same(&keys[0])),
+        _ => false,
+    };
+    let is_doubtful = is_weakly_narrowed && index != 0 && !stops_early && layout.predicate.is_empty();
+    Choice { access, rows: rows.max(1.0), cost: if is_doubtful { DOUBTFUL } else { cost } }
+}
+
+/// Whether it is the same for all rows of the scan.
+fn is_known(scan: &Scan, value: &Expr) -> bool {
+    !value.reads(|slot| scan.slots().contains(&slot)) && !value.is_volatile()
+}
+
+/// The known values that `key`, or its sort key under a collation, is compared with.
+fn comparisons(
+    scan: &Scan,
+    key: &Expr,
+    collation: Option<Collation>,
+    conjuncts: &[&Expr],
+) -> Vec<(Comparison, Expr)> {
+    let implied = Vec::from_iter(conjuncts.iter().flat_map(|conjunct| implied::comparisons(conjunct, key)));
+    let all = conjuncts.iter().copied().chain(&implied);
+    let tests = all.filter_map(|it| it.as_comparison(|side| side.is_sort_key_of(key, collation)));
+    let usable =
+        tests.filter(|(_, comparison, value)| *comparison != Comparison::NotEqual && is_known(scan, value));
+    usable.map(|(_, comparison, value)| (comparison, value.clone())).collect()
+}
+
+/// See [`Access::later_limits`].
+fn later_limits(
+    scan: &Scan,
+    index: &IndexLayout,
+    keys: &[Expr],
+    ranges: &[KeyBounds],
+    conjuncts: &[&Expr],
+) -> Vec<(usize, Comparison, Expr)> {
+    let first = 1 + ranges.iter().map(|range| range.prefix.len()).min().unwrap_or(0);
+    let mut limits = Vec::new();
+    // Where a key ends is known only by decoding it, which cannot be done for a record.
+    let readable = keys.iter().take_while(|key| !key.ty.element_or_self().is_record()).count();
+    for place in (first..readable).filter(|&place| index.collation(place).is_none()) {
+        let tests =
+            comparisons(scan, &keys[place], None, conjuncts).into_iter().filter(|test| !test.1.waits());
+        limits.extend(tests.map(|(comparison, value)| (place, comparison, value)));
+    }
+    limits
 }
 
 fn bounds(scan: &Scan, index: &IndexLayout, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
-    let is_known = |value: &Expr| !value.reads(|slot| scan.slots().contains(&slot)) && !value.is_volatile();
+    let is_known = |value: &Expr| is_known(scan, value);
     let mut bounds = KeyBounds::default();
     for (place, key) in keys.iter().enumerate() {
-        let comparisons = |collation| {
-            let all = conjuncts
-                .iter()
-                .filter_map(move |it| it.as_comparison(|side| side.is_sort_key_of(key, collation)));
-            all.filter(|(_, _, value)| is_known(value))
-        };
-        let equal = comparisons(None)
-            .find(|test| test.1 == Comparison::Equal)
-            .map(|test| KeyValues::One(test.2.clone()));
+        let comparisons = |collation| comparisons(scan, key, collation, conjuncts);
+        let equal = comparisons(None).into_iter().find(|test| test.0 == Comparison::Equal);
+        let equal = equal.map(|test| KeyValues::One(test.1));
         let listed = |conjunct: &&Expr| match (&conjunct.op, &conjunct.arguments[..]) {
             (Op::Quantified { test, all: false, .. }, [value, array])
                 if **test == Op::Compare(Comparison::Equal)
@@ -200,8 +251,7 @@ fn bounds(scan: &Scan, index: &IndexLayout, keys: &[Expr], conjuncts: &[&Expr]) 
         };
         let Some(values) = equal.or_else(|| conjuncts.iter().find_map(listed)) else {
             // The limits of a collated column are sort keys already.
-            let limits = comparisons(index.collation(place)).filter(|test| test.1 != Comparison::NotEqual);
-            bounds.limits = limits.map(|(_, comparison, value)| (comparison, value.clone())).collect();
+            bounds.limits = comparisons(index.collation(place));
             bounds.pattern = conjuncts
                 .iter()
                 .find_map(|conjunct| pattern_for(key, conjunct))
@@ -214,10 +264,13 @@ fn bounds(scan: &Scan, index: &IndexLayout, keys: &[Expr], conjuncts: &[&Expr]) 
     bounds
 }
 
-/// The pattern in `key LIKE pattern`, unless it is known to start with a wildcard.
+/// The pattern in `key LIKE pattern`, unless it is known to start with a wildcard. Only what comes before the first wildcard
+/// narrows the scan, so the prefix of `starts_with` may stand for a pattern.
 fn pattern_for<'a>(key: &Expr, conjunct: &'a Expr) -> Option<&'a Expr> {
     let (Op::Call(like), [value, pattern]) = (&conjunct.op, &conjunct.arguments[..]) else { return None };
-    let is_like = like.name == "~~" && value.ty == types::Type::TEXT && value.is_same(key);
+    let is_like = matches!(like.name, "~~" | "^@" | "starts_with")
+        && value.ty == types::Type::TEXT
+        && value.is_same(key);
     let is_open =
         || matches!(pattern.as_constant(), Some(types::Value::Text(text)) if text.starts_with(['%', '_']));
     (is_like && !is_open()).then_some(pattern)

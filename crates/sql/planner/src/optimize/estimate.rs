@@ -21,6 +21,8 @@ const BUCKETS: f64 = 256.0;
 
 /// The share of rows that pass a condition of which nothing is known.
 const UNKNOWN_SHARE: f64 = 1.0 / 3.0;
+/// The share of rows between two limits of which nothing is known. Whoever names both ends as a rule wants a short stretch.
+const UNKNOWN_RANGE_SHARE: f64 = 1.0 / 200.0;
 /// How long a list is taken to be when it comes from a parameter or a subquery.
 const UNKNOWN_LIST: f64 = 100.0;
 
@@ -77,7 +79,10 @@ pub(super) fn rows<'a>(
             && !conjunct.reads(|slot| !scan.slots().contains(&slot))
     };
     let (tried, untried): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(can_be_tried);
-    let guess = |conjuncts: &[&Expr]| conjuncts.iter().map(|conjunct| share(scan, conjunct)).product::<f64>();
+    let guess = |conjuncts: &[&Expr]| {
+        let apart = conjuncts.iter().map(|conjunct| share(scan, conjunct)).product::<f64>();
+        apart * (UNKNOWN_RANGE_SHARE / UNKNOWN_SHARE.powi(2)).powi(count_ranges(scan, conjuncts) as i32)
+    };
     let sampled = statistics.sample.len() as f64;
     let tried_share = match count_matches(scan, statistics, &tried) {
         // All that the sample then shows is that they are rare.
@@ -85,6 +90,20 @@ pub(super) fn rows<'a>(
         matches => matches as f64 / sampled,
     };
     statistics.rows * tried_share * guess(&untried)
+}
+
+/// How many of the table's columns have both a lower and an upper limit among `conjuncts`.
+fn count_ranges(scan: &Scan, conjuncts: &[&Expr]) -> usize {
+    let (is_own, mut lower, mut upper) = (|slot| scan.slots().contains(&slot), Slots::new(), Slots::new());
+    for (subject, comparison, value) in
+        conjuncts.iter().filter_map(|it| it.as_comparison(|side| side.reads(is_own)))
+    {
+        if comparison.orders() && !value.reads(is_own) {
+            let is_upper = matches!(comparison, Comparison::Less | Comparison::LessOrEqual);
+            subject.add_slots_to(if is_upper { &mut upper } else { &mut lower });
+        }
+    }
+    lower.intersection(&upper).count()
 }
 
 /// A row on which a condition fails with an error does not match.

@@ -1,9 +1,10 @@
 //! Picks a method for each join. Without statistics it also orders them, greedily, from the input that is
 //! pinned down best.
 
-use super::{Optimized, Wish, access, estimate, optimize, order, semi_join, thinned};
+use super::outer_join::{self, rejects_nulls};
+use super::{Optimized, Wish, access, estimate, optimize, order, rivals, semi_join, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
-use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Scan, Slots};
+use crate::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Slots};
 
 /// For so few left rows, a round trip each is better than reading all of a table that may be large.
 const FEW_ROWS: f64 = 100.0;
@@ -12,17 +13,17 @@ pub(super) const LARGEST_TRIAL: usize = 12;
 
 pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
+    outer_join::reduce(&mut plan, &conjuncts);
     let right_slots = plan.inputs[1].written();
     let Node::Join(join) = &mut plan.node else { unreachable!("the caller has matched a join") };
-    if join.kind == JoinKind::Left && conjuncts.iter().any(|conjunct| rejects_nulls(conjunct, &right_slots)) {
-        join.kind = JoinKind::Inner;
-    }
     let (kind, condition, judges_once) = (join.kind, join.condition.clone(), join.judges_once);
     let exists = join.subquery.filter(|_| kind == JoinKind::Semi);
     if kind == JoinKind::Inner {
         let mut inputs = Vec::new();
         flatten(plan, &mut inputs, &mut conjuncts);
-        return order_inputs(inputs, conjuncts, wish).filter(volatile);
+        let last = open_outer_joins(&mut inputs, &mut conjuncts);
+        let join_last = |left, (right, condition)| attach(JoinKind::Left, left, right, condition, wish);
+        return last.into_iter().rfold(order_inputs(inputs, conjuncts, wish), join_last).filter(volatile);
     }
     let (mut right, mut left) = (plan.inputs.remove(1), plan.inputs.remove(0));
     if kind == JoinKind::Full {
@@ -59,11 +60,6 @@ pub(super) fn reads(expr: &Expr, slots: &Slots) -> bool {
     expr.reads(|slot| slots.contains(&slot))
 }
 
-/// Whether it fails every row in which all of `slots` are NULL.
-fn rejects_nulls(conjunct: &Expr, slots: &Slots) -> bool {
-    conjunct.as_comparison(|side| side.as_slot().is_some_and(|slot| slots.contains(&slot))).is_some()
-}
-
 pub(super) struct Input {
     pub plan: Plan,
     pub writes: Slots,
@@ -78,6 +74,33 @@ fn flatten(mut plan: Plan, inputs: &mut Vec<Input>, conjuncts: &mut Vec<Expr>) {
         _ => return inputs.push(Input { writes: plan.written(), needs: plan.free(&[]), plan }),
     }
     plan.inputs.into_iter().for_each(|input| flatten(input, inputs, conjuncts));
+}
+
+/// Replaces outer joins among the `inputs` of an inner join with their own inputs, where it can. Returns the right side and
+/// the condition of each left join that is then still to be made, the last first.
+fn open_outer_joins(inputs: &mut Vec<Input>, conjuncts: &mut Vec<Expr>) -> Vec<(Plan, Vec<Expr>)> {
+    let (mut last, mut place) = (Vec::new(), 0);
+    while place < inputs.len() && !conjuncts.iter().any(Expr::is_volatile) {
+        let needed = Slots::from_iter(inputs.iter().flat_map(|input| &input.needs).copied());
+        let plan = &mut inputs[place].plan;
+        outer_join::reduce(plan, conjuncts);
+        let comes_last = outer_join::may_come_last(plan, conjuncts, &needed);
+        let opened = match &mut plan.node {
+            Node::Join(Join { kind: JoinKind::Inner, .. }) => std::mem::take(plan),
+            Node::Join(join) if comes_last => {
+                last.push((plan.inputs.remove(1), std::mem::take(&mut join.condition)));
+                plan.inputs.remove(0)
+            }
+            _ => {
+                place += 1;
+                continue;
+            }
+        };
+        let mut parts = Vec::new();
+        flatten(opened, &mut parts, conjuncts);
+        inputs.splice(place..=place, parts);
+    }
+    last
 }
 
 fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
@@ -220,6 +243,17 @@ pub(super) fn attach(
         condition.append(own);
         right = right.inputs.remove(0);
     }
+    if let Node::Scan(scan) = &right.node
+        && matches!(kind, JoinKind::Inner | JoinKind::Left)
+        && !left.ordered
+        && has_one_row_at_most(&left.plan)
+        && access::stops_early(scan, &condition, wish)
+    {
+        // The partners of one row are all of the join's rows, so their order is the join's.
+        let right = optimize(right, condition, wish);
+        left.ordered = right.ordered;
+        return combine(Join::new(kind, Vec::new(), JoinMethod::Loop), left, right);
+    }
     let (left_slots, anything) = (left.plan.written(), Wish::default());
     let (correlated, local): (Vec<_>, Vec<_>) = condition
         .iter()
@@ -247,7 +281,9 @@ pub(super) fn attach(
                         reached * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0)
                     }),
             };
-            pays.then_some(JoinMethod::Lookup)
+            // A lookup join reads one index, so an OR that needs several takes a loop.
+            let unites = || left.rows <= FEW_ROWS && rivals::has_union(scan, &correlated);
+            pays.then_some(JoinMethod::Lookup).or_else(|| unites().then_some(JoinMethod::Loop))
         }
         _ => {
             let is_lateral = !right.free(&[]).is_disjoint(&left_slots);
@@ -260,6 +296,21 @@ pub(super) fn attach(
         return hash(kind, left, optimize(right, local, &anything), correlated);
     };
     combine(Join::new(kind, Vec::new(), method), left, optimize(right, condition, &anything))
+}
+
+/// True only if unique keys ensure that.
+fn has_one_row_at_most(plan: &Plan) -> bool {
+    match &plan.node {
+        Node::Scan(scan) => {
+            let ([range], index) = (&scan.access.ranges[..], scan.access.index) else { return false };
+            scan.layout.table.indexes[index].is_unique()
+                && range.prefix.len() == scan.layout.indexes[index].keys.len()
+                && range.prefix.iter().all(|values| matches!(values, KeyValues::One(_)))
+        }
+        Node::Join(join) => join.kind != JoinKind::Full && plan.inputs.iter().all(has_one_row_at_most),
+        Node::Filter(_) | Node::Project(_) => has_one_row_at_most(&plan.inputs[0]),
+        _ => false,
+    }
 }
 
 /// The accesses to a table whose keys come from the left row.

@@ -42,6 +42,8 @@ pub(super) fn optimize_partitions(
             |all: &[Expr]| all.iter().map(|it| it.moved(|slot| own_slot(&node, leaf, slot))).collect();
         if let Node::Scan(scan) = &mut input.node {
             (scan.policy, scan.hides_rows) = (moved(&policy), hides_rows);
+            // A leaf has to stay a bare scan.
+            scan.may_join_sets = false;
         }
         let order =
             wish.order.iter().map(|key| SortKey { slot: own_slot(&node, leaf, key.slot), ..*key }).collect();

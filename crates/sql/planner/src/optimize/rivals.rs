@@ -24,9 +24,10 @@ struct Candidate {
 impl Candidate {
     fn new(scan: &Scan, Choice { access, cost, .. }: Choice, unless: &[Expr]) -> Candidate {
         let (index, mut narrowed) = (&scan.layout.indexes[access.index], Slots::new());
-        let keys = &index.keys[..access::narrowed_keys(&access)];
+        let is_doubtful = cost == access::DOUBTFUL;
+        let keys = &index.keys[..access::narrowed_keys(&access).max(is_doubtful.into())];
         keys.iter().chain(&index.predicate).for_each(|part| part.add_slots_to(&mut narrowed));
-        Candidate { path: Path { parts: vec![access], unless: unless.to_vec() }, cost, narrowed }
+        Candidate { path: Path { parts: vec![access], unless: unless.to_vec(), is_doubtful }, cost, narrowed }
     }
 
     fn narrows(&self) -> bool {
@@ -60,6 +61,10 @@ pub(super) fn of(scan: &Scan, conjuncts: &[Expr], wish: &Wish, chosen: &mut Acce
     let stops_early =
         |it: &Candidate| wish.limit.is_some() && (it.path.is_ordered() || wish.order.is_empty());
     all.retain(|it| it.narrows() || stops_early(it));
+    if all.iter().any(|it| it.narrows() && !it.path.is_doubtful) {
+        // A scan without rivals is cheaper, and another index is likely to do.
+        all.retain(|it| !it.path.is_doubtful);
+    }
     all.sort_by(|left, right| left.cost.total_cmp(&right.cost));
     let mut kept = Vec::<Candidate>::new();
     for candidate in all {
@@ -69,7 +74,7 @@ pub(super) fn of(scan: &Scan, conjuncts: &[Expr], wish: &Wish, chosen: &mut Acce
     }
     let mut paths = Vec::from_iter(kept.into_iter().map(|it| it.path));
     let is_plain = |path: &Path| path.parts.len() == 1 && path.unless.is_empty();
-    if paths.len() <= 1 && paths.iter().all(is_plain) {
+    if paths.len() <= 1 && paths.iter().all(|path| is_plain(path) && !path.is_doubtful) {
         return None;
     }
     let in_order = paths.iter().find(|path| is_plain(path) && path.is_ordered());
@@ -118,7 +123,11 @@ fn union(scan: &Scan, or: &Expr, conjuncts: &[Expr]) -> Option<Candidate> {
             None => parts.push(access),
         }
     }
-    (parts.len() > 1).then(|| Candidate { path: Path { parts, unless }, cost, narrowed: Slots::new() })
+    (parts.len() > 1).then(|| Candidate {
+        path: Path { parts, unless, is_doubtful: false },
+        cost,
+        narrowed: Slots::new(),
+    })
 }
 
 fn is_switch(scan: &Scan, test: &Expr) -> bool {

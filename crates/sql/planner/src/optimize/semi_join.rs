@@ -1,13 +1,19 @@
 //! Lets an EXISTS that few rows satisfy lead to the outer rows, where it would otherwise be tried on each of them.
+//! Conversely, an IN with many inner rows is tried on each of a few outer rows.
 
-use super::{Wish, access, estimate, join};
+use super::{Optimized, Wish, access, estimate, join};
 use crate::plan::expression::{Comparison, Expr, Op, Subquery, SubqueryKind};
-use crate::plan::{Node, Plan};
+use crate::plan::{JoinKind, Node, Plan, Scan};
 
 /// The most inner rows, by the statistics, whose keys are looked up in the outer table.
 const MOST_KEYS: f64 = 2000.0;
 /// Up to this many by the rules, some index narrows them, and it is worth asking the statistics.
 const NARROWED_ROWS: f64 = 500.0;
+
+/// About how many rows a LIMIT lets through.
+const PAGE_ROWS: f64 = 100.0;
+/// To look up one outer row costs about as much as to gather this many inner ones.
+const ROWS_PER_LOOKUP: f64 = 8.0;
 
 /// `outer key IN (SELECT inner key …)`, which every row of the semi-join satisfies, if that may serve an index of `left`.
 /// `conjuncts` are the other conditions on `left`, and `id` is free for the subquery.
@@ -45,4 +51,74 @@ pub(super) fn sought_keys(left: &mut Plan, conjuncts: &[Expr], right: &Plan, id:
     let set = Subquery { id, kind: SubqueryKind::Set, plan, output, volatile: false, keeps_answer: false };
     let is_any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };
     Some(Expr::test(is_any, vec![outer_key.clone(), Expr::new(Op::Subquery(Box::new(set)), Vec::new(), ty)]))
+}
+
+/// Optimizes a scan. One `IN (SELECT …)` among its conditions becomes a semi-join, if that reads far fewer rows.
+pub(super) fn scan_with_sets(mut scan: Box<Scan>, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    // What a join looks up has to stay a bare scan.
+    let is_own = |it: &Expr| !it.reads(|slot| !scan.slots().contains(&slot)) && !it.is_volatile();
+    if scan.may_join_sets && conjuncts.iter().any(Expr::waits) && conjuncts.iter().all(is_own) {
+        for place in 0..conjuncts.len() {
+            let Some(set) = Set::of(&conjuncts[place]) else { continue };
+            let conjunct = conjuncts.remove(place);
+            if set.is_better_looked_up(&mut scan, &conjuncts, wish) {
+                let left = scan_with_sets(scan, conjuncts, wish);
+                return join::attach(JoinKind::Semi, left, set.table.filter(set.local), vec![set.link], wish);
+            }
+            conjuncts.insert(place, conjunct);
+        }
+    }
+    access::scan(*scan, conjuncts, wish)
+}
+
+/// The subquery of an IN, which reads one table by a column that leads an index.
+struct Set {
+    table: Plan,
+    local: Vec<Expr>,
+    /// That its column equals the outer value.
+    link: Expr,
+}
+
+impl Set {
+    fn of(conjunct: &Expr) -> Option<Set> {
+        let value = conjunct.sought_in_subquery().filter(|value| value.reads(|_| true) && !value.waits())?;
+        let (Op::Quantified { test, .. }, Op::Subquery(set)) = (&conjunct.op, &conjunct.arguments[1].op)
+        else {
+            return None;
+        };
+        let (mut table, mut local) = (&set.plan, Vec::new());
+        while let Node::Filter(conjuncts) = &table.node {
+            local.extend_from_slice(conjuncts);
+            table = &table.inputs[0];
+        }
+        let Node::Scan(scan) = &table.node else { return None };
+        let column = set.output.as_slot()?.checked_sub(scan.first)?;
+        let is_indexed = scan.layout.indexes.iter().any(|index| index.keys[0].as_slot() == Some(column));
+        (is_indexed && !set.volatile && matches!(**test, Op::Compare(_))).then(|| Set {
+            table: table.clone(),
+            local,
+            link: Expr::test(Op::Compare(Comparison::Equal), vec![set.output.clone(), value.clone()]),
+        })
+    }
+
+    /// For an `outer` scan with these other `conjuncts`. Asks for statistics if they could show that it is.
+    fn is_better_looked_up(&self, outer: &mut Scan, conjuncts: &[Expr], wish: &Wish) -> bool {
+        let Node::Scan(inner) = &self.table.node else { return false };
+        let (own, chosen) =
+            (access::choose(inner, &self.local, &Wish::default()), access::choose(outer, conjuncts, wish));
+        if access::is_settled(inner, &own.access) {
+            return false;
+        } else if chosen.rows <= 1.0 && access::is_settled(outer, &chosen.access) {
+            return true;
+        }
+        let stops_early = wish.limit.is_some() && (wish.order.is_empty() || chosen.access.ordered);
+        let (Some(of_outer), Some(of_inner)) = (&outer.statistics, &inner.statistics) else {
+            outer.wants_statistics |= stops_early || !chosen.access.ranges.is_empty();
+            return false;
+        };
+        let (keys, rows) =
+            (estimate::rows(inner, of_inner, &self.local), estimate::rows(outer, of_outer, conjuncts));
+        let reached = if stops_early { rows.min(PAGE_ROWS * (of_outer.rows / keys).max(1.0)) } else { rows };
+        keys > NARROWED_ROWS.max(ROWS_PER_LOOKUP * reached)
+    }
 }

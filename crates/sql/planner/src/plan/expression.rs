@@ -30,6 +30,11 @@ pub enum Op {
     Slot(Slot),
     Call(Rc<Function>),
     Cast(Rc<Cast>),
+    /// See [`Cast::bound_on_input`]. Only the optimizer makes these, for the bounds of a scan.
+    BoundOnInput {
+        cast: Rc<Cast>,
+        is_upper: bool,
+    },
     /// Of two values that have one representation.
     Compare(Comparison),
     /// Of two records, field by field, where a NULL field may make the answer NULL.
@@ -270,6 +275,18 @@ impl Comparison {
         }
     }
 
+    /// The comparison that is true wherever this is false.
+    pub(crate) fn negated(self) -> Comparison {
+        match self {
+            Comparison::Equal => Comparison::NotEqual,
+            Comparison::NotEqual => Comparison::Equal,
+            Comparison::Less => Comparison::GreaterOrEqual,
+            Comparison::LessOrEqual => Comparison::Greater,
+            Comparison::Greater => Comparison::LessOrEqual,
+            Comparison::GreaterOrEqual => Comparison::Less,
+        }
+    }
+
     /// Whether it asks which value comes first, and not only whether they are equal.
     pub(crate) fn orders(self) -> bool {
         !matches!(self, Comparison::Equal | Comparison::NotEqual)
@@ -462,7 +479,7 @@ impl Op {
     pub fn volatility(&self) -> Volatility {
         match self {
             Op::Call(function) => function.volatility,
-            Op::Cast(cast) => cast.volatility(),
+            Op::Cast(cast) | Op::BoundOnInput { cast, .. } => cast.volatility(),
             Op::Quantified { test, .. } => test.volatility(),
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Op::Subquery(_) | Op::Parameter(_) => Volatility::Stable,

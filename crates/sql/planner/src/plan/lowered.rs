@@ -223,7 +223,7 @@ pub(crate) fn is_by_key(scan: &Scan) -> bool {
 fn is_short(scan: &Scan) -> bool {
     let Scan {
         filter,
-        access: Access { ranges, index: _, ordered: _, reverse: _ },
+        access: Access { ranges, index: _, later_limits: _, ordered: _, reverse: _ },
         limit,
         reading: _,
         pushed,
@@ -241,6 +241,7 @@ fn is_short(scan: &Scan) -> bool {
         policy: _,
         hides_rows: _,
         wants_statistics: _,
+        may_join_sets: _,
     } = scan
     else {
         return false;

@@ -28,11 +28,13 @@ pub struct Path {
     pub parts: Vec<Access>,
     /// The path is closed if one of these is true, as when an optional filter is switched off. They read no column.
     pub unless: Vec<Expr>,
+    /// It may well lead to most of the table, so it is taken only if it is seen to end soon.
+    pub is_doubtful: bool,
 }
 
 impl Rivals {
     pub(crate) fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
-        self.paths.iter_mut().flat_map(|Path { parts, unless }| {
+        self.paths.iter_mut().flat_map(|Path { parts, unless, .. }| {
             parts.iter_mut().flat_map(|part| &mut part.ranges).flat_map(KeyBounds::expressions).chain(unless)
         })
     }

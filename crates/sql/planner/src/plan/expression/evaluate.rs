@@ -145,6 +145,10 @@ impl<'e> Evaluator<'_, 'e> {
             Op::Subquery(_) | Op::Effect(_) | Op::Routine(_) => return self.noted(expr),
             Op::Call(function) => function.call(&self.values(arguments)?, self.environment)?,
             Op::Cast(cast) => cast.apply(self.value(&arguments[0])?, self.environment)?,
+            Op::BoundOnInput { cast, is_upper } => {
+                let bound = |result: &Value| cast.bound_on_input(result.int(), *is_upper, self.environment);
+                self.value(&arguments[0])?.non_null().map(bound).into()
+            }
             Op::Compare(comparison) => {
                 let (left, right) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
                 require_alike(&expr.arguments[0], &left, &right)?;
