@@ -102,7 +102,9 @@ fn each_machine_has_a_key_of_its_own_which_can_be_renewed_and_revoked() {
     }
     assert!(!keys.join("machines/c").exists());
 
-    let cluster = Cluster::up(&data, &format!("--credentials {}", keys.join("machines/a").display()));
+    let installed = directory.path().join("installed");
+    Command::new("cp").arg("-r").arg(keys.join("machines/a")).arg(&installed).succeeds();
+    let cluster = Cluster::up(&data, &format!("--credentials {}", installed.display()));
     let address = cluster.processes()[0]["address"].as_str().unwrap().to_owned();
     let is_let_in = |holder: &Path| {
         let mut curl = Command::new("curl");
@@ -115,6 +117,8 @@ fn each_machine_has_a_key_of_its_own_which_can_be_renewed_and_revoked() {
 
     // Nor does anyone talk to a node that answers with a revoked key.
     certificates("--renew a").succeeds();
+    cluster.command("verify").succeeds();
+    fs::copy(keys.join("revoked.pem"), installed.join("revoked.pem")).unwrap();
     cluster.command("verify").fails_with("none of it can be reached");
 }
 
