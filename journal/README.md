@@ -99,6 +99,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Row security](row-security.md): a policy is part of the scan
 - [Partitions](partitions.md): each is an ordinary table
 - [COMMIT in procedures](commit-in-procedures.md): the call is suspended, and resumed as a new statement
+- [Exclusion constraints](exclusion-constraints.md): a booking reads its two neighbours
 - [Temporary tables](temporary-tables.md): ordinary tables, in a schema that is held by a lease
 - [Ranges as records](ranges-as-records.md): a new type with no new kind of value, and what PostgreSQL's own scripts say of us
 - [What a value forgets](what-a-value-forgets.md): the wrong answers among those, which had one cause, and the differences that remain

@@ -160,7 +160,9 @@ impl<'a> Load<'a> {
             && held.old_rows.is_none()
             && !held.room.has_few_rows()
         {
-            provisions = Box::pin(self.provide_for(&held.stage, &held.room)).await?;
+            if !self.layout.table.has_exclusions() {
+                provisions = Box::pin(self.provide_for(&held.stage, &held.room)).await?;
+            }
             if provisions.is_none() {
                 self.is_read_whole = true;
                 Box::pin(self.stop_holding_back()).await?;

@@ -3,6 +3,7 @@
 //! The names of these types' fields and variants are [stored](crate::format), and so are permanent. So are their defaults.
 
 mod adapters;
+mod exclusion;
 mod index_encoding;
 mod options;
 mod partition;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use types::{Collation, Type};
 
 use self::adapters::*;
+pub use self::exclusion::{Deferral, Exclusion};
 pub use self::index_encoding::*;
 pub use self::options::*;
 pub use self::partition::*;
@@ -240,6 +242,9 @@ pub struct Index {
     pub comment: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub options: Options,
+    /// If present, its entries are like those of a plain index, whatever its kind.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub exclusion: Option<Box<Exclusion>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -249,6 +254,7 @@ pub enum IndexKind {
     UniqueConstraint,
     PrimaryKey,
     RowId,
+    Exclusion,
 }
 
 /// The access method that an index was declared with. [`IndexEncoding`] says how it is stored.
@@ -259,7 +265,7 @@ pub enum IndexMethod {
     Hash,
     Brin,
     Gin,
-    /// Only for `tsvector` and trigrams.
+    /// Only for `tsvector`, trigrams and exclusion constraints.
     Gist,
 }
 
@@ -554,7 +560,8 @@ impl Table {
     pub fn constraint_names(&self) -> impl Iterator<Item = &String> {
         let indexes = self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &index.name);
         let checks = self.own_checks().map(|check| &check.name);
-        indexes.chain(checks).chain(self.foreign_keys.iter().map(|key| &key.name))
+        let triggers = self.triggers.iter().filter(|it| it.constraint.is_some()).map(|it| &it.name);
+        indexes.chain(checks).chain(self.foreign_keys.iter().map(|key| &key.name)).chain(triggers)
     }
 
     /// Its checks, but for those of its columns' domains.
@@ -598,12 +605,13 @@ impl ForeignKey {
 }
 
 impl Index {
+    /// Whether it is so at every moment, and its entries' keys see to that.
     pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain
+        self.kind != IndexKind::Plain && self.exclusion.is_none()
     }
 
     pub fn is_constraint(&self) -> bool {
-        matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey)
+        matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey | IndexKind::Exclusion)
     }
 
     /// Its key columns, if none is an expression.

@@ -9,7 +9,8 @@ use types::{Category, Error, Result, Type, code};
 use crate::{Catalog, Column, Index, IndexMethod, Object, Oid};
 
 /// The classes from each of these oids on exist only where that extension is installed.
-const EXTENSIONS: [(Oid, &str); 3] = [(12_900, "btree_gin"), (12_960, "citext"), (12_970, "pg_trgm")];
+const EXTENSIONS: [(Oid, &str); 4] =
+    [(12_850, "btree_gist"), (12_900, "btree_gin"), (12_960, "citext"), (12_970, "pg_trgm")];
 
 pub struct OperatorClass {
     pub method: IndexMethod,

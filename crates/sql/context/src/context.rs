@@ -1,6 +1,7 @@
 //! The part of a session that a running statement can see and change.
 
 mod activity;
+mod deferral;
 mod exports;
 mod packed_keys;
 mod plan_cache_key;
@@ -21,6 +22,7 @@ use transaction::{Isolation, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
+pub use self::deferral::{DeferredFiring, Firings};
 pub use self::exports::{Exporter, Exports};
 pub use self::packed_keys::PackedKeys;
 pub use self::plan_cache_key::PlanCacheKey;
@@ -189,7 +191,7 @@ pub enum Side {
     Parent,
 }
 
-/// Values of a foreign key whose check has been put off until commit.
+/// A check that has been put off until commit: of values of a foreign key, of rows by their primary keys, or by a trigger.
 #[derive(Clone)]
 pub struct Obligation {
     pub constraint: Oid,
@@ -199,6 +201,7 @@ pub struct Obligation {
     pub turns: Vec<Turn>,
     /// Further `keys`, of which a load may have millions.
     pub packed: Option<Rc<PackedKeys>>,
+    pub firings: Option<Firings>,
 }
 
 /// How many obligations there were before a table's changes, and the place of a row among those.
@@ -447,9 +450,7 @@ impl Context {
     }
 
     pub fn is_deferred(&self, key: &ForeignKey) -> bool {
-        let modes = &self.state.borrow().constraint_modes;
-        let said = modes.iter().rfind(|(constraint, _)| constraint.is_none_or(|oid| oid == key.oid));
-        key.deferrable && said.map_or(key.initially_deferred, |mode| mode.1)
+        self.defers(key.oid, key.deferral())
     }
 
     pub fn notice(&self, message: String) {

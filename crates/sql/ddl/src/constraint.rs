@@ -25,7 +25,12 @@ use super::text::draft;
 const LOOK_AT_BUILD_EVERY: Duration = Duration::from_millis(100);
 const WAIT_FOR_ABANDONED_BUILD: Duration = Duration::from_secs(2);
 
-fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
+pub(super) fn index_method(name: &str) -> Result<IndexMethod> {
+    let method = IndexMethod::ALL.iter().find(|method| method.1 == name);
+    Ok(method.ok_or_else(|| Error::unsupported(format_args!("an index using {name}")))?.0)
+}
+
+pub(super) fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
     strings(names)?.into_iter().map(|name| table.place_of(name)).collect()
 }
 
@@ -66,10 +71,7 @@ pub async fn await_namesake(context: &Context, create: &ast::IndexStmt) -> Outco
 impl Editor<'_> {
     pub(super) fn create_index(&mut self, create: &ast::IndexStmt) -> Result<&'static str> {
         refuse([(!create.table_space.is_empty(), "a tablespace")])?;
-        let method = IndexMethod::ALL.iter().find(|method| method.1 == create.access_method);
-        let method = method
-            .ok_or_else(|| Error::unsupported(format_args!("an index using {}", create.access_method)))?
-            .0;
+        let method = index_method(&create.access_method)?;
         refuse([(create.unique && method != IndexMethod::Btree, "a unique index other than a B-tree")])?;
         let options = with_parameters(&create.options, Some(method))?;
         let mut table = self.own_stored_relation(required(&create.relation)?)?;
@@ -81,7 +83,7 @@ impl Editor<'_> {
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {
             let element = unpack!(element, IndexElem)?;
-            keys.push(index_key(self, &table, method, element)?);
+            keys.push(index_key(self, &table, method, element, false)?);
             labels.push(element.expr.as_deref().map_or(&*element.name, expression_label));
         }
         let included = create
@@ -125,7 +127,9 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn add_index(&mut self, table: &mut Table, index: Index) {
+    pub(super) fn add_index(&mut self, table: &mut Table, index: Index) {
+        // Writers could not judge their rows by an index that is half filled.
+        self.online &= index.exclusion.is_none();
         self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         table.indexes.push(Index { ready: !self.online, encoding: index.best_encoding(table), ..index });
     }
@@ -141,8 +145,8 @@ impl Editor<'_> {
         let kind = constraint.contype();
         refuse([
             (
-                constraint.deferrable && kind != ConstrForeign,
-                "a deferrable constraint other than a foreign key",
+                constraint.deferrable && matches!(kind, ConstrPrimary | ConstrCheck),
+                "a deferrable primary key or check",
             ),
             (constraint.without_overlaps || constraint.fk_with_period, "a temporal constraint"),
             (!constraint.is_enforced && matches!(kind, ConstrCheck | ConstrForeign), "NOT ENFORCED"),
@@ -157,6 +161,7 @@ impl Editor<'_> {
         };
         match kind {
             ConstrPrimary | ConstrUnique => return self.add_key(table, constraint),
+            ConstrExclusion => return self.add_exclusion(table, constraint),
             ConstrCheck => {
                 let (test, mut read) = (required(&constraint.raw_expr)?, Slots::new());
                 let expression = draft(test)?;
@@ -219,13 +224,27 @@ impl Editor<'_> {
         if name != constraint.indexname {
             self.is_free(table.schema, &name, false)?;
         }
+        refuse([(constraint.deferrable && existing.is_some(), "a deferrable constraint USING INDEX")])?;
         let index = match existing {
             Some(place) => Index { name, kind, ..table.indexes.remove(place) },
             None => {
                 let index =
                     self.new_index(name, kind, columns.iter().copied().map(IndexKey::column).collect());
                 let options = with_parameters(&constraint.options, Some(IndexMethod::Btree))?;
-                Index { included, nulls_distinct: !constraint.nulls_not_distinct, options, ..index }
+                let exclusion = constraint.deferrable.then(|| {
+                    Box::new(catalog::Exclusion {
+                        operators: vec!["=".into(); columns.len()],
+                        declared_order: (0..columns.len()).collect(),
+                        deferral: catalog::Deferral::new(true, constraint.initdeferred),
+                    })
+                });
+                Index {
+                    included,
+                    nulls_distinct: !constraint.nulls_not_distinct,
+                    options,
+                    exclusion,
+                    ..index
+                }
             }
         };
         if is_primary {
@@ -278,6 +297,16 @@ impl Editor<'_> {
                 parent.name
             )
         };
+        let is_deferrable = |it: &Index| {
+            it.kind == IndexKind::UniqueConstraint
+                && it.exclusion.is_some()
+                && it.columns().as_ref() == Some(&parent_columns)
+        };
+        if !parent.indexes.iter().any(|it| is_exact(&it)) && parent.indexes.iter().any(is_deferrable) {
+            let message =
+                format!("cannot use a deferrable unique constraint for referenced table \"{}\"", parent.name);
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         let parent_index = parent
             .indexes
             .iter()
@@ -370,11 +399,12 @@ fn promotable(table: &Table, name: &str) -> Result<usize> {
     Ok(place)
 }
 
-fn index_key(
+pub(super) fn index_key(
     editor: &Editor,
     table: &Table,
     method: IndexMethod,
     element: &ast::IndexElem,
+    excludes: bool,
 ) -> Result<IndexKey> {
     let source = match element.expr.as_deref() {
         None => KeySource::Column(table.place_of(&element.name)?),
@@ -398,9 +428,11 @@ fn index_key(
     if let Some(ty) = key_type {
         let class =
             editor.catalog.operator_class(method, ty, operator_class).map_err(|error| match method {
-                IndexMethod::Gist => Error::unsupported("an index using gist"),
+                IndexMethod::Gist if !excludes => Error::unsupported("an index using gist"),
                 _ => error,
             })?;
+        let is_for_search = matches!(class.name, "tsvector_ops" | "gist_trgm_ops");
+        refuse([(method == IndexMethod::Gist && is_for_search == excludes, "an index using gist")])?;
         // Naming the default is the same as naming none.
         operator_class
             .take_if(|_| editor.catalog.operator_class(method, ty, None).is_ok_and(|it| it.oid == class.oid));

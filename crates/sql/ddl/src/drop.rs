@@ -463,7 +463,8 @@ impl Editor<'_> {
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, &[]))
     }
 
-    pub(super) fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<&'static str> {
+    /// Returns the tables that it empties.
+    pub(super) fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<Vec<Oid>> {
         let mut tables = truncate
             .relations
             .iter()
@@ -507,7 +508,7 @@ impl Editor<'_> {
             }
             tables.push(child.oid);
         }
-        for oid in tables {
+        for &oid in &tables {
             self.give_empty_storage(oid, how);
             for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| how.restarts_identity) {
                 let incarnation = self.context.services.host.random();
@@ -518,7 +519,7 @@ impl Editor<'_> {
                 });
             }
         }
-        Ok("TRUNCATE TABLE")
+        Ok(tables)
     }
 
     pub(super) fn give_empty_storage(&mut self, table: Oid, how: Truncation) {

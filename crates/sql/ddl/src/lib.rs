@@ -14,6 +14,7 @@ mod constraint;
 mod database;
 mod defaults;
 mod drop;
+mod exclusion;
 mod extension;
 mod like;
 mod materialized;
@@ -169,7 +170,9 @@ pub async fn run(
             require_alone(is_alone || !drop.concurrent, "DROP INDEX CONCURRENTLY")?;
             editor.drop_objects(drop)?
         }
-        Syntax::TruncateStmt(truncate) => editor.truncate(truncate)?,
+        Syntax::TruncateStmt(truncate) => {
+            return Ok((Box::pin(editor.truncate_with_triggers(truncate)).await?, Vec::new()));
+        }
         Syntax::RenameStmt(rename) => editor.rename(rename)?,
         Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
         Syntax::CreateSeqStmt(create) => editor.create_sequence(create)?,

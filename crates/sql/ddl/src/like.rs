@@ -124,6 +124,7 @@ impl Editor<'_> {
             }
             IndexKind::PrimaryKey => self.invent_name(table, &[], "pkey"),
             IndexKind::UniqueConstraint => self.invent_name(table, &labels, "key"),
+            IndexKind::Exclusion => self.invent_name(table, &labels, "excl"),
             _ => self.invent_name(table, &labels, "idx"),
         })
     }

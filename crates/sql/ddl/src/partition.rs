@@ -268,6 +268,13 @@ pub fn is_for_partitions_too(table: &Table, command: &ast::AlterTableCmd, is_onl
         });
     } else if changes_shape && is_only && table.partitions().next().is_some() {
         return Err(invalid_table("the column must be changed in the partitions too"));
+    } else if is_only
+        && table.partitioning.is_some()
+        && command.def.as_deref().is_some_and(|it| {
+            unpack!(it, Constraint).is_ok_and(|it| it.contype() == ast::ConstrType::ConstrForeign)
+        })
+    {
+        return Err(wrong_object("cannot use ONLY for a foreign key of a partitioned table"));
     }
     Ok(!is_only
         && (changes_shape || matches!(command.subtype(), AtColumnDefault | AtSetNotNull | AtDropNotNull)))

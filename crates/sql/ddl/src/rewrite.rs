@@ -113,7 +113,7 @@ impl Editor<'_> {
         };
         Ok(values.iter().enumerate().all(is_computable)
             && !added.chain(using).any(|sql| !sql.foundations().iter().all(is_built_in) || sql.extensions().next().is_some())
-            && self.tasks.is_empty()
+            && self.tasks.is_empty() && !new.has_exclusions()
             && old.indexes.iter().all(|index| index.ready)
             && (old.successor.is_none() || matches!(self.rewriting, Rewriting::Finishing(_)))
             && !catalog.is_temporary(old.schema)

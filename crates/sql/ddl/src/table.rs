@@ -128,6 +128,7 @@ impl Editor<'_> {
             included,
             predicate: None,
             nulls_distinct: true,
+            exclusion: None,
             ready: true,
             comment: None,
             options: Options::default(),
@@ -191,6 +192,7 @@ impl Editor<'_> {
                     constraints.push(ast::Constraint { fk_attrs: own_name, ..*constraint.clone() })
                 }
                 (ConstrAttrDeferrable, Some(last)) => last.deferrable = true,
+
                 (ConstrAttrDeferred, Some(last)) => (last.deferrable, last.initdeferred) = (true, true),
                 (other, _) => return Err(unsupported(&other)),
             }

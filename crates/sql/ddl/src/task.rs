@@ -15,7 +15,7 @@ use context::stale::layout_to_fill;
 use context::survey::Work;
 use context::{Context, ShownProgress, Side, pace};
 use executor::{
-    Batches, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
+    Batches, Excluder, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
     copy_old_rows, duplicate_in_new_index, unique_violation, verify,
 };
 use futures_util::future::try_join_all;
@@ -570,7 +570,8 @@ pub(super) async fn copy_rows(
         stage.push(&row).await?;
         count += 1;
     }
-    stage.finish().await.map(|()| count)
+    stage.finish().await?;
+    validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), false).await.map(|()| count)
 }
 
 fn place_of_index(table: &Table, index: Oid) -> usize {
@@ -594,12 +595,31 @@ async fn stage_index(
         }
         context.count_progress(rows.len(), 0);
     }
-    stage.finish().await
+    stage.finish().await?;
+    validate_exclusions(context, transaction, layout, place..place + 1, false).await
 }
 
-/// Checks the foreign keys of a table whose rows have all just been staged.
+/// See [`Excluder::validate`].
+async fn validate_exclusions(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    indexes: std::ops::Range<usize>,
+    are_loaded: bool,
+) -> Outcome<()> {
+    for excluder in indexes.filter_map(|index| Excluder::new(context, transaction, layout, index)) {
+        let mut reader = TableReader::new(layout, Reading::Untracked);
+        while let Some(rows) = reader.next(transaction, layout).await? {
+            Box::pin(excluder.validate(&rows, are_loaded)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks the foreign keys and exclusion constraints of a table whose rows have all just been staged.
 pub async fn check_loaded_rows(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
     let layout = layout_of(context, table)?;
+    validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), true).await?;
     let keys = layout.table.foreign_keys.iter().map(|key| Validation::new(key, context.is_deferred(key)));
     if keys.len() == 0 { Ok(()) } else { validate_keys(context, transaction, &layout, keys.collect()).await }
 }

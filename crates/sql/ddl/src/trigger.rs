@@ -3,7 +3,9 @@
 //! A trigger is part of its table's definition. So a transaction that writes the table cannot commit across a
 //! change of its triggers, and no row slips past one.
 
-use catalog::{Event, Privileges, Table, Timing, Trigger};
+use catalog::{Deferral, Event, Privileges, Table, Timing, Trigger};
+use context::failure::Outcome;
+use executor::fire_truncate_triggers;
 use parser::{Name, ast, refuse, required, strings};
 use planner::bind::check_distinct;
 use types::{Error, Result, Type, code};
@@ -14,16 +16,16 @@ use super::text::draft;
 
 /// Bits of `CreateTrigStmt::timing` and `CreateTrigStmt::events`.
 const BEFORE: i32 = 2;
-const TRUNCATE: i32 = 32;
+
 const INSTEAD: i32 = 64;
 
 impl Editor<'_> {
     pub(super) fn create_trigger(&mut self, create: &ast::CreateTrigStmt) -> Result<&'static str> {
         refuse([
-            (create.isconstraint, "a constraint trigger"),
+            (create.constrrel.is_some(), "FROM in a constraint trigger"),
+            (create.isconstraint && create.replace, "CREATE OR REPLACE CONSTRAINT TRIGGER"),
             (create.timing & INSTEAD != 0, "an INSTEAD OF trigger"),
-            (create.events & TRUNCATE != 0, "a trigger on TRUNCATE"),
-            (!create.transition_rels.is_empty(), "a trigger with transition tables"),
+            (create.events & Event::Truncate as i32 != 0 && create.row, "a trigger on TRUNCATE for each row"),
         ])?;
         let mut table = self.own_table(required(&create.relation)?)?;
         let function = ast::ObjectWithArgs { objname: create.funcname.clone(), ..Default::default() };
@@ -38,7 +40,16 @@ impl Editor<'_> {
         check_distinct(&table, &columns)?;
         let replaced =
             table.triggers.extract_if(.., |old| create.replace && old.name == create.trigname).next();
+        if replaced.as_ref().is_some_and(|old| old.constraint.is_some()) {
+            let message = format!(
+                "trigger \"{}\" for relation \"{}\" is a constraint trigger",
+                create.trigname, table.name
+            );
+            return Err(Error::new(code::DUPLICATE_OBJECT, message));
+        }
         let trigger = Trigger {
+            constraint: create.isconstraint.then(|| Deferral::new(create.deferrable, create.initdeferred)),
+            transition_tables: transition_tables(&table, create)?,
             oid: replaced.as_ref().map_or_else(|| self.catalog.allocate_oid(), |old| old.oid),
             name: create.trigname.clone(),
             function: function.oid,
@@ -52,6 +63,24 @@ impl Editor<'_> {
             comment: replaced.and_then(|old| old.comment),
         };
         self.add_trigger(table, trigger).map(|()| "CREATE TRIGGER")
+    }
+
+    pub(super) async fn truncate_with_triggers(
+        &mut self,
+        truncate: &ast::TruncateStmt,
+    ) -> Outcome<&'static str> {
+        const TAG: &str = "TRUNCATE TABLE";
+        let mut tables = self.truncate(truncate)?;
+        self.context.check_writable(TAG)?;
+        // No trigger may run for somebody who is going to be refused.
+        tables
+            .iter()
+            .filter(|it| !self.cascaded.contains(it))
+            .try_for_each(|&it| self.require(Privileges::TRUNCATE, it))?;
+        tables.retain(|_| !self.context.state.borrow().staged.is_dry_run);
+        fire_truncate_triggers(self.context, self.transaction, &tables, Timing::Before).await?;
+        self.publish().await?;
+        fire_truncate_triggers(self.context, self.transaction, &tables, Timing::After).await.map(|()| TAG)
     }
 
     fn add_trigger(&mut self, mut table: Table, trigger: Trigger) -> Result<()> {
@@ -131,6 +160,38 @@ impl Editor<'_> {
         table.triggers[places].iter_mut().for_each(|trigger| trigger.enabled = enabled);
         Ok(())
     }
+}
+
+fn transition_tables(table: &Table, create: &ast::CreateTrigStmt) -> Result<[Option<String>; 2]> {
+    let mut names = [None, None];
+    for written in &create.transition_rels {
+        let written = parser::unpack!(written, TriggerTransition)?;
+        refuse([
+            (!written.is_table, "naming a row in REFERENCING"),
+            (create.events & Event::Truncate as i32 != 0, "a transition table for TRUNCATE"),
+            (
+                create.row && (table.partitioning.is_some() || !table.ancestors.is_empty()),
+                "a transition table for each row of a partition",
+            ),
+        ])?;
+        let invalid = |message: &str| Err(Error::new(code::INVALID_OBJECT_DEFINITION, message));
+        if create.timing & BEFORE != 0 {
+            return invalid("transition table name can only be specified for an AFTER trigger");
+        }
+        refuse([
+            (create.events.count_ones() > 1, "a transition table for more than one event"),
+            (!create.columns.is_empty(), "a transition table for a trigger with a column list"),
+        ])?;
+        let (side, lacking) = if written.is_new { (1, Event::Delete) } else { (0, Event::Insert) };
+        if create.events == lacking as i32 {
+            return invalid("the trigger's event has no such transition table");
+        }
+        if names.contains(&Some(written.name.clone())) || names[side].replace(written.name.clone()).is_some()
+        {
+            return invalid("each transition table must be named once, and by a name of its own");
+        }
+    }
+    Ok(names)
 }
 
 pub fn insert_trigger(table: &mut Table, trigger: Trigger) -> Result<()> {

@@ -77,6 +77,11 @@ pub async fn foresee(
     let mut plans = Vec::from_iter(program.ctes.iter().map(|cte| &cte.plan).chain([&program.plan]));
     while let Some(plan) = plans.pop() {
         plans.extend(&plan.inputs);
+        if let Node::Partitions(node) = &plan.node
+            && node.tests.iter().all(|it| !it.value.waits() && !it.value.reads(|_| true))
+        {
+            execution.prune(node).await.ok();
+        }
         let Node::Scan(scan) = &plan.node else { continue };
         let Some(rivals) = &scan.rivals else { continue };
         if scan.filter.iter().all(|it| !it.waits() && !it.reads(|slot| !scan.slots().contains(&slot))) {
@@ -141,7 +146,16 @@ impl<'a> Printer<'a> {
             item.counts.push(("Round Trips", measures.round_trips));
             item.milliseconds = self.options.shows_times.then_some(measures.micros as f64 / 1000.0);
         }
-        item.inputs = plan.inputs.iter().map(|input| self.plan(input)).collect();
+        let leaves = match &plan.node {
+            Node::Partitions(node) => self.profile.leaves.remove(&std::ptr::from_ref(&**node)),
+            _ => None,
+        };
+        let inputs = plan
+            .inputs
+            .iter()
+            .enumerate()
+            .filter(|(place, _)| leaves.as_ref().is_none_or(|it| it.contains(place)));
+        item.inputs = inputs.map(|(_, input)| self.plan(input)).collect();
         item
     }
 

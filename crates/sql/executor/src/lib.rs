@@ -22,12 +22,15 @@ pub use self::query::first_key::first_key;
 pub use self::query::memory::Reservation;
 pub use self::query::reader::{Batches, TableReader};
 pub use self::routine::check_body;
+pub use self::routine::trigger::fire_truncate_triggers;
 pub use self::write::apply::{
     Change, Changes, apply, complete_copy, complete_row, complete_update, duplicate_in_new_index,
     duplicate_key, unique_violation, write,
 };
 pub use self::write::change_list;
-pub use self::write::foreign::{Parents, Validation, check_deferred, verify};
+pub use self::write::deferred::check_deferred;
+pub use self::write::exclusion::Excluder;
+pub use self::write::foreign::{Parents, Validation, verify};
 pub use self::write::mirror::{
     carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values,
 };

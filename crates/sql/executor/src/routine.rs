@@ -15,6 +15,7 @@ pub(crate) mod nesting;
 mod query;
 mod settings;
 mod suspend;
+mod transition;
 pub(crate) mod trigger;
 
 use std::rc::Rc;
@@ -162,6 +163,13 @@ fn declare_trigger_variables(
     for (name, row) in rows.iter().zip([new, old]) {
         let row = row.map(|row| record(fields, table.visible().map(|(place, _)| row[place].clone())));
         activation.declare(name, Type::RECORD, row.into()).fields = Some(fields.clone());
+    }
+    if trigger.has_transition_tables() {
+        let arrays = activation.caller.agenda.transitions.arrays(table.oid, event);
+        for (name, rows) in trigger.transition_tables.iter().zip(arrays) {
+            let variable = activation.declare("", Type::RECORD.array().unwrap_or(Type::ANYARRAY), rows);
+            (variable.table_name, variable.fields) = (name.as_deref().map(Into::into), Some(fields.clone()));
+        }
     }
     let arguments: Value = trigger.arguments.iter().map(String::as_str).collect();
     let values = [

@@ -5,6 +5,8 @@ mod beside_draw;
 pub mod change_list;
 mod checks;
 pub(crate) mod conflicts;
+pub(crate) mod deferred;
+pub(crate) mod exclusion;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
@@ -341,6 +343,8 @@ impl Execution<'_> {
         let batch = if self.program.nesting.is_interleaved { 1 } else { usize::MAX };
         // The unique keys that this statement has written.
         let (mut taken, mut known_changes) = (HashSet::default(), 0);
+        let mut claims =
+            (layout.family.is_some() || layout.table.has_exclusions()).then(exclusion::Claims::default);
         loop {
             let mut proposals = Vec::new();
             while proposals.len() < batch && cursor.next().await? {
@@ -381,6 +385,11 @@ impl Execution<'_> {
                         && existing.as_ref().is_some_and(|it| self.is_overtaken_at(&it.0));
                 let (operation, change) = match (is_own, existing, &clause.update) {
                     (false, None, _) => {
+                        if let Some(claims) = &mut claims
+                            && Box::pin(self.is_excluded(layout, clause, &row, claims)).await?
+                        {
+                            continue;
+                        }
                         taken.extend(keys.into_iter().map(|(_, key)| key));
                         (&inserting, Change::Row { old: None, new: Some(row) })
                     }

@@ -158,6 +158,27 @@ impl CatalogView<'_> {
     }
 
     pub(super) fn index_definition(&self, table: &Table, index: &Index, pretty: bool) -> String {
+        let mut text = format!(
+            "CREATE {}INDEX {} ON {}{} {}",
+            if matches!(index.kind, IndexKind::Plain | IndexKind::Exclusion) { "" } else { "UNIQUE " },
+            quote_identifier(&index.name),
+            if table.partitioning.is_some() { "ONLY " } else { "" },
+            if pretty {
+                self.short_name(catalog::Among::Relations, table.schema, &table.name)
+            } else {
+                self.full_name(table.schema, &table.name)
+            },
+            self.index_body(table, &index.as_declared(), &[]),
+        );
+        if let Some(predicate) = &index.predicate {
+            text += &format!(" WHERE {}", self.condition(table, predicate, pretty));
+        }
+        text
+    }
+
+    /// From `USING` to the storage parameters. Each key is followed by its operator, if there are any.
+    fn index_body(&self, table: &Table, index: &Index, operators: &[String]) -> String {
+        let mut operators = operators.iter();
         let key = |key: &IndexKey| {
             let mut text = self.key_definition(table, key);
             text.extend(
@@ -175,18 +196,11 @@ impl CatalogView<'_> {
                 key.nulls_first != key.descending,
                 if key.nulls_first { "NULLS FIRST" } else { "NULLS LAST" },
             );
+            text.extend(operators.next().map(|operator| format!(" WITH {operator}")));
             text
         };
         let mut text = format!(
-            "CREATE {}INDEX {} ON {}{} USING {} ({})",
-            if index.is_unique() { "UNIQUE " } else { "" },
-            quote_identifier(&index.name),
-            if table.partitioning.is_some() { "ONLY " } else { "" },
-            if pretty {
-                self.short_name(catalog::Among::Relations, table.schema, &table.name)
-            } else {
-                self.full_name(table.schema, &table.name)
-            },
+            "USING {} ({})",
             index.method.name(),
             index.keys.iter().map(key).collect::<Vec<_>>().join(", "),
         );
@@ -206,9 +220,6 @@ impl CatalogView<'_> {
         };
         let parameters: Vec<_> = index.options.parameters.iter().map(parameter).collect();
         clause(&mut text, !parameters.is_empty(), &format!("WITH ({})", parameters.join(", ")));
-        if let Some(predicate) = &index.predicate {
-            text += &format!(" WHERE {}", self.condition(table, predicate, pretty));
-        }
         text
     }
 
@@ -232,6 +243,18 @@ impl CatalogView<'_> {
             Rule::Check(check) => {
                 text += &format!(" ({})", self.condition(table, &check.expression, pretty));
                 clause(&mut text, check.options.is_not_inherited, "NO INHERIT");
+            }
+            Rule::Trigger(_) => {}
+            Rule::Key(index) if index.kind == IndexKind::Exclusion => {
+                let index = index.as_declared();
+                let operators = index.exclusion.as_ref().map_or(&[][..], |it| &it.operators);
+                text += &format!(" {}", self.index_body(table, &index, operators));
+                text.extend(
+                    index
+                        .predicate
+                        .as_ref()
+                        .map(|it| format!(" WHERE ({})", self.condition(table, it, pretty))),
+                );
             }
             Rule::Key(index) => {
                 clause(&mut text, !index.nulls_distinct, "NULLS NOT DISTINCT");
@@ -258,10 +281,10 @@ impl CatalogView<'_> {
                         &format!("ON {event} {}", action_names(action).0),
                     );
                 }
-                clause(&mut text, key.deferrable, "DEFERRABLE");
-                clause(&mut text, key.initially_deferred, "INITIALLY DEFERRED");
             }
         }
+        clause(&mut text, constraint.deferral().0, "DEFERRABLE");
+        clause(&mut text, constraint.deferral().1, "INITIALLY DEFERRED");
         clause(&mut text, !constraint.is_validated(), "NOT VALID");
         text
     }

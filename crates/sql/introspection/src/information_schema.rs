@@ -25,7 +25,7 @@ impl CatalogView<'_> {
                     "key_column_usage" => self.may_use(table.oid, Privileges::NONE),
                     _ => self.may_use(table.oid, Privileges::SELECT),
                 };
-                for constraint in self.constraints().filter(|constraint| is_shown(constraint.table)) {
+                for constraint in self.constraints().filter(|it| is_shown(it.table) && !matches!(it.kind().1, "x" | "t")) {
                     self.describe_constraint(constraint, rows);
                 }
                 self.catalog.tables().filter(|table| is_shown(table)).for_each(|table| self.describe_not_null(table, rows));

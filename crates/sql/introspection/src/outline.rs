@@ -75,6 +75,7 @@ pub enum Rule<'a> {
     Key(&'a Index),
     Check(&'a Check),
     Foreign(&'a ForeignKey),
+    Trigger(catalog::Deferral),
 }
 
 impl Constraint<'_> {
@@ -82,7 +83,9 @@ impl Constraint<'_> {
     pub fn kind(self) -> (&'static str, &'static str) {
         match self.rule {
             Rule::Key(index) if index.kind == IndexKind::PrimaryKey => ("PRIMARY KEY", "p"),
+            Rule::Key(index) if index.kind == IndexKind::Exclusion => ("EXCLUDE", "x"),
             Rule::Key(_) => ("UNIQUE", "u"),
+            Rule::Trigger(_) => ("TRIGGER", "t"),
             Rule::Check(_) => ("CHECK", "c"),
             Rule::Foreign(_) => ("FOREIGN KEY", "f"),
         }
@@ -91,7 +94,8 @@ impl Constraint<'_> {
     /// The places of the columns that it is about.
     pub fn columns(self) -> Vec<usize> {
         match self.rule {
-            Rule::Key(index) => index.columns().unwrap_or_default(),
+            Rule::Key(index) => index.as_declared().columns().unwrap_or_default(),
+            Rule::Trigger(_) => Vec::new(),
             Rule::Foreign(key) => key.columns.clone(),
             Rule::Check(check) => {
                 let columns = self.table.visible().filter(|(place, _)| check.expression.names_column(*place));
@@ -102,16 +106,17 @@ impl Constraint<'_> {
 
     /// Whether it can be deferred, and whether it is at first.
     pub fn deferral(self) -> (bool, bool) {
-        if let Rule::Foreign(key) = self.rule {
-            (key.deferrable, key.initially_deferred)
-        } else {
-            (false, false)
+        match self.rule {
+            Rule::Foreign(key) => key.deferral().flags(),
+            Rule::Key(index) => index.deferral().flags(),
+            Rule::Trigger(deferral) => deferral.flags(),
+            Rule::Check(_) => (false, false),
         }
     }
 
     pub fn is_validated(self) -> bool {
         match self.rule {
-            Rule::Key(_) => true,
+            Rule::Key(_) | Rule::Trigger(_) => true,
             Rule::Check(check) => check.validated,
             Rule::Foreign(key) => key.validity == catalog::Validity::Valid,
         }
@@ -240,7 +245,11 @@ impl CatalogView<'_> {
                 .map(|it| (it.oid, &it.name, Rule::Key(it)));
             let checks = table.own_checks().map(|it| (it.oid, &it.name, Rule::Check(it)));
             let foreign = table.foreign_keys.iter().map(|it| (it.oid, &it.name, Rule::Foreign(it)));
-            keys.chain(checks).chain(foreign).map(move |(oid, name, rule)| Constraint {
+            let triggers = table
+                .triggers
+                .iter()
+                .filter_map(|it| Some((it.oid, &it.name, Rule::Trigger(it.constraint?))));
+            keys.chain(checks).chain(foreign).chain(triggers).map(move |(oid, name, rule)| Constraint {
                 oid,
                 name,
                 table,

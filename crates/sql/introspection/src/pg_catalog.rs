@@ -288,6 +288,7 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
             }
             match constraint.rule {
                 Rule::Key(index) => row!(rows + conindid: index.oid),
+                Rule::Trigger(_) => row!(rows + conkey: Value::Null),
                 Rule::Check(check) => {
                     row!(rows + conbin: self.condition(table, &check.expression, false),
                         connoinherit: check.options.is_not_inherited)
@@ -475,7 +476,7 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
 }
 
 fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut Rows) {
-    let (mut attributes, mut expressions) = (Vec::new(), Vec::new());
+    let (index, mut attributes, mut expressions) = (&*index.as_declared(), Vec::new(), Vec::new());
     for key in &index.keys {
         match &key.source {
             KeySource::Column(place) => attributes.push(table.attribute_number(*place)),
@@ -496,7 +497,8 @@ fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut
         index.keys.iter().map(|key| catalog_view.operator_class(table, index, key).map_or(0, |it| it.oid));
     let each_key = |value: fn(&IndexKey) -> Oid| index.keys.iter().map(value).collect::<Value>();
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
-        indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
+        indnkeyatts: index.keys.len() as i64, indisunique: !matches!(index.kind, IndexKind::Plain | IndexKind::Exclusion),
+        indisexclusion: index.kind == IndexKind::Exclusion, indimmediate: !index.deferral().flags().0, indnullsnotdistinct: !index.nulls_distinct,
         indisprimary: index.kind == IndexKind::PrimaryKey, 
         indisvalid: index.ready && catalog_view.catalog.is_complete(table.oid, index.oid), indkey: Value::from_iter(attributes),
         indisclustered: index.options.is_clustered, indcollation: Value::from_iter(collations),

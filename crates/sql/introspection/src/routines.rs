@@ -92,12 +92,15 @@ impl CatalogView<'_> {
     }
 
     pub(super) fn pg_trigger(&self, table: &Table, trigger: &Trigger, rows: &mut Rows) {
+        let (deferrable, deferred) = trigger.constraint.unwrap_or_default().flags();
         let events: i32 = trigger.events.iter().map(|event| *event as i32).sum();
         let kind = i32::from(trigger.for_each_row) + 2 * i32::from(trigger.timing == Timing::Before) + events;
         let arguments: Vec<u8> = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
         row!(rows; oid: trigger.oid, tgrelid: table.oid, tgname: trigger.name.as_str(), tgfoid: trigger.function,
             tgparentid: table.inherited.get(&trigger.oid).copied().unwrap_or(0),
             tgtype: kind, tgenabled: if trigger.enabled { "O" } else { "D" }, tgargs: arguments,
+            tgconstraint: trigger.constraint.map_or(0, |_| trigger.oid), tgdeferrable: deferrable, tginitdeferred: deferred,
+            tgoldtable: trigger.transition_tables[0].as_deref(), tgnewtable: trigger.transition_tables[1].as_deref(),
             tgnargs: trigger.arguments.len() as i64, tgqual: self.trigger_condition(table, trigger),
             tgattr: Value::from_iter(trigger.columns.iter().map(|&place| table.attribute_number(place))));
     }
@@ -120,7 +123,7 @@ impl CatalogView<'_> {
     /// `information_schema.triggers`, which has a row for each event.
     pub(super) fn describe_trigger(&self, table: &Table, trigger: &Trigger, rows: &mut Rows) {
         let (database, schema) = (self.context.database_name.as_str(), self.schema_name(table.schema));
-        for event in &trigger.events {
+        for event in trigger.events.iter().filter(|event| **event != Event::Truncate) {
             let is_alike = |other: &&Trigger| {
                 (other.timing, other.for_each_row) == (trigger.timing, trigger.for_each_row)
                     && other.events.contains(event)
@@ -132,6 +135,8 @@ impl CatalogView<'_> {
                 event_object_table: table.name.as_str(), action_order: order as i64,
                 action_condition: self.trigger_condition(table, trigger),
                 action_statement: self.trigger_action(trigger), action_orientation: level(trigger),
+                action_reference_old_table: trigger.transition_tables[0].as_deref(),
+                action_reference_new_table: trigger.transition_tables[1].as_deref(),
                 action_timing: trigger.timing.word());
         }
     }
@@ -257,6 +262,19 @@ impl CatalogView<'_> {
         });
         let (name, timing, level) = (quote_identifier(&trigger.name), trigger.timing.word(), level(trigger));
         let (condition, action) = (condition.unwrap_or_default(), self.trigger_action(trigger));
-        Some(format!("CREATE TRIGGER {name} {timing} {events} ON {on} FOR EACH {level} {condition}{action}"))
+        let named = |(side, name): (&str, &Option<String>)| {
+            Some(format!("{side} TABLE AS {} ", quote_identifier(name.as_ref()?)))
+        };
+        let tables: String =
+            ["OLD", "NEW"].into_iter().zip(&trigger.transition_tables).filter_map(named).collect();
+        let (kind, more) = match trigger.constraint.map(|it| it.flags()) {
+            Some((false, _)) => ("CONSTRAINT ", "NOT DEFERRABLE INITIALLY IMMEDIATE "),
+            Some((true, false)) => ("CONSTRAINT ", "DEFERRABLE INITIALLY IMMEDIATE "),
+            Some((true, true)) => ("CONSTRAINT ", "DEFERRABLE INITIALLY DEFERRED "),
+            None => ("", if tables.is_empty() { "" } else { "REFERENCING " }),
+        };
+        Some(format!(
+            "CREATE {kind}TRIGGER {name} {timing} {events} ON {on} {more}{tables}FOR EACH {level} {condition}{action}"
+        ))
     }
 }

@@ -833,6 +833,7 @@ impl Write {
                 Event::Insert => matches!(write.action, Action::Insert { .. }),
                 Event::Update => write.update().is_some(),
                 Event::Delete => matches!(write.action, Action::Delete),
+                Event::Truncate => false,
             })
         })
     }

@@ -7,6 +7,7 @@ mod covering_indexes;
 mod crowds;
 mod databases;
 mod deltas;
+mod exclusions;
 mod inverted_indexes;
 mod isolation;
 mod loads;
@@ -20,6 +21,7 @@ mod notifications;
 mod oids;
 mod online_builds;
 mod outcomes;
+mod partitions;
 mod plans;
 mod read_committed;
 mod replication;
@@ -36,6 +38,7 @@ mod shares;
 mod sizes;
 mod statement_costs;
 mod support;
+mod tenants;
 mod timeouts;
 
 #[test]

@@ -58,6 +58,8 @@ pub enum Scenario {
     Gates,
     /// That on-sale, among crowds whose lone queries overlap, and must see every commit that anybody was told of
     Scores,
+    /// That on-sale, among bookings that must not overlap, deferred constraints and rows that move between partitions
+    Venues,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// One loss, with the settings as shipped: commits must resume within a second
@@ -101,6 +103,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 | Scenario::Loads
                 | Scenario::Gates
                 | Scenario::Scores
+                | Scenario::Venues
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Failover => run.fail_over(),
@@ -165,6 +168,7 @@ impl Run {
             | Scenario::Serials
             | Scenario::Gates
             | Scenario::Scores
+            | Scenario::Venues
             | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
@@ -209,6 +213,7 @@ impl Run {
                 Scenario::Loads => Some(Rc::new(Sale::among_loads())),
                 Scenario::Gates => Some(Rc::new(Sale::among_gates())),
                 Scenario::Scores => Some(Rc::new(Sale::among_scores())),
+                Scenario::Venues => Some(Rc::new(Sale::among_venues())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,

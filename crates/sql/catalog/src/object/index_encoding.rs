@@ -52,7 +52,12 @@ impl Index {
                 || ty.enumeration_id().is_some()
                 || matches!(ty, Type::TEXT | Type::VARCHAR | Type::INT2) && is_time(1)
         };
-        if (self.kind, self.method) != (IndexKind::Plain, IndexMethod::Btree) {
+        if let Some(exclusion) = &self.exclusion {
+            IndexEncoding::DeclaredOrder(match exclusion.equalities() {
+                0 => Spread::StripedFrom(Key::bucket_for(self.name.as_bytes())),
+                _ => Spread::ByFirstColumn,
+            })
+        } else if (self.kind, self.method) != (IndexKind::Plain, IndexMethod::Btree) {
             IndexEncoding::for_new(self.method)
         } else if is_time(0) {
             IndexEncoding::DeclaredOrder(Spread::StripedFrom(Key::bucket_for(self.name.as_bytes())))

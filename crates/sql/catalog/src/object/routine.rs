@@ -118,6 +118,12 @@ pub struct Trigger {
     pub enabled: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
+    /// Present if it is a constraint trigger.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub constraint: Option<super::Deferral>,
+    /// What `REFERENCING` calls the old rows, and the new ones.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub transition_tables: [Option<String>; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +138,7 @@ pub enum Event {
     Insert = 4,
     Delete = 8,
     Update = 16,
+    Truncate = 32,
 }
 
 impl Routine {
@@ -212,12 +219,13 @@ impl Language {
 }
 
 impl Event {
-    pub const ALL: [Event; 3] = [Event::Insert, Event::Delete, Event::Update];
+    pub const ALL: [Event; 4] = [Event::Insert, Event::Delete, Event::Update, Event::Truncate];
 
     pub fn word(self) -> &'static str {
         match self {
             Event::Insert => "INSERT",
             Event::Delete => "DELETE",
+            Event::Truncate => "TRUNCATE",
             Event::Update => "UPDATE",
         }
     }
@@ -230,6 +238,9 @@ impl Timing {
 }
 
 impl Trigger {
+    pub fn has_transition_tables(&self) -> bool {
+        self.transition_tables.iter().any(Option::is_some)
+    }
     /// In `UPDATE OF` or in `WHEN`.
     pub fn names_column(&self, place: usize) -> bool {
         self.columns.contains(&place) || self.condition.iter().any(|sql| sql.names_column(place))

@@ -187,6 +187,7 @@ impl Editor<'_> {
             (
                 index.kind,
                 index.method,
+                index.exclusion.clone(),
                 index.included.clone(),
                 index.nulls_distinct,
                 Vec::from_iter(keys),
@@ -263,7 +264,11 @@ fn require_keys_to_hold(table: &Table) -> Result<()> {
             .filter(|index| (index.is_unique() || index.is_constraint()) && index.kind != IndexKind::RowId)
     };
     let is_missing = keys.any(|key| {
-        unique().any(|index| key.sql().is_some() || index.keys.iter().all(|own| own.source != *key))
+        unique().any(|index| {
+            let equal =
+                &index.keys[..index.exclusion.as_ref().map_or(index.keys.len(), |it| it.equalities())];
+            key.sql().is_some() || equal.iter().all(|own| own.source != *key)
+        })
     });
     refuse([(is_missing, "a unique constraint on a partitioned table that lacks a partitioning column")])?;
     match table.checks.iter().any(|check| check.options.is_not_inherited) {

@@ -12,6 +12,8 @@ use crate::execution::Cursor;
 pub struct Profile {
     pub operators: HashMap<*const Plan, OperatorMeasures>,
     pub scans: HashMap<*const Scan, ScanMeasures>,
+    /// The places of the partitions that were not pruned.
+    pub leaves: HashMap<*const planner::plan::Partitions, std::collections::BTreeSet<usize>>,
 }
 
 /// Totals over all loops, which include the operator's inputs.

@@ -12,6 +12,12 @@ use crate::{Cursor, Execution};
 impl Execution<'_> {
     pub(crate) async fn partitions(&self, node: &Partitions, inputs: &[Plan]) -> Outcome<()> {
         self.use_definitions(&node.layout);
+        let wanted = self.prune(node).await?;
+        self.read_leaves(node, inputs, wanted).await
+    }
+
+    /// The places of the leaves that may have rows which pass the node's tests.
+    pub(crate) async fn prune(&self, node: &Partitions) -> Outcome<Vec<usize>> {
         let (mut tests, mut wanted) = (Vec::new(), Vec::new());
         for test in &node.tests {
             let values = match self.evaluate(&test.value).await? {
@@ -22,6 +28,13 @@ impl Execution<'_> {
             tests.push((test, values));
         }
         node.family.root.add_candidates(&tests, &mut wanted)?;
+        if let Some(profile) = &self.profile {
+            profile.borrow_mut().leaves.entry(node).or_default().extend(&wanted);
+        }
+        Ok(wanted)
+    }
+
+    async fn read_leaves(&self, node: &Partitions, inputs: &[Plan], wanted: Vec<usize>) -> Outcome<()> {
         if wanted.len() > 1 && !node.order.is_empty() {
             return self.merge_leaves(node, inputs, wanted).await;
         }

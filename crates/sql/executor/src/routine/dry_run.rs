@@ -312,8 +312,15 @@ impl<'a> BodyCheck<'a> {
                     }
                 }
             }
-            IndexStmt(_) | AlterTableStmt(_) | AlterDomainStmt(_) | AlterSeqStmt(_) | TruncateStmt(_)
-            | ReindexStmt(_) | VacuumStmt(_) | NotifyStmt(_) => return None,
+            IndexStmt(_)
+            | AlterTableStmt(_)
+            | AlterDomainStmt(_)
+            | AlterSeqStmt(_)
+            | TruncateStmt(_)
+            | ReindexStmt(_)
+            | VacuumStmt(_)
+            | NotifyStmt(_)
+            | ConstraintsSetStmt(_) => return None,
             _ => {}
         }
         Some(statement)

@@ -63,7 +63,8 @@ struct Dynamic {
 impl Dynamic {
     fn plan(&self, statement: &Syntax, context: &Context) -> Result<(Rc<Planned>, Vec<Value>)> {
         let Dynamic { variables, values, .. } = self;
-        let scope = Scope { variables, numbered: variables.len(), precedence: Precedence::Column };
+        let numbered = variables.iter().filter(|it| it.table_name.is_none()).count();
+        let scope = Scope { variables, numbered, precedence: Precedence::Column };
         let plan = Planned::new(statement, scope, context)?;
         let parameters = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
         Ok((Rc::new(plan), parameters))
@@ -261,6 +262,10 @@ impl<'a> Activation<'a> {
             variables.push(Variable { fields, ..Variable::new("", "", ty) });
             values.push(value);
         }
+        for (table, rows) in self.variables.iter().zip(&self.values).filter(|it| it.0.table_name.is_some()) {
+            variables.push(table.clone());
+            values.push(rows.clone());
+        }
         Ok(Dynamic { statements: parse(&text)?, variables, values })
     }
 
@@ -447,6 +452,7 @@ impl<'a> Activation<'a> {
                 | Syntax::NotifyStmt(_)
                 | Syntax::ListenStmt(_)
                 | Syntax::UnlistenStmt(_)
+                | Syntax::ConstraintsSetStmt(_)
         );
         let is_in_trigger = self.caller.lineage().any(|execution| execution.is_in_trigger.get());
         parser::refuse([(is_in_trigger && !is_setting, "a change of schema in a trigger")])
@@ -457,6 +463,10 @@ impl<'a> Activation<'a> {
         let Execution { context, transaction, .. } = *self.caller;
         self.admit_utility(statement)?;
         self.caller.write_early(None).await?;
+        if let Syntax::ConstraintsSetStmt(set) = statement {
+            context.set_constraint_modes(set)?;
+            return Box::pin(self.caller.catch_up_on_constraints()).await.map(|()| Answer::default());
+        }
         let count = (context.run_utility)(context, transaction, statement).await?;
         self.caller.require_same_tables()?;
         Ok(Answer { count, ..Answer::default() })

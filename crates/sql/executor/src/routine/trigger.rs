@@ -11,7 +11,10 @@ use std::rc::Rc;
 
 use catalog::{Event, Generated, Oid, Timing, Trigger};
 use context::failure::Outcome;
-use planner::plan::{Layout, Program, Write};
+use context::{Context, DeferredFiring};
+use planner::bind::Binder;
+use planner::plan::{Layout, Plan, Program, Write};
+use transaction::Transaction;
 use types::{Result, Value};
 
 use super::nesting::already_changed;
@@ -47,6 +50,7 @@ pub(crate) struct Agenda {
     early_rows: RefCell<Vec<ChangedRow>>,
     /// Present if the statement has several writes, and some table has triggers.
     steps: Option<RefCell<Vec<Step>>>,
+    pub(super) transitions: super::transition::Transitions,
 }
 
 /// What the writes of a statement have done, in the order in which AFTER triggers are told of it.
@@ -172,7 +176,7 @@ impl Execution<'_> {
         if !self.agenda.operations.borrow().iter().any(|known| known.is_of(layout.table.oid, event)) {
             let begun = Begun { operation: operation.clone(), due: None, repeats: 0 };
             self.agenda.operations.borrow_mut().push(begun);
-            Box::pin(self.announce(&operation)).await?;
+            Box::pin(self.announce(&operation, Timing::Before)).await?;
         }
         Ok(Some(operation))
     }
@@ -245,6 +249,9 @@ impl Execution<'_> {
 
     /// Keeps a change that is going to be made, if an AFTER trigger wants it.
     pub(crate) fn after_row(&self, operation: &Rc<Operation>, change: &Change) {
+        if let Change::Row { old, new } = change {
+            self.agenda.transitions.note(operation, [old, new]);
+        }
         let layout = &operation.layout;
         let is_early = |place: usize| {
             layout.is_in_foreign_key() && layout.table.triggers[place].name.as_str() < FOREIGN_KEY_TRIGGER
@@ -301,7 +308,20 @@ impl Execution<'_> {
     async fn fire_for(&self, rows: impl IntoIterator<Item = ChangedRow>) -> Outcome<()> {
         for ChangedRow { operation, old, new, triggers } in rows {
             for place in triggers? {
-                self.call_trigger(operation.firing(place, old.as_deref(), new.as_deref())).await?;
+                let firing = operation.firing(place, old.as_deref(), new.as_deref());
+                let (table, trigger, event) =
+                    (operation.layout.table.oid, firing.trigger.oid, operation.event);
+                if firing.trigger.constraint.is_some_and(|deferral| self.context.defers(trigger, deferral)) {
+                    self.context.put_off_firing(DeferredFiring {
+                        table,
+                        trigger,
+                        event,
+                        old: old.clone(),
+                        new: new.clone(),
+                    });
+                } else {
+                    self.call_trigger(firing).await?;
+                }
             }
         }
         Ok(())
@@ -406,12 +426,13 @@ impl Execution<'_> {
         for place in places {
             self.call_trigger(operation.firing(place, None, None)).await?;
         }
+        self.agenda.transitions.forget(ending.table, ending.event);
         Ok(())
     }
 
-    /// Fires the BEFORE triggers for the statement.
-    async fn announce(&self, operation: &Operation) -> Outcome<()> {
-        for place in operation.triggers(Timing::Before, false) {
+    /// Fires the triggers for the statement, testing each one's condition in its turn.
+    async fn announce(&self, operation: &Operation, timing: Timing) -> Outcome<()> {
+        for place in operation.triggers(timing, false) {
             let firing = operation.firing(place, None, None);
             if self.meets_condition(place, firing)? {
                 self.call_trigger(firing).await?;
@@ -433,4 +454,24 @@ impl Operation {
     fn firing<'a>(&'a self, place: usize, old: Option<&'a [Value]>, new: Option<&'a [Value]>) -> Firing<'a> {
         Firing { operation: self, trigger: &self.layout.table.triggers[place], old, new }
     }
+}
+
+pub async fn fire_truncate_triggers(
+    context: &Context,
+    transaction: &Transaction,
+    tables: &[Oid],
+    timing: Timing,
+) -> Outcome<()> {
+    let (catalog, program) =
+        (context.catalog(), Program { writes: true, ..Program::internal(Plan::default(), Vec::new(), 0) });
+    let tables = tables.iter().map(|&oid| catalog.table(oid));
+    for table in tables.filter(|table| table.triggers.iter().any(|it| it.fires_on(Event::Truncate, &[]))) {
+        let operation = Operation {
+            layout: Binder::new(context, &catalog).layout(table)?,
+            event: Event::Truncate,
+            assigned: Vec::new(),
+        };
+        Execution::new(context, transaction, &program, &[]).announce(&operation, timing).await?;
+    }
+    Ok(())
 }

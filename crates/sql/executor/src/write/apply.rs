@@ -17,6 +17,7 @@ use protocol::{HashSet, Key, TableId, rarely};
 use transaction::{Departures, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
+use super::exclusion::Excluder;
 use super::foreign;
 use super::mirror::mirror;
 use super::unsteady;
@@ -271,6 +272,8 @@ pub async fn write(
     // The unique keys that rows give up, and the key locks of those rows.
     let (locks_keys, mut vacated) = (wait.is_some() && context.locks_keys(), Vec::new());
     let mut departures = Departures::default();
+    // The entries that have moved in the indexes of exclusion constraints.
+    let mut claims = Vec::new();
     for (place, change) in changes.rows.iter().enumerate() {
         pace(1);
         let (old, new) = match change {
@@ -311,6 +314,9 @@ pub async fn write(
             let holds_other = row_keys[0] != row_keys[1]
                 || old.zip(new).is_some_and(|(old, new)| layout.changes_included(index, old, new));
             let moves = before != after || !is_exact && holds_other;
+            if moves && definition.exclusion.is_some() {
+                claims.push(Probe { change: place, index });
+            }
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
                 && (is_exact || rarely(|| is_own(transaction, &before, row_key)).await?)
             {
@@ -349,7 +355,7 @@ pub async fn write(
     let chosen =
         probes.iter().zip(&probed).filter(|(probe, _)| probe.index != 0 && probed.len() <= MOST_QUEUED_FOR);
     let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
-    let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
+    let (statement_wait, wait) = (wait, wait.filter(|_| !chosen.is_empty() && !locks_keys));
     wait.inspect(|_| transaction.request_locks_ahead(&chosen, LockMode::Write));
     for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady) {
         rarely(|| remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
@@ -383,10 +389,37 @@ pub async fn write(
         transaction.put(key, stored)?;
     }
     transaction.note_departures(departures);
+    if !claims.is_empty() {
+        Box::pin(enforce_exclusions(context, transaction, changes, claims, statement_wait)).await?;
+    }
     match &layout.table.successor {
         Some(successor) => rarely(|| mirror(context, transaction, changes, successor)).await,
         None => Ok(()),
     }
+}
+
+async fn enforce_exclusions(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    mut claims: Vec<Probe>,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    claims.sort_by_key(|claim| claim.index);
+    for claims in claims.chunk_by(|one, next| one.index == next.index) {
+        let Some(excluder) = Excluder::new(context, transaction, &changes.layout, claims[0].index) else {
+            continue;
+        };
+        let (mut old_rows, mut new_rows) = (Vec::new(), Vec::new());
+        for claim in claims {
+            if let Change::Row { old, new } = &changes.rows[claim.change] {
+                old_rows.extend(old.as_deref());
+                new_rows.extend(new.as_deref());
+            }
+        }
+        excluder.enforce(&old_rows, &new_rows, wait).await?;
+    }
+    Ok(())
 }
 
 /// Whether some row may get a new entry in a unique index that has no time zone yet.
@@ -456,19 +489,23 @@ pub fn duplicate_in_new_index(mut error: Error, layout: &Layout, index: usize) -
 /// The error for a second row that has these `values` in a unique index.
 pub fn duplicate_key(layout: &Layout, index: usize, values: &[Value], context: &Context) -> Error {
     let (table, definition) = (&layout.table, &layout.table.indexes[index]);
-    let name = |source: &KeySource| match source {
-        KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
-        KeySource::Expression(sql) => {
-            introspection::CatalogView::of(context).print(sql, planner::bind::Subject::Table(table))
-        }
-    };
-    let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
+
     let keys = layout.indexes[index].keys.iter();
     let values: Vec<_> = keys.zip(values).map(|(key, value)| show(value, key.ty, context)).collect();
     let message = format!("duplicate key value violates unique constraint \"{}\"", definition.name);
     let error =
         Error::new(code::UNIQUE_VIOLATION, message).with_table(&table.name).with_constraint(&definition.name);
     with_values(error, table, context, || {
-        format!("Key ({})=({}) already exists.", names.join(", "), values.join(", "))
+        format!("Key ({})=({}) already exists.", key_names(table, definition, context), values.join(", "))
     })
+}
+
+pub(super) fn key_names(table: &Table, index: &catalog::Index, context: &Context) -> String {
+    let name = |source: &KeySource| match source {
+        KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
+        KeySource::Expression(sql) => {
+            introspection::CatalogView::of(context).print(sql, planner::bind::Subject::Table(table))
+        }
+    };
+    Vec::from_iter(index.keys.iter().map(|key| name(&key.source))).join(", ")
 }

@@ -168,7 +168,14 @@ pub(crate) async fn enforce(
                     true => replaced::turns(changes, key, &keys, earlier),
                     false => Vec::new(),
                 };
-                context.put_off(Obligation { constraint: key.oid, side, keys, turns, packed: None });
+                context.put_off(Obligation {
+                    constraint: key.oid,
+                    side,
+                    keys,
+                    turns,
+                    packed: None,
+                    firings: None,
+                });
                 if leaves_check_pending(changes, key, side) {
                     context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
                 }
@@ -312,23 +319,8 @@ async fn keep_out_children(
     Ok(())
 }
 
-/// Checks what was put off, but for constraints that are `still_deferred`. It counts as a statement.
-pub async fn check_deferred(
-    context: &Context,
-    transaction: &Transaction,
-    still_deferred: impl Fn(&ForeignKey) -> bool,
-) -> Outcome<()> {
-    transaction.begin_statement();
-    loop {
-        match check_obligations(context, transaction, &still_deferred).await {
-            Err(failure) if failure.is_rerun() => {}
-            Err(Failure::Sql(error)) => return Err(Failure::confirmed(error, transaction).await),
-            done => return done,
-        }
-    }
-}
-
-async fn check_obligations(
+/// Checks what was put off, but for constraints that are `still_deferred`.
+pub(super) async fn check_obligations(
     context: &Context,
     transaction: &Transaction,
     still_deferred: impl Fn(&ForeignKey) -> bool,
@@ -450,7 +442,14 @@ fn put_off_children(
     keys: Keys,
     packed: Option<Rc<PackedKeys>>,
 ) {
-    context.put_off(Obligation { constraint: key.oid, side: Side::Child, keys, turns: Vec::new(), packed });
+    context.put_off(Obligation {
+        constraint: key.oid,
+        side: Side::Child,
+        keys,
+        turns: Vec::new(),
+        packed,
+        firings: None,
+    });
     context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
 }
 
@@ -686,6 +685,10 @@ async fn act(
         };
         let mut new = old.clone();
         key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
+        parser::refuse([(
+            !layout.is_home_of(&new, context)?,
+            "moving a row between partitions by a foreign key's action",
+        )])?;
         if child.triggers.is_empty() {
             let is_assigned = |column| key.columns.contains(&column);
             complete_update(&layout, &mut new, context, is_assigned, |column| !is_assigned(column))?;

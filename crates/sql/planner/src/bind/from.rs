@@ -91,7 +91,10 @@ impl<'a> Binder<'a> {
     fn named_source(&mut self, written: &ast::RangeVar) -> Result<(Plan, Relation)> {
         let (name, resolved) = (Name::of(written), self.resolved_source(written));
         if resolved.is_none()
-            && let Some(query) = self.cte_reference(name).map_err(at(written.location))?
+            && let Some(query) = self
+                .cte_reference(name)
+                .map_err(at(written.location))?
+                .map_or_else(|| self.transition_table(name), |cte| Ok(Some(cte)))?
         {
             let (name, columns) = (name.name.into(), query.outputs);
             let relation = Relation { name, columns, is_constant: true, ..Relation::default() };

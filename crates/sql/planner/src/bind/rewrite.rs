@@ -74,6 +74,7 @@ impl Binder<'_> {
         };
         query.outputs.is_empty()
             && layout.table.triggers.is_empty()
+            && !layout.table.has_exclusions()
             && !self.calls_volatile()
             && self.ctes.iter().all(|cte| !cte.writes)
             && !changes_a_reference

@@ -235,6 +235,7 @@ impl Binder<'_> {
                     keys,
                     collations: Vec::new(),
                     terms: Vec::new(),
+                    clashes: Vec::new(),
                     orders: Vec::new(),
                     spread: index.spread(),
                     predicate,
@@ -332,8 +333,15 @@ impl Binder<'_> {
         if orders.iter().all(|order| *order == Default::default()) {
             orders = Vec::new();
         }
+        let mut clashes = Vec::new();
+        let operators = index.exclusion.iter().flat_map(|it| &it.operators);
+        for (operator, key) in operators.zip(&keys).filter(|it| it.0 != "=") {
+            let sides = [0, 1].map(|side| Expr::new(Op::Parameter(side), Vec::new(), key.ty));
+            clashes.push(self.operator(operator, sides.into())?);
+        }
         Ok(IndexLayout {
             orders,
+            clashes,
             spread: index.spread(),
             storage: TableId(index.storage),
             terms: inverted
@@ -520,7 +528,7 @@ fn put_out_of_use(index: &Index, layout: &mut IndexLayout) {
     if layout.predicate.iter().any(|it| matches!(it.op, Op::Broken(_))) {
         return;
     }
-    let bar = if index.is_unique() {
+    let bar = if index.kind != catalog::IndexKind::Plain {
         let error = Error::new(
             code::OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!("index \"{}\" is out of date", index.name),

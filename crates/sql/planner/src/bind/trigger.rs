@@ -64,7 +64,8 @@ impl Binder<'_> {
             self.has_before_triggers |= trigger.timing == Timing::Before;
             self.fires_stable |= self.catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile());
             // A delta never learns the row that it makes, and the trigger must be shown that.
-            self.shows_updated_rows |= trigger.for_each_row && event == Event::Update;
+            self.shows_updated_rows |=
+                (trigger.for_each_row || trigger.has_transition_tables()) && event == Event::Update;
         }
         Ok(())
     }

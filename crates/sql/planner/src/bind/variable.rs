@@ -11,7 +11,7 @@ use types::{Collation, Error, Result, Text, Type, code};
 
 use super::{BindContext, Binder, Output, compile_with};
 use crate::plan::expression::{Expr, Op};
-use crate::plan::{OutputColumn, Program};
+use crate::plan::{Node, OutputColumn, Plan, Program, SetCall};
 
 #[derive(Clone, Debug)]
 pub struct Variable {
@@ -33,6 +33,8 @@ pub struct Variable {
     pub not_null: bool,
     /// It is `TG_ARGV`. Its value counts from 1, as all our arrays do.
     pub counts_from_zero: bool,
+    /// Present if it is a trigger's transition table, which has this name. Its value is an array of records.
+    pub table_name: Option<Text>,
 }
 
 impl Variable {
@@ -49,6 +51,7 @@ impl Variable {
             has_fixed_fields: false,
             not_null: false,
             counts_from_zero: false,
+            table_name: None,
         }
     }
 
@@ -183,6 +186,26 @@ impl<'a> Binder<'a> {
         let parts: Vec<_> = name.schema.into_iter().chain([name.name]).collect();
         let reference = scope.resolve(&parts).ok()?.filter(|it| scope.type_of(*it).0 == Type::RECORD)?;
         Some(self.refer_to(reference))
+    }
+
+    /// The rows of the transition table that has this name, if one does.
+    pub(super) fn transition_table(&mut self, name: parser::Name) -> Result<Option<super::Query>> {
+        let variables =
+            self.variables().filter(|_| name.schema.is_none()).map_or(&[][..], |scope| scope.variables);
+        let Some(variable) = variables.iter().position(|it| it.table_name.as_deref() == Some(name.name))
+        else {
+            return Ok(None);
+        };
+        let rows = self.refer_to(Reference { variable, field: None });
+        let (call, mut slots, mut outputs) = (self.function("unnest", vec![rows])?, Vec::new(), Vec::new());
+        for field in variables[variable].fields.as_deref().unwrap_or_default() {
+            let slot = self.new_slot(field.name.clone());
+            self.declare_as(slot, field);
+            slots.push(slot);
+            outputs.push(Output { name: field.name.clone(), value: Expr::slot(slot, field.ty) });
+        }
+        let calls = vec![SetCall { call, slots, spread: true, is_in_select_list: false }];
+        Ok(Some(super::Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs }))
     }
 
     pub(super) fn numbered_variable(&mut self, number: i32) -> Result<Expr> {

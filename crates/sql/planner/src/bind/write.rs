@@ -252,8 +252,9 @@ impl Binder<'_> {
     ) -> Result<OnConflict> {
         refuse([(self.level().written_view.is_some(), "ON CONFLICT through a view")])?;
         let updates = clause.action() == ast::OnConflictAction::OnconflictUpdate;
-        let unique = (0..layout.indexes.len()).filter(|&index| layout.table.indexes[index].is_unique());
-        let arbiters = match &clause.infer {
+        let unique = (0..layout.indexes.len())
+            .filter(|&index| layout.table.indexes[index].kind != catalog::IndexKind::Plain);
+        let arbiters: Vec<usize> = match &clause.infer {
             Some(infer) => self.arbiters(infer, layout, first, unique.collect())?,
             None if updates => {
                 return Err(syntax_error(
@@ -262,6 +263,17 @@ impl Binder<'_> {
             }
             None => unique.collect(),
         };
+        for index in arbiters.iter().map(|&index| &layout.table.indexes[index]) {
+            if updates && index.kind == catalog::IndexKind::Exclusion {
+                return Err(Error::new(
+                    code::WRONG_OBJECT_TYPE,
+                    "ON CONFLICT DO UPDATE not supported with exclusion constraints",
+                ));
+            } else if index.deferral() != catalog::Deferral::NotDeferrable {
+                let message = "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters";
+                return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
+        }
         // A conflict tells that some row has these values.
         for key in arbiters.iter().filter(|_| clause.infer.is_some()).flat_map(|&it| &layout.indexes[it].keys)
         {
@@ -330,6 +342,7 @@ impl Binder<'_> {
             // It then fails the write, and tells the reason.
             let is_stale = self.catalog.stale_storage.contains(&indexes[index].storage);
             indexes[index].ready
+                && indexes[index].kind != catalog::IndexKind::Exclusion
                 && (layout.family.is_none() || self.catalog.is_complete(layout.table.oid, indexes[index].oid))
                 && within(&own, &keys)
                 && within(&keys, &own)

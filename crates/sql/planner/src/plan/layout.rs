@@ -61,6 +61,8 @@ pub struct IndexLayout {
     /// For each key, how it is stored. Empty if all are ascending, with nulls last.
     pub orders: Vec<Order>,
     pub spread: Spread,
+    /// For each key of an [exclusion](catalog::Exclusion) after its equalities, the operator applied to two parameters.
+    pub clashes: Vec<Expr>,
     pub predicate: Vec<Expr>,
     /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
     pub settings: Option<PinnedSettings>,

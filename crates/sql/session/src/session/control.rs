@@ -133,7 +133,7 @@ impl Session {
                 rarely(|| self.interruptible(self.context.confirm_lease(&open.transaction))).await?;
             }
             if self.context.has_obligations() {
-                let checks = executor::check_deferred(&self.context, &open.transaction, |_| false);
+                let checks = executor::check_deferred(&self.context, &open.transaction, true);
                 rarely(|| self.interruptible(checks)).await?;
             }
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
@@ -241,7 +241,7 @@ impl Session {
     /// Does what temporary tables ask for ON COMMIT, once their deferred constraints have been checked.
     async fn settle_temporary_tables(&mut self) -> Outcome<()> {
         let transaction = self.load_catalog().await?;
-        self.interruptible(executor::check_deferred(&self.context, &transaction, |_| false)).await?;
+        self.interruptible(executor::check_deferred(&self.context, &transaction, true)).await?;
         self.edit_catalog(async |session, transaction| {
             ddl::prepare_commit(&session.context, transaction).await
         })

@@ -437,25 +437,6 @@ impl Session {
         Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count) })
     }
 
-    /// The schema that is named, or else the first of the search path, if it has a constraint of this name.
-    fn schema_of_constraint(
-        &self,
-        catalog: &catalog::Catalog,
-        written: &ast::RangeVar,
-    ) -> Result<Option<catalog::Oid>> {
-        let has_it = |schema: &catalog::Oid| {
-            let mut tables = governor::paced(catalog.tables()).filter(|table| table.schema == *schema);
-            tables.any(|table| table.constraint_names().any(|known| *known == written.relname))
-        };
-        if !written.schemaname.is_empty() {
-            return Ok(Some(catalog.schema_oid(&written.schemaname)?).filter(has_it));
-        }
-        let path = self.context.search_path();
-        let temporary =
-            catalog.temporary_schema.filter(|_| path.iter().all(|it| it != catalog::TEMPORARY_SCHEMA));
-        Ok(temporary.into_iter().chain(path.iter().filter_map(|it| catalog.schema_oid(it).ok())).find(has_it))
-    }
-
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
         self.warn_outside_block("SET CONSTRAINTS");
         let transaction = self.preview_catalog().await?;
@@ -463,36 +444,8 @@ impl Session {
         if self.context.has_unconfirmed_writes(&transaction) {
             Box::pin(self.interruptible(self.context.confirm_lease(&transaction))).await?;
         }
-        let (catalog, mut modes) = (self.context.catalog(), Vec::new());
-        for name in &set.constraints {
-            let written = unpack!(name, RangeVar)?;
-            let name = &written.relname;
-            let Some(schema) = self.schema_of_constraint(&catalog, written)? else {
-                return Err(Error::new(
-                    code::UNDEFINED_OBJECT,
-                    format!("constraint \"{name}\" does not exist"),
-                )
-                .into());
-            };
-            let keys = catalog
-                .tables()
-                .filter(|table| table.schema == schema)
-                .flat_map(|table| &table.foreign_keys)
-                .filter(|key| key.name == *name && key.deferrable);
-            let known = modes.len();
-            modes.extend(keys.map(|key| (Some(key.oid), set.deferred)));
-            if set.deferred && modes.len() == known {
-                return Err(Error::new(
-                    code::WRONG_OBJECT_TYPE,
-                    format!("constraint \"{name}\" is not deferrable"),
-                )
-                .into());
-            }
-        }
-        modes.extend(set.constraints.is_empty().then_some((None, set.deferred)));
-        self.context.state.borrow_mut().constraint_modes.extend(modes);
-        let still_deferred = |key: &_| self.context.is_deferred(key);
-        self.interruptible(executor::check_deferred(&self.context, &transaction, still_deferred)).await?;
+        self.context.set_constraint_modes(set)?;
+        self.interruptible(executor::check_deferred(&self.context, &transaction, false)).await?;
         Ok("SET CONSTRAINTS")
     }
 }

@@ -21,6 +21,7 @@ pub struct Extension {
 impl Extension {
     pub const ALL: &[Extension] = &[
         Extension { name: "btree_gin", version: "1.3", functions: "" },
+        Extension { name: "btree_gist", version: "1.7", functions: "" },
         Extension {
             name: "citext",
             version: "1.6",

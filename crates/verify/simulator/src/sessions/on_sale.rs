@@ -11,6 +11,7 @@ mod rewrites;
 mod rights;
 mod scores;
 mod serials;
+mod venues;
 
 use super::{Connection, Engines, Rows, engine_with};
 use crate::workload::Client;
@@ -79,6 +80,7 @@ enum Errand {
     VisitOrRevoke,
     Gates,
     FollowTheMatch,
+    Venues,
 }
 
 const ERRANDS: &[Errand] = {
@@ -150,6 +152,10 @@ impl Sale {
 
     pub fn among_scores() -> Sale {
         Sale { speciality: Some(Errand::FollowTheMatch), ..Sale::default() }
+    }
+
+    pub fn among_venues() -> Sale {
+        Sale { speciality: Some(Errand::Venues), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -242,6 +248,7 @@ impl Buyer {
         let special = match self.sale.speciality {
             Some(Errand::Gates) => gates::SCHEMA,
             Some(Errand::FollowTheMatch) => scores::SCHEMA,
+            Some(Errand::Venues) => venues::SCHEMA,
             _ => "",
         };
         match self.say(&format!("{special}{SCHEMA}")).await {
@@ -266,6 +273,7 @@ impl Buyer {
             Errand::VisitOrRevoke => self.visit_or_revoke().await,
             Errand::Gates => self.tend_gates().await,
             Errand::FollowTheMatch => self.follow_the_match().await,
+            Errand::Venues => self.tend_venues().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,

@@ -28,7 +28,7 @@ structs! {
         without { missing }
         with { missing_value: missing };
     v7::Index => crate::Index { oid, storage, name, kind, method, keys, included, predicate, nulls_distinct, ready, comment }
-        with { encoding: method.encoding(), options: Default::default() };
+        with { encoding: method.encoding(), options: Default::default(), exclusion: None };
     v7::IndexKey => crate::IndexKey { source, descending, nulls_first, operator_class, collation };
     v7::Check => crate::Check { oid, name, expression, validated, is_tentative }
         without { copied }
@@ -70,7 +70,7 @@ structs! {
     v7::Parameter => crate::Parameter { name, ty, mode, default };
     v7::Trigger => crate::Trigger {
         oid, name, function, arguments, timing, for_each_row, events, columns, condition, enabled, comment
-    };
+    } with { constraint: None, transition_tables: Default::default() };
     v7::Publication => crate::Publication { oid, database, name, has_all_tables, tables, schemas, actions, is_via_root };
     v7::Truncation => table_event::Truncation { cascades, restarts_identity };
     v7::TableDefinition => table_event::Definition { database, table, publications }

@@ -1,0 +1,330 @@
+//! Exclusion constraints, and unique ones that can be deferred.
+//!
+//! Their index is ordered by the keys that must be equal, which make a *group*, and then by the others. A new entry is
+//! compared with others of its group, and the part of the index that was read for that is required to be unchanged
+//! at commit. So the constraint holds at any isolation level, and writers of different groups never meet.
+//!
+//! Invariant: once a check has passed, no two entries clash. If some of a sorted list of ranges overlap, two neighbours do.
+//! So where the only other operator is `&&` of ranges, it is enough to read a new entry's two neighbours.
+
+use std::collections::BTreeSet;
+
+use catalog::{Exclusion, IndexKind, Table};
+use context::failure::{Outcome, show};
+use context::report::with_values;
+use context::{Context, pace};
+use planner::bind::Binder;
+use planner::plan::{Layout, OnConflict};
+use protocol::message::read::Scan;
+use protocol::row::Columns;
+use protocol::{HashMap, Key, KeyRange, Spread};
+use transaction::{LockMode, Reading, Transaction, Wait};
+use types::{Error, Result, Value, code};
+
+use super::apply::{duplicate_in_new_index, duplicate_key, key_names};
+use crate::Execution;
+use crate::locking::lock_rows;
+
+/// The searches for so many rows share a round trip.
+const ROWS_AT_ONCE: usize = 256;
+const PAGE_ENTRIES: u32 = 1024;
+const PAGE_BYTES: u32 = 64 << 10;
+
+/// An entry of the index.
+pub(super) struct Claim {
+    key: Key,
+    /// The start of `key`, as far as the values must be equal for a clash.
+    group: Key,
+    values: Vec<Value>,
+}
+
+/// What an upsert has inserted so far, by group.
+pub(super) type Claims = HashMap<Key, Vec<Claim>>;
+
+/// One constraint, as a transaction checks it.
+#[derive(Clone, Copy)]
+pub struct Excluder<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    layout: &'a Layout,
+    index: usize,
+    rule: &'a Exclusion,
+}
+
+impl<'a> Excluder<'a> {
+    /// `None` if the index at this place is of another kind, or only stands in for one that is being rebuilt.
+    pub fn new(
+        context: &'a Context,
+        transaction: &'a Transaction,
+        layout: &'a Layout,
+        index: usize,
+    ) -> Option<Self> {
+        let definition = &layout.table.indexes[index];
+        let rule = definition.exclusion.as_deref().filter(|_| definition.ready)?;
+        Some(Excluder { context, transaction, layout, index, rule })
+    }
+
+    fn is_deferred(self) -> bool {
+        self.context.defers(self.layout.table.indexes[self.index].oid, self.rule.deferral)
+    }
+
+    fn put_off(self, rows: &[&[Value]]) {
+        let (table, key) = (&self.layout.table, &self.layout.key);
+        let keys = rows.iter().map(|row| key.iter().map(|&place| row[place].clone()).collect());
+        self.context.put_off_rows(table.oid, table.indexes[self.index].oid, keys.collect());
+    }
+
+    /// Follows the write that has taken the entries of the `old` rows out of the index, and put those of the `new` in.
+    pub(super) async fn enforce(self, old: &[&[Value]], new: &[&[Value]], wait: Option<Wait>) -> Outcome<()> {
+        if self.context.locks_keys() {
+            let claims = old.iter().chain(new).filter_map(|row| self.claim_of(row).transpose());
+            let groups = claims.map(|claim| Ok(claim?.group)).collect::<Result<BTreeSet<_>>>()?;
+            self.take_turn(&Vec::from_iter(groups), wait).await?;
+        }
+        if !new.is_empty() && self.is_deferred() {
+            self.put_off(new);
+            return Ok(());
+        }
+        self.check(new).await
+    }
+
+    /// Where keys are locked, no conflict may fail a commit. So the writers of a group take turns, and each sees the last.
+    async fn take_turn(self, groups: &[Key], wait: Option<Wait>) -> Outcome<()> {
+        if let Some(wait) = wait {
+            lock_rows(self.transaction, groups, LockMode::Write, wait).await?;
+        }
+        groups.iter().for_each(|group| self.transaction.touch(group));
+        Ok(())
+    }
+
+    async fn check(self, rows: &[&[Value]]) -> Outcome<()> {
+        match self.first_clash(rows, Reading::Required(Columns::NONE)).await? {
+            Some(pair) => Err(self.violation(&pair, false).into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks `rows` against an index that is filled, and that nobody else can write. If they `are_loaded`, they are
+    /// newer than the constraint.
+    pub async fn validate(self, rows: &[Vec<Value>], are_loaded: bool) -> Outcome<()> {
+        let rows = Vec::from_iter(rows.iter().map(Vec::as_slice));
+        match self.first_clash(&rows, Reading::Untracked).await? {
+            Some(_) if are_loaded && self.is_deferred() => self.put_off(&rows),
+            Some(pair) => return Err(self.violation(&pair, !are_loaded).into()),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// The values of one of these `rows`, which are in the index, and of an entry that it clashes with.
+    async fn first_clash(self, rows: &[&[Value]], reading: Reading) -> Outcome<Option<[Vec<Value>; 2]>> {
+        // Of two that clash, the later is the one to blame.
+        for rows in rows.rchunks(ROWS_AT_ONCE) {
+            let claims = rows.iter().rev().filter_map(|row| self.claim_of(row).transpose());
+            if let Some(pair) = self.search(&claims.collect::<Result<Vec<_>>>()?, true, reading).await? {
+                return Ok(Some(pair));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn search(
+        self,
+        claims: &[Claim],
+        are_written: bool,
+        reading: Reading,
+    ) -> Outcome<Option<[Vec<Value>; 2]>> {
+        let index = &self.layout.indexes[self.index];
+        let limit = if self.only_neighbours_matter() { 1 } else { PAGE_ENTRIES };
+        let scan = |range, reverse| Scan {
+            range,
+            reverse,
+            limit,
+            enough_bytes: PAGE_BYTES,
+            filters: Vec::new(),
+            reduction: None,
+            bulk: false,
+        };
+        let (mut owners, mut scans) = (Vec::new(), Vec::new());
+        for claim in claims {
+            let buckets = index
+                .spread
+                .common_home()
+                .map_or(vec![claim.key.bucket()], |home| Spread::stripes(home).collect());
+            for bucket in buckets {
+                let (KeyRange { start, end }, own) =
+                    (KeyRange::with_prefix(claim.group.in_bucket(bucket)), claim.key.in_bucket(bucket));
+                let next = if are_written { own.successor() } else { own.clone() };
+                scans.extend([
+                    scan(KeyRange { start, end: own }, true),
+                    scan(KeyRange { start: next, end }, false),
+                ]);
+                owners.extend([claim; 2]);
+            }
+        }
+        while !scans.is_empty() {
+            let pages = self.transaction.scan_as_of(None, &scans, reading).await?;
+            for ((claim, asked), page) in
+                std::mem::take(&mut owners).into_iter().zip(std::mem::take(&mut scans)).zip(pages)
+            {
+                if let Some(rest) = page.rest.filter(|_| limit > 1 || page.rows.is_empty()) {
+                    scans.push(scan(rest, asked.reverse));
+                    owners.push(claim);
+                }
+                for (key, _) in page.rows {
+                    let other = self.read(key)?;
+                    if self.clash(claim, &other)? {
+                        return Ok(Some([claim.values.clone(), other.values]));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn only_neighbours_matter(self) -> bool {
+        let equalities = self.rule.equalities();
+        match (&self.rule.operators[equalities..], &self.layout.indexes[self.index].keys[equalities..]) {
+            ([], _) => true,
+            ([operator], [key]) => {
+                operator == "&&" && key.ty.subtype().is_some() && key.ty.member_range().is_none()
+            }
+            _ => false,
+        }
+    }
+
+    /// `None` if the row can clash with no other.
+    fn claim_of(self, row: &[Value]) -> Result<Option<Claim>> {
+        let entry = self.layout.entry(self.index, row, self.context, &mut Vec::new())?;
+        let nulls_distinct = self.layout.table.indexes[self.index].nulls_distinct;
+        let claim = entry.map(|entry| self.read(entry.key)).transpose()?;
+        Ok(claim.filter(|claim| !(nulls_distinct && claim.values.iter().any(Value::is_null))))
+    }
+
+    fn read(self, key: Key) -> Result<Claim> {
+        pace(1);
+        let (index, equalities) = (&self.layout.indexes[self.index], self.rule.equalities());
+        let (mut rest, mut values, mut shared) = (key.columns(), Vec::new(), 0);
+        for place in 0..index.keys.len() {
+            values.push(index.decode(place, &mut rest)?);
+            if place < equalities {
+                shared = key.columns().len() - rest.len();
+            }
+        }
+        let group = Key::new(
+            index.spread.common_home().unwrap_or(key.bucket()),
+            index.storage,
+            &key.columns()[..shared],
+        );
+        Ok(Claim { key, group, values })
+    }
+
+    /// For two of one group.
+    fn clash(self, one: &Claim, other: &Claim) -> Result<bool> {
+        let pairs = one.values.iter().zip(&other.values).skip(self.rule.equalities());
+        for (test, (one, other)) in self.layout.indexes[self.index].clashes.iter().zip(pairs) {
+            pace(1);
+            if test.compute_with(&[], &[one.clone(), other.clone()], self.context)? != Value::Bool(true) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn violation(self, [own, other]: &[Vec<Value>; 2], is_new_index: bool) -> Error {
+        let Excluder { context, layout, index, rule, .. } = self;
+        let (table, definition) = (&layout.table, &layout.table.indexes[index]);
+        if definition.kind != IndexKind::Exclusion {
+            let error = duplicate_key(layout, index, own, context);
+            return if is_new_index { duplicate_in_new_index(error, layout, index) } else { error };
+        }
+        let (what, which) = match is_new_index {
+            true => ("could not create", "key"),
+            false => ("conflicting key value violates", "existing key"),
+        };
+        let list = |values: &[Value]| {
+            let shown = |&place: &usize| show(&values[place], layout.indexes[index].keys[place].ty, context);
+            Vec::from_iter(rule.declared_order.iter().map(shown)).join(", ")
+        };
+        let error = Error::new(
+            code::EXCLUSION_VIOLATION,
+            format!("{what} exclusion constraint \"{}\"", definition.name),
+        );
+        with_values(error.with_table(&table.name).with_constraint(&definition.name), table, context, || {
+            let names = key_names(table, &definition.as_declared(), context);
+            format!("Key ({names})=({}) conflicts with {which} ({names})=({}).", list(own), list(other))
+        })
+    }
+}
+
+/// Checks the rows that were put off, for the constraints that are deferred no longer.
+pub(super) async fn check_put_off(context: &Context, transaction: &Transaction) -> Outcome<()> {
+    let (catalog, pending) = (context.catalog(), BTreeSet::clone(&context.state.borrow().pending_checks));
+    for (constraint, table) in pending {
+        let place = |table: &Table| table.indexes.iter().position(|index| index.oid == constraint);
+        let Some(catalog::Object::Table(table)) = catalog.get(table) else { continue };
+        let Some(index) = place(table) else { continue };
+        let layout = Binder::new(context, &catalog).layout(table)?;
+        let Some(excluder) =
+            Excluder::new(context, transaction, &layout, index).filter(|it| !it.is_deferred())
+        else {
+            continue;
+        };
+        let due =
+            context.obligations().into_iter().filter(|it| it.constraint == constraint).flat_map(|it| it.keys);
+        let keys = BTreeSet::from_iter(due.map(|values| layout.indexes[0].key(&values, &mut Vec::new())));
+        for keys in Vec::from_iter(keys).chunks(ROWS_AT_ONCE) {
+            let stored = transaction.get(keys, Reading::Untracked).await?;
+            let rows =
+                stored.iter().flatten().map(|row| layout.decode_all(row)).collect::<Result<Vec<_>>>()?;
+            excluder.check(&Vec::from_iter(rows.iter().map(Vec::as_slice))).await?;
+        }
+        context.state.borrow_mut().pending_checks.remove(&(constraint, table.oid));
+    }
+    Ok(())
+}
+
+impl Execution<'_> {
+    /// Whether `ON CONFLICT DO NOTHING` skips a row for an exclusion constraint. If not, it is added to `taken`.
+    pub(super) async fn is_excluded(
+        &self,
+        layout: &Layout,
+        clause: &OnConflict,
+        row: &[Value],
+        taken: &mut Claims,
+    ) -> Outcome<bool> {
+        let leaf = layout.family.as_ref().map(|family| family.leaf_of(row));
+        let (layout, row) =
+            leaf.map_or_else(|| (layout, row.to_vec()), |leaf| (&leaf.layout, leaf.own_row(row)));
+        let is_arbiter = |index: &usize| {
+            clause.names_no_key
+                || clause
+                    .arbiters
+                    .iter()
+                    .any(|&it| leaf.map_or(Some(it), |leaf| leaf.indexes[it]) == Some(*index))
+        };
+        let mut claims = Vec::new();
+        for index in (0..layout.indexes.len()).filter(is_arbiter) {
+            let Some(excluder) = Excluder::new(self.context, self.transaction, layout, index) else {
+                continue;
+            };
+            let Some(claim) = excluder.claim_of(&row)? else { continue };
+            if self.context.locks_keys() {
+                excluder
+                    .take_turn(std::slice::from_ref(&claim.group), Some(self.context.lock_wait()))
+                    .await?;
+            }
+            for earlier in taken.get(&claim.group).into_iter().flatten() {
+                if excluder.clash(&claim, earlier)? {
+                    return Ok(true);
+                }
+            }
+            if excluder.search(std::slice::from_ref(&claim), false, Columns::NONE.into()).await?.is_some() {
+                return Ok(true);
+            }
+            claims.push(claim);
+        }
+        claims.into_iter().for_each(|claim| taken.entry(claim.group.clone()).or_default().push(claim));
+        Ok(false)
+    }
+}

@@ -1,0 +1,54 @@
+//! Partitions among rivals, and which of them a statement reads.
+
+use crate::support::World;
+use crate::support::story::{tell, tell_at};
+
+const SETUP: &str = "
+    CREATE TABLE orders (id int, year int, total int, PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
+    CREATE TABLE early PARTITION OF orders FOR VALUES FROM (0) TO (10);
+    CREATE TABLE late PARTITION OF orders FOR VALUES FROM (10) TO (20);
+    CREATE TABLE rest PARTITION OF orders DEFAULT;
+    INSERT INTO orders VALUES (1, 5, 0)";
+
+#[test]
+fn a_statement_reads_only_the_partitions_that_its_conditions_allow() {
+    let mut world = World::new();
+    let mut session = world.set_up(SETUP);
+    for (condition, wanted) in
+        [("year = 10", "late"), ("year >= 9 AND year < 20", "early late"), ("year IN (1, 20)", "early rest")]
+    {
+        let plan = world.ask(&mut session, &format!("EXPLAIN SELECT * FROM orders WHERE {condition}"));
+        let read = ["early", "late", "rest"].into_iter().filter(|name| plan.contains(&format!("on {name}")));
+        assert_eq!(Vec::from_iter(read).join(" "), wanted, "{plan}");
+    }
+}
+
+#[test]
+fn no_row_stays_in_the_default_partition_beside_a_new_one() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; INSERT INTO orders VALUES (2, 25)
+        b BEGIN; INSERT INTO rest VALUES (3, 25)
+        c CREATE TABLE next PARTITION OF orders FOR VALUES FROM (20) TO (30)
+        a COMMIT => ERROR 40001
+        b COMMIT => ERROR 40001
+        c BEGIN; CREATE TABLE last PARTITION OF orders FOR VALUES FROM (30) TO (40)
+        a INSERT INTO orders VALUES (2, 35)
+        c COMMIT => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_waiter_follows_a_row_to_its_new_partition() {
+    tell_at(
+        "READ COMMITTED",
+        &format!("ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'; {SETUP}"),
+        "
+        a BEGIN; UPDATE orders SET year = 15 WHERE id = 1
+        b UPDATE orders SET total = 7 WHERE id = 1 => …
+        a COMMIT
+        b …                                        => UPDATE 1
+        b SELECT total FROM late                   => 7",
+    );
+}
