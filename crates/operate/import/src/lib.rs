@@ -82,6 +82,9 @@ pub struct Arguments {
     /// Do not read both sides again to compare them. With --cut-over, only the tables that were altered are compared
     #[arg(long)]
     no_compare: bool,
+    /// Carry no roles, owners or privileges over. Otherwise they are, if the user of --to is a superuser.
+    #[arg(long)]
+    no_roles: bool,
     /// How many pieces are copied or compared at once
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,

@@ -3,10 +3,12 @@
 //! Nothing here knows what the target supports. [`trial`] asks it.
 
 pub mod cascades;
+pub mod partitions;
+pub mod roles;
 pub mod routines;
 pub mod trial;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use client::{Connection, Url};
@@ -17,8 +19,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::cascades::Owners;
 use self::routines::Guarded;
 use crate::source::Table;
-use crate::sql::{identifier, qualified};
+use crate::sql::{self, identifier, qualified};
 use crate::{SETTINGS, fence, publication};
+
+/// Stands among the statements of an import that carries owners and privileges, so that its outline tells.
+const WITH_RIGHTS: &str = "SELECT 'with owners and privileges'";
 
 /// When a statement is run.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Eq, Ord)]
@@ -28,22 +33,43 @@ pub enum Stage {
     /// Foreign keys and triggers, whose work the source has done already and sends as changes. Also the checks that
     /// old rows need not pass. None of these reads a row.
     AtSwitch,
-    /// What may take long, or depends on the above: the validation of foreign keys, and comments.
+    /// What may take long, or depends on the above: the rows of materialized views, the validation of foreign keys, and comments.
     Afterwards,
 }
 
 pub struct Statement {
     pub stage: Stage,
     pub text: String,
-    /// The text of the statement whose foreign key this one validates.
+    /// The text of the statement whose foreign key this one validates, or whose view it fills.
     validates: Option<String>,
     /// See [`trial::oid_of`].
     creates: Option<String>,
+    /// What must be run in its place if it is left out.
+    substitute: Option<String>,
+    /// To close the source revokes such rights, so they cannot be compared.
+    is_changed_by_fence: bool,
+}
+
+/// What `pg_dump` does not say of the source.
+struct Facts<'a> {
+    tables: &'a [Table],
+    guarded: Vec<Guarded>,
+    owners: Owners,
+    populated_views: BTreeSet<String>,
+    /// Present if owners and privileges are carried over.
+    superusers: Option<BTreeSet<String>>,
 }
 
 impl Statement {
     fn new(stage: Stage, text: impl Into<String>) -> Statement {
-        Statement { stage, text: text.into(), validates: None, creates: None }
+        Statement {
+            stage,
+            text: text.into(),
+            validates: None,
+            creates: None,
+            substitute: None,
+            is_changed_by_fence: false,
+        }
     }
 
     pub fn checksum(&self) -> String {
@@ -52,7 +78,7 @@ impl Statement {
 
     /// Its first line, for a report.
     pub fn summary(&self) -> String {
-        let words: Vec<_> = self.text.split_whitespace().collect();
+        let words: Vec<_> = self.text.split_whitespace().take_while(|word| *word != "PASSWORD").collect();
         let line = words.join(" ");
         let end = line.floor_char_boundary(110);
         if end < line.len() { format!("{}…", &line[..end]) } else { line }
@@ -66,7 +92,16 @@ pub type Outline = BTreeMap<String, String>;
 /// detached, dropped or truncated.
 pub fn outline(statements: &[Statement], tables: &[Table]) -> Outline {
     let files = tables.iter().flat_map(|table| &table.partition_files).map(|it| (checksum(it), it.clone()));
-    statements.iter().map(|it| (it.checksum(), it.summary())).chain(files).collect()
+    statements
+        .iter()
+        .filter(|it| !it.is_changed_by_fence)
+        .map(|it| (it.checksum(), it.summary()))
+        .chain(files)
+        .collect()
+}
+
+pub fn has_rights(outline: &Outline) -> bool {
+    outline.contains_key(&checksum(WITH_RIGHTS))
 }
 
 /// `outline` without the files of its partitions.
@@ -94,36 +129,58 @@ pub async fn dump(
     url: &Url,
     tables: &[Table],
     snapshot: Option<&str>,
+    has_rights: bool,
 ) -> Result<Vec<Statement>> {
-    let (guarded, owners) = (routines::guarded(source).await?, cascades::owners(source).await?);
+    dump_of(
+        source,
+        url,
+        tables,
+        Vec::from_iter(snapshot.map(|snapshot| format!("--snapshot={snapshot}"))),
+        has_rights,
+    )
+    .await
+}
+
+async fn dump_of(
+    source: &mut Connection,
+    url: &Url,
+    tables: &[Table],
+    arguments: Vec<String>,
+    has_rights: bool,
+) -> Result<Vec<Statement>> {
+    let views =
+        sql::rows(source, "SELECT schemaname, matviewname FROM pg_matviews WHERE ispopulated").await?;
+    let facts = Facts {
+        tables,
+        guarded: routines::guarded(source).await?,
+        owners: cascades::owners(source).await?,
+        populated_views: views.iter().map(|[schema, name]| qualified(schema, name)).collect(),
+        superusers: Some(roles::superusers(source).await?).filter(|_| has_rights),
+    };
     // Its own `SET`s are not carried over, so it must write its constants as the importer's sessions read them.
     let options = SETTINGS.map(|(name, value)| format!("-c {name}={}", value.replace(' ', "\\ "))).join(" ");
     let mut pg_dump = tokio::process::Command::new("pg_dump");
     pg_dump.env("PGOPTIONS", options).env("PGAPPNAME", "ledgerline import");
-    pg_dump.args(snapshot.map(|snapshot| format!("--snapshot={snapshot}")));
+    pg_dump.args(arguments).args(["--no-owner", "--no-privileges"].iter().filter(|_| !has_rights));
     pg_dump.arg(format!("--exclude-schema={}{}", publication::PREFIX, "[0-9a-f]".repeat(8)));
     pg_dump.envs(url.environment()).args([
         "--exclude-schema=ledgerline_import",
         "--schema-only",
         "--encoding=UTF8",
         "--no-password",
-        "--no-owner",
-        "--no-privileges",
         "--no-publications",
         "--no-subscriptions",
         "--no-tablespaces",
         "--no-toast-compression",
     ]);
-    pg_dump.args(
-        tables.iter().flat_map(|table| &table.partitions).map(|name| format!("--exclude-table={name}")),
-    );
+
     let output = pg_dump
         .output()
         .await
         .context("running pg_dump, which must be installed and no older than the source")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     let limits = fence::sequences::original_limits(source).await?.join(";\n");
-    translate(&format!("{}\n{limits};", String::from_utf8(output.stdout)?), &guarded, &owners)
+    translate(&format!("{}\n{limits};", String::from_utf8(output.stdout)?), &facts)
 }
 
 /// Takes out the two commands for psql, which a recent `pg_dump` puts around its statements. Both have a random key, so
@@ -134,7 +191,7 @@ fn without_restriction(dump: &str) -> String {
     dump.replace(&format!("\\restrict {key}\n"), "").replace(&format!("\\unrestrict {key}\n"), "")
 }
 
-fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Statement>> {
+fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
     let dump = without_restriction(dump);
     let mut statements = Vec::new();
     for raw in pg_query::parse(&dump, 0).context("reading pg_dump's output")?.protobuf.stmts {
@@ -145,29 +202,57 @@ fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Sta
         let one = |stage| vec![Statement::new(stage, text)];
         let node = raw.stmt.and_then(|node| node.node).context("an empty statement")?;
         let creates = trial::oid_of(&node);
+        if let Some(superusers) = &facts.superusers
+            && let Some(translated) = roles::translate(&node, text, superusers)?
+        {
+            statements.extend(translated);
+            continue;
+        }
         let translated = match node {
             NodeEnum::VariableSetStmt(_) | NodeEnum::SelectStmt(_) | NodeEnum::CreateStatsStmt(_) => {
                 Vec::new()
             }
-            NodeEnum::CreateStmt(mut create) if create.partspec.is_some() => {
-                create.partspec = None;
-                let text = NodeEnum::CreateStmt(create).deparse(Default::default())?;
-                vec![Statement::new(Stage::BeforeCopy, text)]
+            NodeEnum::CreateTableAsStmt(create) => {
+                let name =
+                    create.into.and_then(|into| into.rel).map(|it| qualified(&it.schemaname, &it.relname));
+                let refresh = |name| Statement {
+                    validates: Some(text.into()),
+                    ..Statement::new(Stage::Afterwards, format!("REFRESH MATERIALIZED VIEW {name}"))
+                };
+                // Its query would run as the user of `--to`, whoever wrote it.
+                let is_due =
+                    |name: &String| facts.populated_views.contains(name) && facts.superusers.is_some();
+                one(Stage::BeforeCopy).into_iter().chain(name.filter(is_due).map(refresh)).collect()
             }
-            NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text, owners),
-            NodeEnum::CreateFunctionStmt(create) => match guarded.iter().find(|it| it.is_created_by(text)) {
-                Some(routine) => {
-                    vec![Statement::new(Stage::BeforeCopy, format!("{text}; {}", routine.statements()))]
-                }
-                None => {
-                    // `pg_dump` never writes SECURITY INVOKER.
-                    let is_definer = create.options.iter().any(
+            NodeEnum::CreatePolicyStmt(policy) => {
+                let table = policy
+                    .table
+                    .filter(|_| !policy.permissive)
+                    .map(|it| qualified(&it.schemaname, &it.relname));
+                let name = identifier(&policy.policy_name);
+                let substitute = table
+                    .map(|table| format!("CREATE POLICY {name} ON {table} AS RESTRICTIVE USING (false)"));
+                vec![Statement { substitute, ..Statement::new(facts.stage_of_policies(), text) }]
+            }
+            NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text, facts),
+            NodeEnum::CreateFunctionStmt(create) => {
+                match facts.guarded.iter().find(|it| it.is_created_by(text)) {
+                    Some(routine) => {
+                        vec![Statement::new(
+                            Stage::BeforeCopy,
+                            format!("{text}; {}", routine.statements(facts.superusers.is_some())),
+                        )]
+                    }
+                    None => {
+                        // `pg_dump` never writes SECURITY INVOKER.
+                        let is_definer = create.options.iter().any(
                         |option| matches!(&option.node, Some(NodeEnum::DefElem(it)) if it.defname == "security"),
                     );
-                    ensure!(!is_definer, "this has changed meanwhile, so run the command again: {text}");
-                    one(Stage::BeforeCopy)
+                        ensure!(!is_definer, "this has changed meanwhile, so run the command again: {text}");
+                        one(Stage::BeforeCopy)
+                    }
                 }
-            },
+            }
             NodeEnum::CreateTrigStmt(trigger) if trigger.trigname == fence::TRIGGER => Vec::new(),
             // The name of the one that closes the source begins in the same way.
             NodeEnum::CreateEventTrigStmt(trigger) if trigger.trigname.starts_with(publication::PREFIX) => {
@@ -186,8 +271,15 @@ fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Sta
     Ok(statements)
 }
 
+impl Facts<'_> {
+    /// They must come with the grants. An importer that carries none may be no superuser, and must not be bound by them.
+    fn stage_of_policies(&self) -> Stage {
+        if self.superusers.is_some() { Stage::BeforeCopy } else { Stage::AtSwitch }
+    }
+}
+
 /// `pg_dump` makes one change with each statement.
-fn translate_alteration(alter: &AlterTableStmt, text: &str, owners: &Owners) -> Vec<Statement> {
+fn translate_alteration(alter: &AlterTableStmt, text: &str, facts: &Facts) -> Vec<Statement> {
     use AlterTableType::*;
     let one = |stage| vec![Statement::new(stage, text)];
     let (Some(table), Some(NodeEnum::AlterTableCmd(command))) =
@@ -198,20 +290,27 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, owners: &Owners) -> 
     match (command.subtype(), command.def.as_ref().and_then(|definition| definition.node.as_ref())) {
         // These tune PostgreSQL's own storage, planner or replication, and change no answer.
         (AtSetStatistics | AtSetStorage | AtSetOptions | AtClusterOn | AtReplicaIdentity, _) => Vec::new(),
+        (AtEnableRowSecurity | AtForceRowSecurity, _) => one(facts.stage_of_policies()),
         (AtEnableAlwaysTrig, _) if command.name == fence::TRIGGER => Vec::new(),
         (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig, _) => one(Stage::AtSwitch),
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.contype() == ConstrType::ConstrForeign => {
             let (table, name) =
                 (qualified(&table.schemaname, &table.relname), identifier(&constraint.conname));
-            let change_of_owner = cascades::change_of_owner(owners, &table);
+            let change_of_owner = cascades::change_of_owner(&facts.owners, &table);
             if constraint.skip_validation {
                 return vec![Statement::new(Stage::AtSwitch, format!("{text}{change_of_owner}"))];
             }
             let key = Statement::new(Stage::AtSwitch, format!("{text} NOT VALID{change_of_owner}"));
-            let text = format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}");
-            let validation =
-                Statement { validates: Some(key.text.clone()), ..Statement::new(Stage::Afterwards, text) };
-            vec![key, validation]
+            // Only a table that holds rows is validated beside its writers.
+            let partitioned = facts.tables.iter().filter(|it| it.name == table && it.is_partitioned);
+            let validation = |table| Statement {
+                validates: Some(key.text.clone()),
+                ..Statement::new(Stage::Afterwards, format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}"))
+            };
+            let validations = Vec::from_iter(
+                partitioned.flat_map(|it| &it.parts).map(|part| &part.0).chain([&table]).map(validation),
+            );
+            [key].into_iter().chain(validations).collect()
         }
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
         _ => one(Stage::BeforeCopy),

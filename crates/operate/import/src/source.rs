@@ -252,13 +252,12 @@ pub async fn remarks(source: &mut Connection) -> Result<Vec<String>> {
     );
     let publications = sql::value(source, &others).await?;
     let remarks = [
-        (
-            true,
-            "Roles, owners and privileges are not carried over. The user of --to will own everything.".into(),
-        ),
         (large_objects != "0", format!("{large_objects} large objects are not carried over.")),
         (!publications.is_empty(), format!("Publications are not carried over: {publications}.")),
-        (settings != "0", "Settings made by ALTER DATABASE or ALTER ROLE are not carried over.".into()),
+        (
+            settings != "0",
+            "Settings made by ALTER DATABASE or ALTER ROLE … IN DATABASE are not carried over.".into(),
+        ),
     ];
     Ok(remarks.into_iter().filter(|(applies, _)| *applies).map(|(_, remark)| remark).collect())
 }

@@ -207,10 +207,31 @@ impl<'a> Import<'a> {
         );
         ensure!(!sql::is_true(target, &relations).await?, "the target database is not empty");
         let tables = source::tables(source).await?;
-        let mut statements = schema::dump(source, &arguments.from, &tables, None).await?;
+        let has_rights = !arguments.no_roles && sql::value(target, "SHOW is_superuser").await? == "on";
+        let mut statements = schema::dump(source, &arguments.from, &tables, None, has_rights).await?;
         let outline = schema::outline(&statements, &tables);
+        let about_rights = if has_rights {
+            let (creations, remarks) = schema::roles::creations(source, target).await?;
+            statements.splice(..0, creations);
+            [
+                vec![
+                    "Owners and privileges are carried over. The user of --to gets what is a superuser's."
+                        .into(),
+                ],
+                remarks,
+            ]
+            .concat()
+        } else {
+            let general = "Roles, owners and privileges are not carried over. The user of --to will own everything, and must refresh any materialized view.";
+            [
+                vec![general.into()],
+                schema::routines::remarks(source).await?,
+                schema::cascades::remarks(source).await?,
+            ]
+            .concat()
+        };
         let Trial { refused, remarks: unchecked } =
-            schema::trial::run(source, target, &mut statements).await?;
+            schema::trial::run(source, target, &mut statements, &[]).await?;
 
         schema::begin(target).await?;
         let now = statements.iter().filter(|statement| statement.stage == Stage::BeforeCopy);
@@ -226,8 +247,7 @@ impl<'a> Import<'a> {
             source::remarks(source).await?,
             collations::remarks(source, target).await?,
             if arguments.follow { publication::remarks(source).await? } else { Vec::new() },
-            schema::routines::remarks(source).await?,
-            schema::cascades::remarks(source).await?,
+            about_rights,
             unchecked,
         ]
         .concat();
@@ -330,8 +350,14 @@ impl<'a> Import<'a> {
         // An import that follows sees to this at its cut-over.
         if !state.follows {
             let old = schema::without_files(state::load_outline(&mut self.target).await?);
-            let statements =
-                schema::dump(&mut self.source, &self.arguments.from, &after, Some(&snapshot)).await?;
+            let statements = schema::dump(
+                &mut self.source,
+                &self.arguments.from,
+                &after,
+                Some(&snapshot),
+                schema::has_rights(&old),
+            )
+            .await?;
             let new = schema::outline(&statements, &[]);
             if old != new {
                 source::release_snapshot(&mut self.source, name).await?;
@@ -419,13 +445,7 @@ async fn run_all(connection: &mut Connection, statements: impl IntoIterator<Item
 fn report(carried: &[&Table], remarks: &[String], refused: &[(Statement, String)], obstacles: &[String]) {
     let megabytes = carried.iter().map(|table| table.bytes).sum::<u64>() as f64 / 1e6;
     println!("{} tables can be carried over, with {megabytes:.1} MB.", carried.len());
-    for table in carried.iter().filter(|table| !table.partitions.is_empty()) {
-        let Table { name, parts, .. } = table;
-        println!(
-            "  {name} becomes one table. What only some of its {} partitions have, such as an index, is left out.",
-            parts.len()
-        );
-    }
+
     remarks.iter().for_each(|remark| println!("  {remark}"));
     if !refused.is_empty() {
         println!("This cannot be carried over:");

@@ -12,7 +12,7 @@ pub async fn columns(target: &mut Connection) -> Result<BTreeMap<String, BTreeSe
     let query = format!(
         "SELECT n.nspname, c.relname, a.attname
            FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
-          WHERE c.relkind = 'r' AND {IS_USERS} AND a.attnum > 0 AND NOT a.attisdropped"
+          WHERE c.relkind IN ('r', 'p') AND {IS_USERS} AND a.attnum > 0 AND NOT a.attisdropped"
     );
     let mut tables = BTreeMap::<_, BTreeSet<_>>::new();
     for [schema, table, column] in sql::rows(target, &query).await? {
@@ -42,8 +42,8 @@ pub async fn keep_readers_from(
 pub async fn early_objects(target: &mut Connection) -> Result<Vec<String>> {
     let query = format!(
         "SELECT n.nspname, c.relname, o.name, o.is_trigger
-           FROM (SELECT conrelid, conname, false FROM pg_constraint WHERE contype = 'f' OR NOT convalidated
-                 UNION ALL SELECT tgrelid, tgname, true FROM pg_trigger WHERE NOT tgisinternal) o (owner, name, is_trigger)
+           FROM (SELECT conrelid, conname, false FROM pg_constraint WHERE (contype = 'f' OR NOT convalidated) AND conislocal
+                 UNION ALL SELECT tgrelid, tgname, true FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0) o (owner, name, is_trigger)
            JOIN pg_class c ON c.oid = o.owner JOIN pg_namespace n ON n.oid = c.relnamespace WHERE {IS_USERS}"
     );
     let statement = |[schema, table, name, is_trigger]: [String; 4]| {

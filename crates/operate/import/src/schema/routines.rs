@@ -1,6 +1,6 @@
 //! Keeps a function from giving anybody more in the target than it did in the source.
 //!
-//! Owners and privileges are not carried over. That closes a table, but a new function is open to all, and one that is
+//! Owners and privileges may not be carried over. That closes a table, but a new function is open to all, and one that is
 //! `SECURITY DEFINER` would run as the user of `--to`. So the statement that creates it comes with those that close it,
 //! and they are carried over or refused together.
 
@@ -18,6 +18,7 @@ pub struct Guarded {
     /// As whom it must run, if that is no superuser.
     pub owner: Option<String>,
     kind: &'static str,
+    is_public: bool,
 }
 
 impl Guarded {
@@ -25,26 +26,29 @@ impl Guarded {
         self.beginnings.iter().any(|beginning| text.starts_with(beginning))
     }
 
-    pub fn statements(&self) -> String {
+    pub fn statements(&self, has_rights: bool) -> String {
         let Guarded { kind, signature, owner, .. } = self;
         // The grant fails if there is no such role, which a cluster without passwords takes for its first superuser.
         let change_of_owner = owner.iter().map(|owner| {
             format!("; GRANT ALL ON {kind} {signature} TO {owner}; ALTER {kind} {signature} OWNER TO {owner}")
         });
-        format!("REVOKE ALL ON {kind} {signature} FROM PUBLIC") + &String::from_iter(change_of_owner)
+        let (verb, preposition) =
+            if has_rights && self.is_public { ("GRANT", "TO") } else { ("REVOKE", "FROM") };
+        format!("{verb} ALL ON {kind} {signature} {preposition} PUBLIC") + &String::from_iter(change_of_owner)
     }
 }
 
 pub async fn guarded(source: &mut Connection) -> Result<Vec<Guarded>> {
     let query = format!(
         "SELECT n.nspname, quote_ident(n.nspname), p.proname, quote_ident(p.proname), pg_get_function_arguments(p.oid),
-                p.oid::regprocedure, p.prokind, p.prosecdef, CASE WHEN p.prosecdef AND NOT r.rolsuper THEN r.rolname END
+                p.oid::regprocedure, p.prokind, p.prosecdef, CASE WHEN p.prosecdef AND NOT r.rolsuper THEN r.rolname END,
+                has_function_privilege('public', p.oid, 'EXECUTE')
            FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace JOIN pg_roles r ON r.oid = p.proowner
           WHERE {IS_USERS} AND p.prokind IN ('f', 'p')
             AND (p.prosecdef OR NOT has_function_privilege('public', p.oid, 'EXECUTE')) ORDER BY 1, 3, 5"
     );
     let mut routines = Vec::new();
-    for [schema, bare_schema, name, bare_name, arguments, signature, kind, is_definer, owner] in
+    for [schema, bare_schema, name, bare_name, arguments, signature, kind, is_definer, owner, is_public] in
         sql::rows(source, &query).await?
     {
         let kind = if kind == "p" { "PROCEDURE" } else { "FUNCTION" };
@@ -54,7 +58,14 @@ pub async fn guarded(source: &mut Connection) -> Result<Vec<Guarded>> {
             beginnings.extend(names.map(|name| format!("CREATE {kind} {schema}.{name}({arguments})")));
         }
         let owner = (!owner.is_empty()).then(|| identifier(&owner));
-        routines.push(Guarded { beginnings, signature, is_definer: is_definer == "t", owner, kind });
+        routines.push(Guarded {
+            beginnings,
+            signature,
+            is_definer: is_definer == "t",
+            owner,
+            kind,
+            is_public: is_public == "t",
+        });
     }
     Ok(routines)
 }

@@ -37,10 +37,14 @@ pub async fn run(
     source: &mut Connection,
     target: &mut Connection,
     statements: &mut Vec<Statement>,
+    rearrangements: &[super::partitions::Rearrangement],
 ) -> Result<Trial> {
     let mut trial = Trial::default();
     loop {
         begin(target).await?;
+        for rearrangement in rearrangements {
+            rearrangement.make(target).await?;
+        }
         trial.create(target, statements).await?;
         let mut failures = Vec::new();
         trial.remarks.clear();
@@ -80,7 +84,16 @@ impl Trial {
             }
             match sql::attempt(target, &statement.text).await? {
                 Ok(()) => statements.push(statement),
-                Err(error) => self.refused.push((statement, error.to_string())),
+                Err(error) => {
+                    let mut reason = error.to_string();
+                    if let Some(substitute) = &statement.substitute
+                        && sql::attempt(target, substitute).await?.is_ok()
+                    {
+                        statements.push(Statement::new(statement.stage, substitute));
+                        reason += &format!(". In its place comes: {substitute}");
+                    }
+                    self.refused.push((statement, reason));
+                }
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::{Import, POLL};
 use crate::follow::{Follower, Unapplied, Unfollowed, follow};
+use crate::schema::partitions::{self, Outcome, Rearrangement};
 use crate::schema::{self, Stage};
 use crate::source::{self, Table};
 use crate::sql::{self, literal};
@@ -40,12 +41,17 @@ impl Import<'_> {
     async fn accept_schema_changes(&mut self, state: &State) -> Result<()> {
         let Import { arguments, source, target, .. } = self;
         let tables = source::tables(source).await?;
-        let mut statements = schema::dump(source, &arguments.from, &tables, None).await?;
+        let has_rights = schema::has_rights(&state::load_outline(target).await?);
+        let mut statements = schema::dump(source, &arguments.from, &tables, None, has_rights).await?;
         let outline = schema::outline(&statements, &tables);
         statements.retain(|statement| statement.stage != Stage::BeforeCopy);
         // What was left out at the start stays out.
         let (known, waiting) = (state::load_outline(target).await?, state::statements(target, true).await?);
-        let mut refused = schema::trial::run(source, target, &mut statements).await?.refused;
+        let mut rearrangements = Vec::new();
+        for table in &tables {
+            rearrangements.push(Rearrangement::of(source, target, &arguments.from, table, true).await?);
+        }
+        let mut refused = schema::trial::run(source, target, &mut statements, &rearrangements).await?.refused;
         refused.retain(|(it, _)| !known.contains_key(&it.checksum()) || waiting.contains(&it.text));
         if let Some((statement, reason)) = refused.first().filter(|_| !arguments.skip_unsupported) {
             bail!(
@@ -87,7 +93,10 @@ impl Import<'_> {
             )));
         }
         let old = state::load_outline(target).await?;
-        let new = schema::outline(&schema::dump(source, &arguments.from, &tables, None).await?, &tables);
+        let new = schema::outline(
+            &schema::dump(source, &arguments.from, &tables, None, schema::has_rights(&old)).await?,
+            &tables,
+        );
         if old != new {
             return Ok(Some(format!(
                 "the source's schema has changed:{}\n{ADVICE}",
@@ -145,6 +154,12 @@ impl Import<'_> {
         })
         .await?;
         *state = State::reload(&mut self.target).await?;
+        for table in state.carried(&source::tables(&mut self.source).await?) {
+            if self.rearrange(state, table).await? == Outcome::Impossible {
+                state::set_aside(&mut self.target, &table.name).await?;
+            }
+        }
+        *state = State::reload(&mut self.target).await?;
         let verdict = self.make_sides_equal(state, request.compares_all).await?;
         if let Some(obstacle) = self.obstacle_to_cut_over().await? {
             bail!(obstacle);
@@ -162,6 +177,15 @@ impl Import<'_> {
             stopped_at.elapsed().as_secs_f64()
         );
         Ok(())
+    }
+
+    async fn rearrange(&mut self, state: &State, table: &Table) -> Result<Outcome> {
+        match state.tables.get(&table.name) {
+            Some(carried) if !carried.is_set_aside && carried.fingerprint != table.fingerprint => {
+                partitions::rearrange(&mut self.source, &mut self.target, &self.arguments.from, table).await
+            }
+            _ => Ok(Outcome::Unchanged),
+        }
     }
 
     /// To apply the changes of the other tables would show readers a part of each transaction.
@@ -213,6 +237,12 @@ impl Import<'_> {
         let (state, tables) =
             (State::reload(&mut self.target).await?, source::tables(&mut self.source).await?);
         let columns = target::columns(&mut self.target).await?.remove(name).unwrap_or_default();
+        if let Some(table) = tables.iter().find(|table| table.name == *name)
+            && format!("{error:#}").contains("no partition of relation")
+            && self.rearrange(&state, table).await? == Outcome::Rearranged
+        {
+            return Ok(true);
+        }
         let is_way_on = match (state.tables.get(name), tables.iter().find(|table| table.name == *name)) {
             (Some(carried), Some(table)) => {
                 carried.fingerprint != table.fingerprint && table.all_columns().all(|it| columns.contains(it))
@@ -295,6 +325,12 @@ impl Import<'_> {
             let uncopied = Vec::from_iter(state.set_aside().filter(|name| !names.contains(name)));
             target::keep_readers_from(&mut self.target, names.iter().chain(&uncopied).copied()).await?;
             state::empty(&mut self.target, names).await?;
+            for table in &chosen {
+                Rearrangement::of(&mut self.source, &mut self.target, &self.arguments.from, table, false)
+                    .await?
+                    .make(&mut self.target)
+                    .await?;
+            }
             self.target.run("COMMIT").await?;
             copy::copy(self.arguments, &mut self.target, &snapshot, copy::pieces(&chosen, state)).await?;
             target::keep_readers_from(&mut self.target, uncopied).await?;
