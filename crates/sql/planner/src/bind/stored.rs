@@ -337,7 +337,10 @@ impl Binder<'_> {
         let operators = index.exclusion.iter().flat_map(|it| &it.operators);
         for (operator, key) in operators.zip(&keys).filter(|it| it.0 != "=") {
             let sides = [0, 1].map(|side| Expr::new(Op::Parameter(side), Vec::new(), key.ty));
-            clashes.push(self.operator(operator, sides.into())?);
+            clashes.push(
+                Binder { parameters: vec![key.ty; 2], ..self.for_stored() }
+                    .operator(operator, sides.into())?,
+            );
         }
         Ok(IndexLayout {
             orders,

@@ -162,7 +162,32 @@ impl Router {
             }
             keep_only(kept);
         }
+        if let Some(default) = self.default.filter(|_| self.ranges_cover(&restrictions[0])) {
+            wanted[default] = false;
+        }
         Ok(())
+    }
+
+    /// Whether the only key is held between two values, and the ranges leave no gap there.
+    fn ranges_cover(&self, restrictions: &[Restriction]) -> bool {
+        use Comparison::*;
+        let limit = |wanted: [Comparison; 2]| {
+            restrictions.iter().find_map(|it| match *it {
+                (Some(comparison), [value]) if wanted.contains(&comparison) => {
+                    Some((comparison, Edge::At(value.clone())))
+                }
+                _ => None,
+            })
+        };
+        let ([None], Some((_, low)), Some((comparison, high))) =
+            (&self.collations[..], limit([Greater, GreaterOrEqual]), limit([Less, LessOrEqual]))
+        else {
+            return false;
+        };
+        let gap = governor::paced(&self.ranges).fold(&low, |reached, (from, to, _)| {
+            if from[0] <= *reached { reached.max(&to[0]) } else { reached }
+        });
+        high < *gap || high == *gap && comparison == Less
     }
 
     /// Adds the partitions in which the first key may compare so with `value`.
