@@ -3,6 +3,7 @@
 //! The names of these types' fields and variants are [stored](crate::format), and so are permanent. So are their defaults.
 
 mod adapters;
+mod collation;
 mod exclusion;
 mod index_encoding;
 mod options;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use types::{Collation, Type};
 
 use self::adapters::*;
+pub use self::collation::UserCollation;
 pub use self::exclusion::{Deferral, Exclusion};
 pub use self::index_encoding::*;
 pub use self::options::*;
@@ -101,6 +103,8 @@ pub struct Schema {
     pub comment: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub search_configurations: Vec<crate::SearchConfiguration>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub collations: Vec<UserCollation>,
 }
 
 /// One of [`types::Extension::ALL`]. Its functions are built in, and all that this does is to make them known.
@@ -456,7 +460,12 @@ impl Object {
     /// The roles that its own definition names, and that cannot be dropped before it.
     pub fn named_roles(&self) -> Vec<Oid> {
         match self {
-            Object::Schema(schema) => schema.search_configurations.iter().map(|it| it.owner).collect(),
+            Object::Schema(schema) => schema
+                .search_configurations
+                .iter()
+                .map(|it| it.owner)
+                .chain(schema.collations.iter().map(|it| it.owner))
+                .collect(),
             Object::Table(table) => {
                 table.row_security.policies.iter().flat_map(|it| it.roles.clone()).collect()
             }
@@ -516,6 +525,7 @@ impl Schema {
             extensions: Vec::new(),
             comment: None,
             search_configurations: Vec::new(),
+            collations: Vec::new(),
         }
     }
 }

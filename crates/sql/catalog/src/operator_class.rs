@@ -58,6 +58,7 @@ impl OperatorClass {
                 Type::ANYRANGE => Type::RANGES.iter().any(|[_, range, _]| ty == *range),
                 Type::ANYMULTIRANGE => Type::RANGES.iter().any(|[.., multirange]| ty == *multirange),
                 Type::RECORD => ty.is_record(),
+                Type::INET => ty == Type::CIDR,
                 Type::TEXT if ty == Type::CITEXT => self.method != IndexMethod::Btree,
                 Type::TEXT | Type::VARCHAR | Type::BPCHAR => matches!(ty, Type::TEXT | Type::VARCHAR),
                 Type::BIT | Type::VARBIT => ty.category() == Category::BitString,

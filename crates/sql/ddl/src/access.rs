@@ -204,6 +204,8 @@ impl Editor<'_> {
     pub(super) fn alter_owner(&mut self, alter: &ast::AlterOwnerStmt) -> Result<&'static str> {
         if alter.object_type() == ast::ObjectType::ObjectPublication {
             return self.change_publication_owner(alter);
+        } else if alter.object_type() == ast::ObjectType::ObjectCollation {
+            return self.change_collation_owner(alter);
         } else if alter.object_type() == ast::ObjectType::ObjectTsconfiguration {
             return self.change_configuration_owner(alter);
         } else if is_routine_kind(alter.object_type()) {

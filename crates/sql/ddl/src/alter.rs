@@ -67,14 +67,13 @@ impl Editor<'_> {
             && attach.subtype() == ast::AlterTableType::AtAttachPartition
         {
             self.attach_index(Name::of(relation), unpack!(required(&attach.def)?, PartitionCmd)?)?;
+        } else if alter.objtype() == ast::ObjectType::ObjectType {
+            self.alter_attributes(Name::of(relation), changes)?;
         } else if !changes.is_empty() && !self.alter_view_options(Name::of(relation), changes)? {
-            refuse([
-                (alter.objtype() == ast::ObjectType::ObjectType, "changing the attributes of a type"),
-                (
-                    !matches!(alter.objtype(), ast::ObjectType::ObjectTable | ast::ObjectType::ObjectMatview),
-                    "this change of an index, view or sequence",
-                ),
-            ])?;
+            refuse([(
+                !matches!(alter.objtype(), ast::ObjectType::ObjectTable | ast::ObjectType::ObjectMatview),
+                "this change of an index, view or sequence",
+            )])?;
             self.change_family(alter, changes, is_alone && commands.len() == 1)?;
         }
         for owner in owners.iter().flat_map(|command| &command.newowner) {
@@ -447,6 +446,13 @@ impl Editor<'_> {
                 .any(|(_, sql)| sql.selects_column(table.oid, place));
         refuse([(is_in_policy, "altering the type of a column that a policy or a materialized view names")])?;
         require_outside_key(table, place)?;
+        let mut filters =
+            self.catalog.publications().filter_map(|it| it.excerpts.get(&table.oid)?.filter.as_ref());
+        refuse([(
+            filters.any(|sql| sql.names_column(place)),
+            "altering the type of a column that a publication's filter names",
+        )])?;
+        drop(filters);
         let is_generated = |place: usize| table.columns[place].generated == Generated::Stored;
         let mut generated = alteration.old.generated.iter().filter(|(own, _)| is_generated(*own));
         refuse([

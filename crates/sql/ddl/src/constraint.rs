@@ -13,7 +13,7 @@ use context::services::leases;
 use context::survey::{Answer, Question};
 use introspection::expression_label;
 use parser::{Name, Syntax, ast, refuse, required, strings, unpack, unsupported};
-use planner::bind::{check_distinct, collation_named, column_name, nulls_first};
+use planner::bind::{check_distinct, column_name, nulls_first};
 use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
@@ -438,8 +438,11 @@ pub(super) fn index_key(
             .take_if(|_| editor.catalog.operator_class(method, ty, None).is_ok_and(|it| it.oid == class.oid));
     }
     let ty = if let KeySource::Column(place) = source { table.columns[place].ty } else { types::Type::TEXT };
-    let collation =
-        if element.collation.is_empty() { None } else { collation_named(&element.collation, ty)? };
+    let collation = if element.collation.is_empty() {
+        None
+    } else {
+        editor.binder().collation_named(&element.collation, ty)?
+    };
     let descending = element.ordering() == ast::SortByDir::SortbyDesc;
     Ok(IndexKey {
         source,

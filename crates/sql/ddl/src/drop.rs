@@ -114,6 +114,7 @@ impl Editor<'_> {
             ObjectDomain => "DROP DOMAIN",
             ObjectExtension => return self.drop_extensions(drop),
             ObjectTsconfiguration => return self.drop_search_configurations(drop),
+            ObjectCollation => return self.drop_collations(drop),
             ObjectSchema => "DROP SCHEMA",
             // Migrations tidy up what may be there. None of these can be.
             _ if drop.missing_ok
@@ -188,6 +189,9 @@ impl Editor<'_> {
                     depended_on(cascade, &what, &super::text_search::description(configuration))?;
                     oids.push(configuration.oid);
                 }
+                for collation in &schema.collations {
+                    depended_on(cascade, &what, &format!("collation {}", collation.name))?;
+                }
                 for extension in &schema.extensions {
                     depended_on(cascade, &what, &format!("extension {}", extension.name))?;
                 }
@@ -200,6 +204,7 @@ impl Editor<'_> {
         }
         self.drop_dependants(&what, dependants, cascade, doomed)?;
         if let Object::Schema(schema) = &object {
+            schema.collations.iter().try_for_each(|it| self.require_unused_collation(it, cascade))?;
             schema
                 .extensions
                 .iter()
@@ -440,6 +445,7 @@ impl Editor<'_> {
         drop_dependent_policies(table, &what, cascade, |it| it.names_column(oid, place))?;
         self.drop_uses(&what, &|sql| sql.selects_column(oid, place), cascade, &[oid])?;
         self.forget_column_grants(oid, place);
+        self.unpublish_for_column(oid, place, &what, cascade)?;
         while let Some(generated) =
             table.columns.iter().position(|column| column.default.iter().any(names_it))
         {

@@ -8,6 +8,7 @@
 pub mod abandoned;
 mod access;
 mod alter;
+mod collation;
 mod column_grants;
 mod conclusion;
 mod constraint;
@@ -198,6 +199,10 @@ pub async fn run(
         Syntax::DefineStmt(create) if create.kind() == ast::ObjectType::ObjectTsconfiguration => {
             editor.create_search_configuration(create)?
         }
+        Syntax::DefineStmt(create) if create.kind() == ast::ObjectType::ObjectCollation => {
+            editor.create_collation(create)?
+        }
+        Syntax::CreateStatsStmt(create) => editor.create_statistics(create)?,
         Syntax::DefineStmt(create) => {
             return Err(Error::unsupported(format_args!(
                 "CREATE {}",
@@ -544,6 +549,22 @@ impl<'a> Editor<'a> {
         }
         self.context.services.samples.forget();
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+    }
+
+    /// A sample has whole rows, and so tells already how columns go together.
+    fn create_statistics(&self, create: &ast::CreateStatsStmt) -> Result<&'static str> {
+        for relation in &create.relations {
+            let table = self.own_stored_relation(unpack!(relation, RangeVar)?)?;
+            for part in &create.exprs {
+                Some(unpack!(part, StatsElem)?)
+                    .filter(|it| it.expr.is_none())
+                    .map(|it| table.place_of(&it.name))
+                    .transpose()?;
+            }
+        }
+        self.context
+            .notice("extended statistics are not kept, since plans go by samples of whole rows".into());
+        Ok("CREATE STATISTICS")
     }
 
     async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {

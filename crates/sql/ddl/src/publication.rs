@@ -1,8 +1,8 @@
 //! CREATE, ALTER and DROP PUBLICATION.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Oid, Publication, PublishedAction};
+use catalog::{Column, Excerpt, Generated, Oid, Publication, PublishedAction, Table};
 use parser::{ast, boolean_option, refuse, required, split_identifiers, syntax_error, text_option, unpack};
 use types::{Error, Result, code};
 
@@ -13,6 +13,7 @@ use super::Editor;
 struct Members {
     tables: BTreeSet<Oid>,
     schemas: BTreeSet<Oid>,
+    excerpts: BTreeMap<Oid, Excerpt>,
 }
 
 impl Editor<'_> {
@@ -21,7 +22,7 @@ impl Editor<'_> {
             self.require_superuser("create FOR ALL TABLES publication")?;
         }
         self.check_publication_is_new(&create.pubname)?;
-        let Members { tables, schemas } = self.members(&create.pubobjects, false)?;
+        let Members { tables, schemas, excerpts } = self.members(&create.pubobjects, false)?;
         let mut publication = Publication {
             oid: self.catalog.allocate_oid(),
             database: self.catalog.database,
@@ -31,9 +32,10 @@ impl Editor<'_> {
             schemas,
             actions: PublishedAction::ALL.map(|(action, _)| action).into(),
             is_via_root: false,
+            excerpts,
         };
         configure(&mut publication, &create.options)?;
-        self.catalog.put(publication);
+        self.put_publication(publication)?;
         Ok("CREATE PUBLICATION")
     }
 
@@ -43,8 +45,85 @@ impl Editor<'_> {
         if !alter.pubobjects.is_empty() {
             self.change_members(&mut publication, alter)?;
         }
-        self.catalog.put(publication);
+        self.put_publication(publication)?;
         Ok("ALTER PUBLICATION")
+    }
+
+    fn put_publication(&mut self, publication: Publication) -> Result<()> {
+        let is_partitioned = |oid: &Oid| matches!(self.catalog.get(*oid), Some(catalog::Object::Table(it)) if it.partitioning.is_some());
+        let invalid = |message| Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
+        if !publication.is_via_root && publication.excerpts.keys().any(is_partitioned) {
+            return invalid("a partitioned table's filter or column list needs publish_via_partition_root");
+        } else if !publication.schemas.is_empty()
+            && publication.excerpts.values().any(|it| !it.columns.is_empty())
+        {
+            return invalid("cannot use a column list in a publication of schemas");
+        }
+        self.catalog.put(publication);
+        Ok(())
+    }
+
+    fn excerpt(&self, table: &Table, written: &ast::PublicationTable) -> Result<Excerpt> {
+        let mut excerpt = Excerpt {
+            columns: BTreeSet::new(),
+            filter: written.where_clause.as_deref().map(super::text::draft).transpose()?,
+        };
+        for name in parser::strings(&written.columns)? {
+            let place = table.place_of(name)?;
+            refuse([(
+                table.columns[place].generated == Generated::Stored,
+                "a generated column in a publication's list",
+            )])?;
+            if !excerpt.columns.insert(place) {
+                return Err(Error::new(
+                    code::DUPLICATE_OBJECT,
+                    format!("duplicate column \"{name}\" in publication column list"),
+                ));
+            }
+        }
+        if let Some(sql) = &mut excerpt.filter {
+            self.resolver()?.row_expression(
+                table,
+                "publication's filter",
+                sql,
+                &Column::new("", types::Type::BOOL, types::NO_MODIFIER),
+            )?;
+            let is_steady =
+                self.binder().publication_filter(table, sql)?.volatility() == types::Volatility::Immutable;
+            let has_own_type = table
+                .visible()
+                .any(|(place, it)| sql.names_column(place) && it.user_types().next().is_some());
+            refuse([(
+                !is_steady
+                    || has_own_type
+                    || sql.names_row()
+                    || !sql.foundations().is_empty()
+                    || sql.extensions().next().is_some(),
+                "a publication's filter with more than columns, constants and built-in immutable functions",
+            )])?;
+        }
+        Ok(excerpt)
+    }
+
+    /// Takes a table out of the publications that name its column `what`, which is being dropped.
+    pub(super) fn unpublish_for_column(
+        &mut self,
+        table: Oid,
+        place: usize,
+        what: &str,
+        cascade: bool,
+    ) -> Result<()> {
+        let names_it = |it: &&Publication| {
+            it.excerpts.get(&table).is_some_and(|it| it.columns.contains(&place) || it.filters_by(place))
+        };
+        for mut publication in Vec::from_iter(self.catalog.publications().filter(names_it).cloned()) {
+            super::drop::depended_on(cascade, what, &format!("publication {}", publication.name))?;
+            publication.tables.remove(&table);
+            publication.excerpts.remove(&table);
+            self.cascaded.insert(publication.oid);
+            self.catalog.put(publication);
+        }
+        Ok(())
     }
 
     fn change_members(&self, publication: &mut Publication, alter: &ast::AlterPublicationStmt) -> Result<()> {
@@ -55,6 +134,15 @@ impl Editor<'_> {
         }
         let is_dropping = alter.action() == ast::AlterPublicationAction::ApDropObjects;
         let listed = self.members(&alter.pubobjects, is_dropping)?;
+        if is_dropping && !listed.excerpts.is_empty() {
+            return Err(syntax_error(
+                "a table is removed from a publication without a filter or a column list",
+            ));
+        }
+        publication.excerpts.retain(|table, _| {
+            alter.action() != ast::AlterPublicationAction::ApSetObjects && !listed.tables.contains(table)
+        });
+        publication.excerpts.extend(listed.excerpts);
         for (kind, members, listed) in [
             ("relation", &mut publication.tables, listed.tables),
             ("schema", &mut publication.schemas, listed.schemas),
@@ -132,19 +220,25 @@ impl Editor<'_> {
         let mut members = Members::default();
         for member in listed {
             let member = unpack!(member, PublicationObjSpec)?;
-            if let Some(table) = &member.pubtable {
-                refuse([
-                    (table.where_clause.is_some(), "a row filter in a publication"),
-                    (!table.columns.is_empty(), "a column list in a publication"),
-                ])?;
-                let table = self.own_table(required(&table.relation)?)?;
+            if let Some(written) = &member.pubtable {
+                let table = self.own_table(required(&written.relation)?)?;
+                let excerpt = Some(self.excerpt(&table, written)?).filter(|it| *it != Excerpt::default());
+                members.excerpts.extend(excerpt.map(|excerpt| (table.oid, excerpt)));
                 // PostgreSQL could not restore a dump in which a publication names an unlogged table.
                 if !is_dropping && (self.catalog.is_temporary(table.schema) || table.options.is_unlogged) {
                     let kind = if table.options.is_unlogged { "unlogged" } else { "temporary" };
                     let message = format!("cannot add {kind} table \"{}\" to a publication", table.name);
                     return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
                 }
-                members.tables.insert(table.oid);
+                if !members.tables.insert(table.oid) && members.excerpts.contains_key(&table.oid) {
+                    return Err(Error::new(
+                        code::DUPLICATE_OBJECT,
+                        format!(
+                            "conflicting or redundant filters or column lists for table \"{}\"",
+                            table.name
+                        ),
+                    ));
+                }
                 continue;
             }
             self.require_superuser("publish the tables of a schema")?;

@@ -259,7 +259,11 @@ impl Editor<'_> {
             return Err(Error::new(code::DEPENDENT_OBJECTS_STILL_EXIST, message));
         }
         let owns_configuration = before.search_configurations().any(|it| roles.contains(&it.1.owner));
-        refuse([(owns_configuration, "this statement for the owner of a text search configuration")])?;
+        let owns_collation = before.collations().any(|it| roles.contains(&it.1.owner));
+        refuse([(
+            owns_configuration || owns_collation,
+            "this statement for the owner of a text search configuration or a collation",
+        )])?;
         let owned = roles.iter().filter_map(|&role| before.role(role)).flat_map(|role| &role.owns);
         let owned = owned.copied().filter(|&oid| before.get(oid).is_some()).collect();
         Ok((roles, owned))

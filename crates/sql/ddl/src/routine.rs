@@ -45,7 +45,6 @@ pub fn alter_tag(kind: ast::ObjectType) -> &'static str {
 
 impl Editor<'_> {
     pub(super) fn create_routine(&mut self, create: &ast::CreateFunctionStmt) -> Result<&'static str> {
-        refuse([(create.sql_body.is_some(), "a routine whose body is not a string")])?;
         let name = Name::from_nodes(&create.funcname)?;
         refuse([(name.schema == Some("pg_catalog"), "a routine in a system schema")])?;
         let mut routine = Routine::new(name.name, Language::Sql, String::new());
@@ -57,7 +56,12 @@ impl Editor<'_> {
         routine.signature = Routine::signature_of(name.name, routine.inputs().map(|input| input.ty));
         self.set_result(&mut routine, create.return_type.as_ref())?;
         let given = self.set_options(&mut routine, &create.options)?;
-        if let Some(lacking) = ["language", "as"].iter().find(|option| !given.contains(option)) {
+        if let Some(body) = &create.sql_body {
+            if given.contains(&"as") || routine.language != Language::Sql {
+                return Err(invalid("an inline body must be the only one, and in the language sql"));
+            }
+            self.set_standard_body(&mut routine, body)?;
+        } else if let Some(lacking) = ["language", "as"].iter().find(|option| !given.contains(option)) {
             return Err(invalid(format!("no {} specified", lacking.replace("as", "function body"))));
         }
         if routine.result == Type::TRIGGER
@@ -82,19 +86,48 @@ impl Editor<'_> {
         Ok(if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" })
     }
 
+    /// It is kept as a string like any other. Its names must not depend on the caller, so if it needs a search path it gets its author's.
+    fn set_standard_body(&self, routine: &mut Routine, body: &ast::Node) -> Result<()> {
+        routine.body = standard_statements(body)?.join("; ");
+        let path = self.context.search_path();
+        let mark = self.context.mark();
+        self.context.set("search_path", Some("pg_catalog"), true)?;
+        let needs_path = check_body(routine, self.context).is_err();
+        self.context.go_back_to(&mark);
+        if needs_path {
+            check_body(routine, self.context).map_err(without_position)?;
+            let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
+            let path = self.catalog.path_of(schemas.filter(|&schema| !self.catalog.is_temporary(schema)));
+            routine.settings.retain(|setting| setting.0 != "search_path");
+            routine.settings.push((
+                "search_path".into(),
+                Vec::from_iter(path.iter().map(|it| types::quote_identifier(it))).join(", "),
+            ));
+        }
+        Ok(())
+    }
+
     fn add_parameter(&self, routine: &mut Routine, written: &ast::FunctionParameter) -> Result<()> {
         use ast::FunctionParameterMode::*;
         let mode = match written.mode() {
             FuncParamOut => Mode::Out,
             FuncParamInout => Mode::InOut,
             FuncParamTable => Mode::Table,
-            FuncParamVariadic => return Err(Error::unsupported("a VARIADIC parameter")),
+
             _ => Mode::In,
         };
-        let ty = self.binder().type_name(required(&written.arg_type)?)?.0;
+        let catalog::Column { ty, domain, .. } =
+            self.binder().declared_column("", required(&written.arg_type)?)?;
         refuse([(ty.element_or_self().category() == Category::Pseudo, "a parameter of a pseudo-type")])?;
         let default = written.defexpr.as_deref().map(draft).transpose()?;
-        let new = Parameter { name: written.name.clone(), ty, mode, default };
+        let new = Parameter {
+            name: written.name.clone(),
+            ty,
+            mode,
+            default,
+            domain,
+            is_variadic: written.mode() == FuncParamVariadic,
+        };
         // In SQL an output is no variable, so it may have the name of an input.
         let clashes = |old: &Parameter| {
             let are_apart = old.is_input() != new.is_input() && ![old.mode, new.mode].contains(&Mode::InOut);
@@ -106,6 +139,12 @@ impl Editor<'_> {
             return Err(Error::new(code::TOO_MANY_ARGUMENTS, message));
         } else if routine.parameters.iter().any(clashes) {
             return Err(invalid(format!("parameter name \"{}\" used more than once", new.name)));
+        } else if new.is_variadic && ty.element().is_none() {
+            return Err(invalid("VARIADIC parameter must be an array"));
+        } else if (new.is_input() || routine.is_procedure)
+            && routine.parameters.iter().any(|old| old.is_variadic)
+        {
+            return Err(invalid("VARIADIC parameter must be the last input parameter"));
         } else if new.default.is_some() && !new.is_input() {
             return Err(invalid("only input parameters can have default values"));
         } else if new.default.is_none() && follows_default && (new.is_input() || routine.is_procedure) {
@@ -121,6 +160,8 @@ impl Editor<'_> {
             [only] if !routine.is_procedure => Some(only.ty),
             _ => Some(Type::RECORD),
         };
+        let first_domain = routine.outputs().next().and_then(|first| first.domain);
+        routine.result_domain = first_domain.filter(|_| implied != Some(Type::RECORD));
         let Some(written) = written else {
             routine.result = implied.ok_or_else(|| invalid("function result type must be specified"))?;
             return Ok(());
@@ -133,7 +174,11 @@ impl Editor<'_> {
         routine.result = match strings(&element.names)?[..] {
             _ if routine.row_of.is_some() => Type::RECORD,
             ["trigger"] | ["pg_catalog", "trigger"] if !written.setof => Type::TRIGGER,
-            _ => binder.type_name(&element)?.0,
+            _ => {
+                let declared = binder.declared_column("", &element)?;
+                routine.result_domain = declared.domain;
+                declared.ty
+            }
         };
         match implied {
             Some(implied) if implied != routine.result || routine.row_of.is_some() => {
@@ -210,7 +255,7 @@ impl Editor<'_> {
             .filter(|schema| *schema != "pg_catalog")
             .map(|it| self.catalog.schema_oid(it))
             .transpose()?;
-        let type_of = |node: &ast::Node| Ok(self.binder().type_name(unpack!(node, TypeName)?)?.0);
+        let type_of = |node: &ast::Node| Ok(self.binder().declared_column("", unpack!(node, TypeName)?)?.ty);
         let types = written.objargs.iter().map(type_of).collect::<Result<Vec<_>>>()?;
         // Without any IN or OUT, the list may be that of a procedure's call.
         let has_mode = |node: &ast::Node| {
@@ -294,11 +339,34 @@ impl Editor<'_> {
         if depends_on_settings || self.context.settings().get("check_function_bodies")? == "off" {
             return Ok(());
         }
-        check_body(routine, self.context).map_err(|mut error| {
-            error.position = None;
-            error
-        })
+        check_body(routine, self.context).map_err(without_position)
     }
+}
+
+fn without_position(mut error: Error) -> Error {
+    error.position = None;
+    error
+}
+
+/// Those of `RETURN …` or of `BEGIN ATOMIC … END`.
+fn standard_statements(body: &ast::Node) -> Result<Vec<String>> {
+    Ok(match &body.node {
+        None => Vec::new(),
+        Some(Syntax::List(list)) => {
+            list.items.iter().map(standard_statements).collect::<Result<Vec<_>>>()?.concat()
+        }
+        Some(Syntax::ReturnStmt(it)) => {
+            vec![format!("SELECT {}", parser::expression_text(required(&it.returnval)?)?)]
+        }
+        Some(
+            it @ (Syntax::SelectStmt(_)
+            | Syntax::InsertStmt(_)
+            | Syntax::UpdateStmt(_)
+            | Syntax::DeleteStmt(_)
+            | Syntax::MergeStmt(_)),
+        ) => vec![parser::statement_text(it)?],
+        Some(_) => return Err(Error::unsupported("this statement in an unquoted body")),
+    })
 }
 
 fn body_text(written: &ast::Node) -> Result<String> {
@@ -330,11 +398,19 @@ fn check_replacement(old: &Routine, new: &Routine) -> Result<()> {
     let result = |routine: &Routine| {
         let fields =
             routine.outputs().filter(|_| routine.result == Type::RECORD).map(|it| (it.name.clone(), it.ty));
-        (routine.result, routine.row_of, routine.returns_set, fields.collect::<Vec<_>>())
+        (
+            routine.result,
+            routine.row_of,
+            routine.result_domain,
+            routine.returns_set,
+            fields.collect::<Vec<_>>(),
+        )
     };
     let mut inputs = old.inputs().zip(new.inputs());
     if old.is_procedure != new.is_procedure {
         Err(Error::new(code::WRONG_OBJECT_TYPE, "cannot change routine kind"))
+    } else if !old.inputs().map(|it| it.domain).eq(new.inputs().map(|it| it.domain)) {
+        Err(Error::unsupported("overloads that differ only in domains"))
     } else if result(old) != result(new) {
         Err(invalid("cannot change return type of existing function"))
     } else if inputs.any(|(old, new)| {

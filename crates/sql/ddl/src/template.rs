@@ -203,11 +203,22 @@ impl Renumbering<'_> {
                 self.oids([&mut routine.oid, &mut routine.schema].into_iter().chain(&mut routine.row_of));
                 routine.parameters.iter_mut().for_each(|parameter| self.ty(&mut parameter.ty));
                 self.ty(&mut routine.result);
+                self.oids(
+                    routine
+                        .parameters
+                        .iter_mut()
+                        .flat_map(|it| &mut it.domain)
+                        .chain(&mut routine.result_domain),
+                );
                 routine.signature = Routine::signature_of(&routine.name, routine.inputs().map(|it| it.ty));
             }
             Object::Publication(publication) => {
                 let publication = Rc::make_mut(publication);
                 self.oids([&mut publication.oid, &mut publication.database]);
+                for (mut table, excerpt) in std::mem::take(&mut publication.excerpts) {
+                    self.oids([&mut table]);
+                    publication.excerpts.insert(table, excerpt);
+                }
                 for members in [&mut publication.tables, &mut publication.schemas] {
                     let mut oids = Vec::from_iter(std::mem::take(members));
                     self.oids(&mut oids);

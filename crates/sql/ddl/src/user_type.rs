@@ -42,7 +42,7 @@ impl Editor<'_> {
     ) -> Result<Column> {
         let mut column = self.binder().declared_column(name, required(ty)?)?;
         if let Some(clause) = collation {
-            column.collation = planner::bind::collation_named(&clause.collname, column.ty)?;
+            column.collation = self.binder().collation_named(&clause.collname, column.ty)?;
         }
         self.check_storable(&column).map(|()| column)
     }
@@ -57,19 +57,67 @@ impl Editor<'_> {
     pub(super) fn create_composite(&mut self, create: &ast::CompositeTypeStmt) -> Result<&'static str> {
         let mut fields = Table::default();
         for definition in &create.coldeflist {
-            let definition = unpack!(definition, ColumnDef)?;
-            let field =
-                self.declared_column(&definition.colname, &definition.type_name, &definition.coll_clause)?;
-            refuse([(
-                field.domain.is_some() || definition.coll_clause.is_some(),
-                "a domain or a collation in a composite type",
-            )])?;
-            super::table::push_column(&mut fields, field)?;
+            super::table::push_column(&mut fields, self.declared_field(definition)?)?;
         }
         let ty =
             self.new_type(Name::of(required(&create.typevar)?), Definition::Composite(fields.columns))?;
         self.catalog.put(ty);
         Ok("CREATE TYPE")
+    }
+
+    fn declared_field(&self, definition: &ast::Node) -> Result<Column> {
+        let definition = unpack!(definition, ColumnDef)?;
+        let field =
+            self.declared_column(&definition.colname, &definition.type_name, &definition.coll_clause)?;
+        refuse([(
+            field.domain.is_some() || definition.coll_clause.is_some(),
+            "a domain or a collation in a composite type",
+        )])?;
+        Ok(field)
+    }
+
+    /// Stored values keep their shape, so only routines may have the type.
+    pub(super) fn alter_attributes(&mut self, name: Name, commands: &[&ast::AlterTableCmd]) -> Result<()> {
+        let mut ty = self.own_type(ast::ObjectType::ObjectType, name)?;
+        let Definition::Composite(columns) = ty.definition else {
+            return Err(super::wrong_kind(name, "composite type"));
+        };
+        let has_it = |column: &Column| column.user_types().any(|it| it == ty.oid);
+        let leads_to_it = |&oid: &Oid| {
+            oid == ty.oid
+                || self.catalog.routine(oid).is_some_and(|it| it.foundations().any(|it| it == ty.oid))
+        };
+        let is_stored = self.catalog.objects().any(|object| {
+            object.fields().into_iter().flatten().any(has_it) || object.named_in_sql().iter().any(leads_to_it)
+        }) || self.catalog.user_types().flat_map(UserType::parts).any(has_it);
+        refuse([(is_stored, "changing the attributes of a type that a column or a stored expression has")])?;
+
+        let mut fields = Table { name: ty.name.clone(), columns, ..Table::default() };
+        for command in commands {
+            match (command.subtype(), fields.place_of(&command.name)) {
+                (ast::AlterTableType::AtAddColumn, _) => {
+                    super::table::push_column(&mut fields, self.declared_field(required(&command.def)?)?)
+                        .map(drop)?
+                }
+                (_, Err(missing)) if command.missing_ok => {
+                    self.context.notice(format!("{}, skipping", missing.message))
+                }
+                (ast::AlterTableType::AtDropColumn, place) => _ = fields.columns.remove(place?),
+                (_, place) => {
+                    fields.columns[place?] =
+                        Column { name: command.name.clone(), ..self.declared_field(required(&command.def)?)? }
+                }
+            }
+        }
+        if fields.columns.iter().any(has_it) {
+            return Err(Error::new(
+                code::INVALID_TABLE_DEFINITION,
+                format!("composite type {name} cannot be made a member of itself"),
+            ));
+        }
+        ty.definition = Definition::Composite(fields.columns);
+        self.catalog.put(ty);
+        Ok(())
     }
 
     pub(super) fn create_domain(&mut self, create: &ast::CreateDomainStmt) -> Result<&'static str> {

@@ -11,6 +11,10 @@ fn timestamp(micros: impl Into<Option<i64>>) -> Option<i64> {
     micros.into().map(|micros| micros + calendar::UNIX_EPOCH)
 }
 
+pub(super) fn address(client: std::net::SocketAddr) -> Result<types::Value> {
+    types::parse_text(Type::INET, &client.ip().to_canonical().to_string(), &Fixed::default())
+}
+
 fn lock_type(target: LockTarget) -> &'static str {
     match target {
         LockTarget::Row { .. } => "tuple",
@@ -78,9 +82,7 @@ impl CatalogView<'_> {
             Some(Status::InTransaction) => "idle in transaction",
             Some(Status::Failed) => "idle in transaction (aborted)",
         };
-        let address = |client: std::net::SocketAddr| {
-            types::parse_text(Type::INET, &client.ip().to_canonical().to_string(), &Fixed::default())
-        };
+
         row!(rows + client_addr: session.client.map(address).transpose()?,
             client_port: session.client.map_or(-1, |client| i32::from(client.port())),
             backend_start: timestamp(session.started), xact_start: timestamp(session.transaction_started),

@@ -181,9 +181,15 @@ impl CatalogView<'_> {
         let mut operators = operators.iter();
         let key = |key: &IndexKey| {
             let mut text = self.key_definition(table, key);
-            text.extend(
-                key.collation.map(|collation| format!(" COLLATE {}", quote_identifier(&collation.name()))),
-            );
+            text.extend(key.collation.map(|collation| {
+                format!(
+                    " COLLATE {}",
+                    self.catalog.definition_of(collation).map_or_else(
+                        || quote_identifier(&collation.name()),
+                        |(schema, own)| self.full_name(schema.oid, &own.name)
+                    )
+                )
+            }));
             let class = key.operator_class.as_ref().and_then(|_| self.operator_class(table, index, key));
             text.extend(class.filter(|class| key.operator_class.as_deref() == Some(class.name)).map(
                 |class| {

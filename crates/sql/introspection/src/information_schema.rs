@@ -205,7 +205,10 @@ impl CatalogView<'_> {
             }
         }
         if let Some(collation) = column.collation {
-            self.name(rows, "collation", super::PG_CATALOG, &collation.name());
+            match self.catalog.definition_of(collation) {
+                Some((schema, own)) => self.name(rows, "collation", schema.oid, &own.name),
+                None => self.name(rows, "collation", super::PG_CATALOG, &collation.name()),
+            }
         }
         let (limit, scale) = ty.unpack(column.modifier);
         match ty {

@@ -51,6 +51,13 @@ impl CatalogView<'_> {
                 _ => false.into(),
             },
             "pg_backend_pid" => self.context.process_id.into(),
+            "inet_client_addr" => {
+                self.context.activity.client.get().map(super::activity::address).transpose()?.into()
+            }
+            "inet_client_port" => {
+                self.context.activity.client.get().map(|client| i32::from(client.port())).into()
+            }
+            "current_query" => self.context.activity.query().as_deref().into(),
             "pg_listening_channels" => {
                 let channels = self.context.committed_channels.borrow();
                 channels.iter().flat_map(|channels| channels.iter()).map(String::as_str).collect()

@@ -160,10 +160,22 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
                     .into_iter()
                     .for_each(|(_, name, oid)| row!(rows; oid: oid, amname: name, amtype: "i"));
             }
+            "pg_timezone_names" => {
+                for (name, abbreviation, offset, is_dst) in types::calendar::zones_at(
+                    self.context.transaction_time.get() + types::calendar::UNIX_EPOCH,
+                ) {
+                    row!(rows; name: name, abbrev: abbreviation, utc_offset: offset, is_dst: is_dst);
+                }
+            }
             "pg_collation" => {
                 row!(rows; oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
                 for name in self.collations() {
                     row!(rows; oid: collation_oid(&name), collname: name.as_str());
+                    let own = self.catalog.collations().find(|it| it.1.collation().name() == name);
+                    if let Some((schema, own)) = own {
+                        row!(rows + collname: own.name.as_str(), collnamespace: schema.oid, collowner: own.owner);
+                    }
+                    let name = own.map_or(&name, |own| &own.1.like);
                     match name.strip_suffix("-x-icu") {
                         Some(locale) => row!(rows + collprovider: "i", colliculocale: locale),
                         None => {
@@ -186,11 +198,14 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
 
     /// The usual ones, and any others that are in use.
     fn collations(&self) -> BTreeSet<String> {
-        let columns = self.catalog.objects().filter_map(Object::fields).flatten();
-        let columns =
-            columns.chain(self.catalog.user_types().flat_map(UserType::parts)).map(|it| it.collation);
-        let keys = self.indexes().flat_map(|(_, index)| &index.keys).map(|key| key.collation);
-        columns.chain(keys).flatten().map(Collation::name).chain(Collation::listed()).collect()
+        let own = self.catalog.collations().map(|it| it.1.collation());
+        self.catalog
+            .objects()
+            .flat_map(Object::collations)
+            .chain(own)
+            .map(Collation::name)
+            .chain(Collation::listed())
+            .collect()
     }
     fn pg_class(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
@@ -499,7 +514,7 @@ fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
         indnkeyatts: index.keys.len() as i64, indisunique: !matches!(index.kind, IndexKind::Plain | IndexKind::Exclusion),
         indisexclusion: index.kind == IndexKind::Exclusion, indimmediate: !index.deferral().flags().0, indnullsnotdistinct: !index.nulls_distinct,
-        indisprimary: index.kind == IndexKind::PrimaryKey, 
+        indisprimary: index.kind == IndexKind::PrimaryKey,
         indisvalid: index.ready && catalog_view.catalog.is_complete(table.oid, index.oid), indkey: Value::from_iter(attributes),
         indisclustered: index.options.is_clustered, indcollation: Value::from_iter(collations),
         indclass: Value::from_iter(classes),

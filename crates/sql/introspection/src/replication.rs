@@ -26,7 +26,8 @@ impl CatalogView<'_> {
                 }
                 "pg_publication_rel" => {
                     for &table in publication.tables.iter().filter(exists) {
-                        row!(rows; oid: counted.next(), prpubid: oid, prrelid: table);
+                        let [columns, filter] = self.excerpt(publication, self.catalog.table(table));
+row!(rows; oid: counted.next(), prpubid: oid, prrelid: table, prattrs: columns, prqual: filter);
                     }
                 }
                 "pg_publication_namespace" => {
@@ -35,12 +36,25 @@ impl CatalogView<'_> {
                     }
                 }
                 _ => self.tables_in(publication).for_each(|table| {
-                    let sent = table.visible().filter(|(_, column)| column.generated != Generated::Stored);
-                    row!(rows; pubname: name.as_str(), schemaname: self.schema_name(table.schema),
+                    let ([_, filter], excerpt) = (self.excerpt(publication, table), publication.excerpts.get(&table.oid));
+let sent = table.visible().filter(|(place, column)| column.generated != Generated::Stored && excerpt.is_none_or(|it| it.shows(*place)));
+                    row!(rows; pubname: name.as_str(), schemaname: self.schema_name(table.schema), rowfilter: filter,
                         tablename: table.name.as_str(), attnames: Value::from_iter(sent.map(|it| it.1.name.as_str())));
                 }),
             }
         }
+    }
+
+    /// The numbers of the columns that are sent, and the filter. Each is NULL if there is no such limit.
+    fn excerpt(&self, publication: &Publication, table: &Table) -> [Value; 2] {
+        let Some(catalog::Excerpt { columns, filter }) = publication.excerpts.get(&table.oid) else {
+            return Default::default();
+        };
+        let numbers = Value::from_iter(columns.iter().map(|&place| table.attribute_number(place)));
+        [
+            (!columns.is_empty()).then_some(numbers).into(),
+            filter.as_ref().map(|sql| self.condition(table, sql, false)).into(),
+        ]
     }
 
     fn tables_in<'a>(&'a self, publication: &'a Publication) -> impl Iterator<Item = &'a Table> {
@@ -52,10 +66,16 @@ impl CatalogView<'_> {
 
     pub(super) fn inquire_about_replication(&self, function: &str, argument: &Value) -> Result<Value> {
         if function == "pg_get_publication_tables" {
-            return Ok(self
-                .tables_in(self.catalog.publication(argument.text())?)
-                .map(|table| table.oid)
-                .collect());
+            // One record holds the three columns of every row, since an array could not hold arrays.
+            let publication = self.catalog.publication(argument.text())?;
+            let values = self
+                .tables_in(publication)
+                .flat_map(|table| [table.oid.into()].into_iter().chain(self.excerpt(publication, table)));
+            return Ok(Value::Record(
+                values
+                    .map(|value| types::Field { name: "".into(), ty: types::Type::UNKNOWN, value })
+                    .collect(),
+            ));
         }
         let table = match self.catalog.get(argument.int() as Oid) {
             Some(Object::Table(table)) => Some(table),

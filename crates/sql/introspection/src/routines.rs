@@ -36,6 +36,7 @@ fn volatility_word(routine: &Routine) -> &'static str {
 
 fn mode_letter(parameter: &Parameter) -> &'static str {
     match parameter.mode {
+        _ if parameter.is_variadic => "v",
         Mode::In => "i",
         Mode::Out => "o",
         Mode::InOut => "b",
@@ -54,7 +55,7 @@ impl CatalogView<'_> {
 
     pub(super) fn pg_proc(&self, routine: &Routine, rows: &mut Rows) {
         let (all, hints) = (|| routine.parameters.iter(), &routine.hints);
-        let inputs: Value = routine.inputs().map(|it| it.ty.oid()).collect();
+        let inputs: Value = routine.inputs().map(|it| it.domain.unwrap_or(it.ty.oid())).collect();
         row!(rows; oid: routine.oid, proname: routine.name.as_str(), pronamespace: routine.schema,
             proowner: self.catalog.owner(routine.oid), prolang: language_oid(routine.language),
             procost: hints.cost.unwrap_or(USUAL_COST), prokind: &routine.kind()[..1],
@@ -62,11 +63,13 @@ impl CatalogView<'_> {
             prosecdef: routine.security_definer, proleakproof: hints.leakproof, proisstrict: routine.strict,
             proretset: routine.returns_set, provolatile: &volatility_word(routine)[..1],
             proparallel: hints.parallel.as_deref().map_or("u", |word| &word[..1]),
-            pronargs: routine.inputs().count() as i64, proargtypes: inputs, prorettype: routine.row_of.map_or(routine.result, Type::composite).oid(),
+            pronargs: routine.inputs().count() as i64, proargtypes: inputs,
+            prorettype: routine.result_domain.unwrap_or(routine.row_of.map_or(routine.result, Type::composite).oid()),
+            provariadic: all().find(|it| it.is_variadic).map_or(0, |it| it.ty.element_or_self().oid()),
             pronargdefaults: all().filter(|it| it.default.is_some()).count() as i64,
             prosrc: routine.body.as_str(), proacl: self.routine_access_list(routine.oid));
-        if routine.outputs().next().is_some() {
-            row!(rows + proallargtypes: Value::from_iter(all().map(|it| it.ty.oid())),
+        if routine.outputs().next().is_some() || all().any(|it| it.is_variadic) {
+            row!(rows + proallargtypes: Value::from_iter(all().map(|it| it.domain.unwrap_or(it.ty.oid()))),
                 proargmodes: Value::from_iter(all().map(mode_letter)));
         }
         if all().any(|it| !it.name.is_empty()) {
@@ -166,12 +169,13 @@ impl CatalogView<'_> {
             true => quote_identifier(&routine.name),
             false => self.full_name(routine.schema, &routine.name),
         };
-        let inputs: Vec<_> = routine.inputs().map(|it| self.format_type(it.ty, NO_MODIFIER)).collect();
+        let inputs: Vec<_> = routine.inputs().map(|it| self.declared_type(it.ty, it.domain)).collect();
         if with_inputs { format!("{name}({})", inputs.join(",")) } else { name }
     }
 
     fn parameter_definition(&self, routine: &Routine, parameter: &Parameter, with_default: bool) -> String {
         let mode = match parameter.mode {
+            _ if parameter.is_variadic => "VARIADIC ",
             Mode::In if routine.is_procedure => "IN ",
             Mode::In | Mode::Table => "",
             Mode::Out => "OUT ",
@@ -182,7 +186,17 @@ impl CatalogView<'_> {
         let default = parameter.default.as_ref().filter(|_| with_default);
         let default = default
             .map(|it| format!(" DEFAULT {}", self.value_definition(it, parameter.ty, Subject::Nothing)));
-        format!("{mode}{name}{}{}", self.format_type(parameter.ty, NO_MODIFIER), default.unwrap_or_default())
+        format!(
+            "{mode}{name}{}{}",
+            self.declared_type(parameter.ty, parameter.domain),
+            default.unwrap_or_default()
+        )
+    }
+
+    fn declared_type(&self, ty: Type, domain: Option<Oid>) -> String {
+        domain
+            .and_then(|oid| self.object_name(Type::REGTYPE, oid))
+            .unwrap_or_else(|| self.format_type(ty, NO_MODIFIER))
     }
 
     fn parameter_list(&self, routine: &Routine, with_defaults: bool) -> String {
@@ -194,7 +208,7 @@ impl CatalogView<'_> {
         let columns = routine.parameters.iter().filter(|it| it.mode == Mode::Table);
         let columns: Vec<_> = columns.map(|it| self.parameter_definition(routine, it, false)).collect();
         let relation = routine.row_of.and_then(|oid| self.object_name(Type::REGCLASS, oid));
-        let ty = relation.unwrap_or_else(|| self.format_type(routine.result, NO_MODIFIER));
+        let ty = relation.unwrap_or_else(|| self.declared_type(routine.result, routine.result_domain));
         (!routine.is_procedure).then(|| match (columns.is_empty(), routine.returns_set) {
             (false, _) => format!("TABLE({})", columns.join(", ")),
             (_, true) => format!("SETOF {ty}"),

@@ -54,7 +54,7 @@ use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::call::is_callable;
-pub use self::collation::collation_named;
+
 pub use self::dry_run::DryRun;
 pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};

@@ -1,12 +1,13 @@
 //! The output plugins, which decide what a consumer is sent of each transaction, and in which form.
 
+mod excerpt;
 mod pgoutput;
 mod test_decoding;
 
 use std::rc::Rc;
 
 use catalog::table_event::{Definition, Truncation};
-use catalog::{Catalog, IndexKind, PublishedAction, Table};
+use catalog::{Catalog, PublishedAction, Table};
 use context::Context;
 use types::{Error, Lsn, Result, Value, code};
 
@@ -17,8 +18,10 @@ use crate::link::Link;
 /// An insert, an update or a delete, with a value for each of the table's columns.
 pub struct Row<'a> {
     pub table: &'a Rc<Table>,
+    /// See [`Output::wants`].
+    pub former: Option<&'a Definition>,
     pub lsn: Lsn,
-    /// For an update, only if it changes the primary key or the table has a [full identity](has_full_identity).
+    /// For an update, only if it changes the primary key or the table has a [full identity](Table::is_identified_by_all).
     pub old: Option<&'a [Value]>,
     pub new: Option<&'a [Value]>,
     pub action: PublishedAction,
@@ -72,18 +75,6 @@ pub fn open<'a>(
         "pgoutput" => Box::new(pgoutput::PgOutput::new(options, context, present)?),
         _ => Box::new(test_decoding::TestDecoding::new(options, context)?),
     })
-}
-
-/// Whether a row is identified by all its columns. PostgreSQL would refuse to update a published table that has no
-/// primary key, but the log has every old row anyway.
-pub fn has_full_identity(table: &Table) -> bool {
-    table.has_full_identity || table.indexes[0].kind == IndexKind::RowId
-}
-
-/// Whether the column at `place` is among those that identify a row.
-pub fn is_identifying(table: &Table, place: usize) -> bool {
-    let is_in_key = |key: &catalog::IndexKey| key.source == catalog::KeySource::Column(place);
-    has_full_identity(table) || table.indexes[0].keys.iter().any(is_in_key)
 }
 
 fn invalid_option(name: &str, value: Option<&str>) -> Error {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use catalog::table_event::Definition;
 use catalog::{Catalog, ColumnState, PublishedAction, Table};
 use context::Context;
 use context::failure::{Failure, Outcome};
@@ -17,7 +18,7 @@ use crate::command::Start;
 use crate::decoder::{Change, Commit, Decoder, Event, Events, Gathered};
 use crate::lens::Lens;
 use crate::link::{Duplex, Link, Stop};
-use crate::output::{self, Output, Row, has_full_identity, is_identifying};
+use crate::output::{self, Output, Row};
 use crate::overflow::{Image, Overflow};
 use crate::sorter::Sorter;
 
@@ -195,9 +196,11 @@ impl<'a> Sender<'a> {
                 Event::Load { table, began, copied_after, .. } => {
                     let through = copied_after.unwrap_or(Epoch(commit.epoch.0 - 1));
                     assert!(through < commit.epoch, "a load's rows are staged before its commit");
-                    self.send_load(table, [*began, through], lsns).await?
+                    self.send_load(table, lens.former(table), [*began, through], lsns).await?
                 }
-                Event::Row(change) => self.send_row(change, Lsn(lsns.start), events.overflow())?,
+                Event::Row(change) => {
+                    self.send_row(change, lens.former(&change.table), Lsn(lsns.start), events.overflow())?
+                }
             }
             self.link.make_room().await?;
         }
@@ -247,12 +250,13 @@ impl<'a> Sender<'a> {
     async fn send_load(
         &mut self,
         table: &Rc<Table>,
+        former: Option<&Definition>,
         epochs: [Epoch; 2],
         mut lsns: Range<u64>,
     ) -> Result<(), Stop> {
         let mut next = Some((0, 0));
         while let Some(first) = next {
-            next = self.send_part_of_load(table, epochs, first, &mut lsns).await?;
+            next = self.send_part_of_load(table, former, epochs, first, &mut lsns).await?;
         }
         Ok(())
     }
@@ -262,6 +266,7 @@ impl<'a> Sender<'a> {
     async fn send_part_of_load(
         &mut self,
         table: &Rc<Table>,
+        former: Option<&Definition>,
         epochs: [Epoch; 2],
         first: (u64, u64),
         lsns: &mut Range<u64>,
@@ -295,30 +300,48 @@ impl<'a> Sender<'a> {
         let mut rows = rows.finish()?;
         while let Some((_, [before, after])) = rows.next_if(|rank| end.is_none_or(|end| *rank < end))? {
             let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
-            self.send_row(&Change { table: table.clone(), before, after, is_moved: false }, lsn, &overflow)?;
+            self.send_row(
+                &Change { table: table.clone(), before, after, is_moved: false },
+                former,
+                lsn,
+                &overflow,
+            )?;
             self.link.make_room().await?;
         }
         Ok(end)
     }
 
-    fn send_row(&mut self, change: &Change, lsn: Lsn, overflow: &Overflow) -> Result<()> {
+    fn send_row(
+        &mut self,
+        change: &Change,
+        former: Option<&Definition>,
+        lsn: Lsn,
+        overflow: &Overflow,
+    ) -> Result<()> {
         let Change { table, before, after, is_moved } = change;
         governor::work(table.columns.len());
-        let shows_old = after.is_none() || *is_moved || has_full_identity(table);
+        let shows_old = after.is_none() || *is_moved || table.is_identified_by_all();
         let read = |row: &Image| values(table, &overflow.read(row)?);
         let new = after.as_ref().map(read).transpose()?;
         // Equal keys may be spelt differently, as `citext` and `numeric` allow, and a consumer may compare the spellings.
         let is_respelt = |old: &Vec<Value>| {
             let mut pairs = old.iter().zip(new.iter().flatten()).enumerate();
-            pairs.any(|(place, (old, new))| is_identifying(table, place) && !old.is_identical(new))
+            pairs.any(|(place, (old, new))| table.is_identified_by(place) && !old.is_identical(new))
         };
         let has_one_spelling =
             |value: &Value| matches!(value, Value::Int(_) | Value::Text(_) | Value::Bytes(_));
-        let mut key = new.iter().flatten().enumerate().filter(|(place, _)| is_identifying(table, *place));
+        let mut key = new.iter().flatten().enumerate().filter(|(place, _)| table.is_identified_by(*place));
         let needs_old = shows_old || !key.all(|(_, value)| has_one_spelling(value));
         let old = before.as_ref().filter(|_| needs_old).map(read).transpose()?;
         let old = old.filter(|old| shows_old || is_respelt(old));
-        let row = Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action: action(before, after) };
+        let row = Row {
+            table,
+            former,
+            lsn,
+            old: old.as_deref(),
+            new: new.as_deref(),
+            action: action(before, after),
+        };
         self.output.row(row, &mut self.link)
     }
 

@@ -65,6 +65,9 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::PG_LSN => take::<8>(input)?[..].into(),
         Type::UUID => take::<16>(input)?[..].into(),
         Type::INET => Inet::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into(),
+        Type::CIDR => {
+            Inet::from_binary(std::mem::take(input)).filter(Inet::is_network).ok_or_else(malformed)?.into()
+        }
         Type::TSVECTOR => Value::of_vector(&search::Vector::receive(input)?)?,
         Type::TSQUERY => Value::of_query(&search::Query::receive(input)?)?,
         Type::BYTEA => std::mem::take(input).into(),
@@ -168,7 +171,9 @@ fn write_any_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
         Value::Float(number) if ty == Type::FLOAT4 => out.extend((*number as f32).to_be_bytes()),
         Value::Float(number) => out.extend(number.to_be_bytes()),
         Value::Numeric(number) => write_numeric(number, out),
-        Value::Bytes(_) if ty == Type::INET => out.extend(Inet::of(value).to_binary()),
+        Value::Bytes(_) if matches!(ty, Type::INET | Type::CIDR) => {
+            out.extend(Inet::of(value).to_binary(ty == Type::CIDR))
+        }
         Value::Bytes(_) if ty == Type::TSVECTOR => value.vector()?.send(out),
         Value::Bytes(_) if ty == Type::TSQUERY => value.query()?.send(out),
         Value::Bytes(bytes) => out.extend_from_slice(bytes),

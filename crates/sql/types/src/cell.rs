@@ -99,7 +99,7 @@ fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
     if ty.element().is_none() {
         let stored_as = match ty {
             Type::FLOAT4 => Type::FLOAT8,
-            Type::INET | Type::TSVECTOR | Type::TSQUERY => Type::BYTEA,
+            Type::INET | Type::CIDR | Type::TSVECTOR | Type::TSQUERY => Type::BYTEA,
             Type::ACLITEM => Type::TEXT,
             _ => ty,
         };

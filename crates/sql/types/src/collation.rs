@@ -70,6 +70,8 @@ enum Spelling {
     /// With a place in [`ENCODINGS`].
     Libc(u8),
     Icu,
+    /// By `CREATE COLLATION`, with a number that tells it from the others of its database.
+    Own(u32),
 }
 
 thread_local! {
@@ -109,6 +111,30 @@ impl Collation {
         .ok_or_else(missing)
     }
 
+    /// A collation of a user's that orders as this one does.
+    pub fn numbered(self, number: u32) -> Collation {
+        Collation { spelling: Spelling::Own(number), ..self }
+    }
+
+    /// The inverse of [`Self::name`].
+    pub fn from_stored(name: &str) -> Result<Collation> {
+        match name.split_once('@').and_then(|(name, number)| Some((name, number.parse().ok()?))) {
+            Some((name, number)) => Ok(Self::named(name)?.numbered(number)),
+            None => Self::named(name),
+        }
+    }
+
+    /// The built-in one that behaves as it does.
+    pub fn built_in(self) -> Collation {
+        let spelling = match (self.spelling, self.letters) {
+            (Spelling::Own(_), Letters::Ascii) => Spelling::Plain(0),
+            (Spelling::Own(_), Letters::Unicode) => Spelling::Libc(1),
+            (Spelling::Own(_), Letters::Icu(_)) => Spelling::Icu,
+            (spelling, _) => spelling,
+        };
+        Collation { spelling, ..self }
+    }
+
     /// That of a database with this `LC_COLLATE` and `LC_CTYPE`, or else with this `ICU_LOCALE`.
     pub fn of_database(collate: &str, ctype: &str, icu: Option<&str>) -> Result<Collation> {
         let invalid =
@@ -144,7 +170,7 @@ impl Collation {
         Some(Collation { order, letters: Letters::Unicode, spelling: Spelling::Libc(place as u8) })
     }
 
-    /// A name that [`Self::named`] takes for it, unless it is a database's.
+    /// A name that [`Self::named`] takes for it, unless it is a database's or a user's.
     pub fn name(self) -> String {
         let tag = || self.order.map_or_else(|| "C".into(), Order::tag);
         match self.spelling {
@@ -152,6 +178,7 @@ impl Collation {
             Spelling::Plain(place) => PLAIN_NAMES[usize::from(place)].into(),
             Spelling::Libc(place) => tag().replace('-', "_") + ENCODINGS[usize::from(place)],
             Spelling::Icu => tag() + "-x-icu",
+            Spelling::Own(number) => format!("{}@{number}", self.built_in().name()),
         }
     }
 

@@ -271,9 +271,13 @@ impl Reader<'_, '_> {
                 let order = self.word(0, 1 + 8)?;
                 f64::from_bits(if order >> 63 == 1 { order ^ 1 << 63 } else { !order }).into()
             }
-            Type::BYTEA | Type::UUID | Type::INET | Type::PG_LSN | Type::TSVECTOR | Type::TSQUERY => {
-                self.byte().and_then(|_| self.bytes())?.into()
-            }
+            Type::BYTEA
+            | Type::UUID
+            | Type::INET
+            | Type::CIDR
+            | Type::PG_LSN
+            | Type::TSVECTOR
+            | Type::TSQUERY => self.byte().and_then(|_| self.bytes())?.into(),
             Type::INTERVAL => {
                 let (days, micros) = (self.integer()?, self.integer()?);
                 let months =

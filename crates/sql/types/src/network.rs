@@ -1,4 +1,4 @@
-//! `inet`: an address, and how many of its bits name its network.
+//! `inet` and `cidr`: an address, and how many of its bits name its network.
 //!
 //! It is held as bytes that sort as PostgreSQL sorts it: the family, the network, its length, the address.
 
@@ -45,6 +45,33 @@ impl Inet {
         }
     }
 
+    /// An IPv4 network may lack its last octets, and without a prefix has that of its class or of the octets given.
+    pub fn parse_network(text: &str) -> Option<Inet> {
+        if text.contains(':') {
+            return Inet::parse(text).filter(Inet::is_network);
+        }
+        let (address, prefix) =
+            text.split_once('/').map_or((text, None), |(address, prefix)| (address, Some(prefix)));
+        let given = address.split('.').count();
+        let implied = match address.split('.').next()?.parse::<u8>().ok()? {
+            224 if given == 1 => 4,
+            0..128 | 224..240 => 8 * given,
+            128..192 => 8 * given.max(2),
+            192..224 => 8 * given.max(3),
+            _ => 32,
+        };
+        let (zeros, implied) = (".0".repeat(4usize.checked_sub(given)?), implied.to_string());
+        Inet::parse(&format!("{address}{zeros}/{}", prefix.unwrap_or(&implied))).filter(Inet::is_network)
+    }
+
+    pub fn is_network(&self) -> bool {
+        self.without_host().address == self.address
+    }
+
+    pub fn without_host(self) -> Inet {
+        Inet::from_octets(&self.network(self.prefix)[1..], self.prefix).expect("it has as many octets")
+    }
+
     pub fn of(value: &Value) -> Inet {
         let (head, octets) = value.bytes().split_at(value.bytes().len() / 2 + 1);
         Inet::from_octets(octets, head[head.len() - 1]).expect("it was made from one")
@@ -55,9 +82,9 @@ impl Inet {
         Inet::from_octets(octets, prefix)
     }
 
-    pub fn to_binary(self) -> Vec<u8> {
+    pub fn to_binary(self, is_cidr: bool) -> Vec<u8> {
         let (family, octets) = self.octets();
-        [&[family, self.prefix, 0, octets.len() as u8], &octets[..]].concat()
+        [&[family, self.prefix, is_cidr.into(), octets.len() as u8], &octets[..]].concat()
     }
 
     fn octets(self) -> (u8, Vec<u8>) {

@@ -74,6 +74,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::ACLITEM => crate::AccessItem::parse(input, environment)?.to_string().into(),
         Type::PG_LSN => input.parse::<crate::Lsn>()?.into(),
         Type::INET => Inet::parse(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
+        Type::CIDR => Inet::parse_network(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::JSON => crate::json::check_written(input).map(|()| input.into())?,
         Type::JSONB => input.parse::<Json>()?.into(),
         Type::JSONPATH => input.parse::<crate::json_path::JsonPath>()?.to_string().into(),
@@ -242,6 +243,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         Value::Bytes(_) if ty == Type::TSQUERY => display(out, value.query()?),
         Value::Bytes(_) if ty == Type::PG_LSN => display(out, crate::Lsn::of(value)),
         Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),
+        Value::Bytes(_) if ty == Type::CIDR => display(out, format_args!("{:#}", Inet::of(value))),
         Value::Bytes(bytes) if ty == Type::UUID => {
             display(out, [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-"));
         }

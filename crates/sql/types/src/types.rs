@@ -90,6 +90,7 @@ builtins! {
     FLOAT8 701 1022 "float8" "double precision" 8 Number;
     UNKNOWN 705 0 "unknown" "unknown" -2 Unknown;
     INET 869 1041 "inet" "inet" -1 Network;
+    CIDR 650 651 "cidr" "cidr" -1 Network;
     ACLITEM 1033 1034 "aclitem" "aclitem" 12 Other;
     BPCHAR 1042 1014 "bpchar" "character" -1 String;
     VARCHAR 1043 1015 "varchar" "character varying" -1 String;
@@ -284,6 +285,7 @@ impl Type {
                 | Type::TIMESTAMPTZ
                 | Type::INTERVAL
                 | Type::VARBIT
+                | Type::INET
         )
     }
 

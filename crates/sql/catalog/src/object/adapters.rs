@@ -23,7 +23,7 @@ pub(crate) mod collation_as_name {
         deserializer: D,
     ) -> Result<Option<Collation>, D::Error> {
         let name = Option::<String>::deserialize(deserializer)?;
-        name.map(|name| Collation::named(&name).map_err(de::Error::custom)).transpose()
+        name.map(|name| Collation::from_stored(&name).map_err(de::Error::custom)).transpose()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Publications: which changes a logical replication stream carries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,41 @@ pub struct Publication {
     /// A partition's changes are sent as those of its highest ancestor in the publication.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_via_root: bool,
+    /// For those of `tables` that are not sent whole.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub excerpts: BTreeMap<Oid, Excerpt>,
+}
+
+/// The part of a table that a publication sends.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// Their places. Empty for all.
+    pub columns: BTreeSet<usize>,
+    pub filter: Option<crate::Sql>,
+}
+
+impl Excerpt {
+    pub fn shows(&self, place: usize) -> bool {
+        self.columns.is_empty() || self.columns.contains(&place)
+    }
+
+    pub fn filters_by(&self, place: usize) -> bool {
+        self.filter.as_ref().is_some_and(|sql| sql.names_column(place))
+    }
+}
+
+impl Table {
+    /// Whether a row is identified by all its columns. PostgreSQL would refuse to update a published table that has no
+    /// primary key, but the log has every old row anyway.
+    pub fn is_identified_by_all(&self) -> bool {
+        self.has_full_identity || self.indexes[0].kind == crate::IndexKind::RowId
+    }
+
+    /// Whether the column at `place` is among those that identify a row to a consumer.
+    pub fn is_identified_by(&self, place: usize) -> bool {
+        self.is_identified_by_all()
+            || self.indexes[0].keys.iter().any(|key| key.source == crate::KeySource::Column(place))
+    }
 }
 
 /// A kind of change.
@@ -87,6 +122,34 @@ impl Catalog {
     /// TRUNCATE and might be set to skip.
     pub fn is_published(&self, table: &Table) -> bool {
         self.publications().any(|publication| publication.includes(table))
+    }
+
+    /// Fails if a consumer could not follow such a change of `table` from the part that it is sent.
+    pub fn require_followable(&self, table: &Table, action: PublishedAction) -> Result<()> {
+        let oids = self.names.get(&self.database).into_iter().flat_map(BTreeMap::values);
+        for publication in
+            oids.filter_map(|&oid| if let Object::Publication(it) = self.get(oid)? { Some(it) } else { None })
+        {
+            let named = publication.root_for(table).map_or(table, |root| self.table(root));
+            let Some(excerpt) =
+                publication.excerpts.get(&named.oid).filter(|_| publication.actions.contains(&action))
+            else {
+                continue;
+            };
+            let is_amiss = |place| {
+                if named.is_identified_by(place) { !excerpt.shows(place) } else { excerpt.filters_by(place) }
+            };
+            if named.visible().any(|(place, _)| is_amiss(place)) {
+                let error = Error::new(
+                    code::INVALID_COLUMN_REFERENCE,
+                    format!("cannot update or delete from table \"{}\"", table.name),
+                );
+                return Err(error.with_detail(
+                    "A publication must send all columns of the replica identity, and filter by no others.",
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn publication(&self, name: &str) -> Result<&Publication> {

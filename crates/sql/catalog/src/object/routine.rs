@@ -47,6 +47,8 @@ pub struct Routine {
     pub hints: PlannerHints,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub result_domain: Option<Oid>,
 }
 
 /// What only PostgreSQL's planner would use. It is kept for dumps.
@@ -86,6 +88,10 @@ pub struct Parameter {
     pub mode: Mode,
     #[serde(default, skip_serializing_if = "is_default")]
     pub default: Option<Sql>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub domain: Option<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_variadic: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +156,7 @@ impl Routine {
             name: name.into(),
             signature: String::new(),
             is_procedure: false,
+            result_domain: None,
             parameters: Vec::new(),
             result: Type::VOID,
             row_of: None,
@@ -199,7 +206,9 @@ impl Routine {
     /// The types, and the tables, that its parameters and result are made of.
     pub fn foundations(&self) -> impl Iterator<Item = Oid> {
         let types = self.parameters.iter().map(|parameter| parameter.ty).chain([self.result]);
-        types.filter_map(Type::user_id).chain(self.row_of)
+        let domains =
+            self.parameters.iter().filter_map(|parameter| parameter.domain).chain(self.result_domain);
+        types.filter_map(Type::user_id).chain(self.row_of).chain(domains)
     }
 }
 

@@ -42,6 +42,10 @@ impl Activity {
         self.idle.set(None);
     }
 
+    pub fn query(&self) -> Option<Rc<str>> {
+        self.query.borrow().clone()
+    }
+
     #[inline]
     pub fn await_client(&self, status: Status, now_micros: i64) {
         self.idle.set(Some((status, now_micros)));

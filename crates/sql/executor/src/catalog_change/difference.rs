@@ -122,6 +122,11 @@ impl Difference {
                     .iter()
                     .filter(|old| after.search_configurations().all(|new| new.1 != *old));
                 self.altered.extend(changed.map(|it| configuration_key(it.oid)));
+                let dropped = old
+                    .collations
+                    .iter()
+                    .filter(|old| after.collations().all(|new| new.1.number != old.number));
+                self.altered.extend(dropped.map(|it| collation_key(it.number)));
             }
             Some(Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
             Some(old) => {
@@ -163,6 +168,8 @@ impl Difference {
     /// Notes what an object that is new or has changed is built on.
     fn note_reliance(&mut self, object: &Object, before: &Catalog, after: &Catalog) {
         let mut foundations = BTreeSet::from([object.identity().1]);
+        let collations = object.collations().into_iter().filter_map(|it| after.definition_of(it));
+        self.mentioned.extend(collations.map(|it| collation_key(it.1.number)));
         let roles = object.named_roles().into_iter().filter(|&role| role >= FIRST_OID);
         self.mentioned.extend(roles.filter_map(|role| key_of_name(after, role)));
         match object {
@@ -190,7 +197,8 @@ impl Difference {
             Object::Routine(routine) => foundations.extend(routine.foundations()),
             Object::Type(ty) => foundations.extend(ty.parts().iter().flat_map(Column::user_types)),
             Object::Sequence(sequence) => foundations.extend(sequence.owned_by.map(|(table, _)| table)),
-            Object::Publication(_) => {
+            Object::Publication(publication) => {
+                foundations.extend(publication.excerpts.keys());
                 let known = before.get(object.oid()).map(members).unwrap_or_default();
                 self.mentioned.extend(members(object).difference(&known).copied().map(publishing_key));
             }
@@ -389,6 +397,10 @@ pub(crate) fn publishing_key(member: Oid) -> Key {
 fn members(object: &Object) -> BTreeSet<Oid> {
     let Object::Publication(it) = object else { return BTreeSet::new() };
     it.tables.iter().chain(&it.schemas).copied().chain(it.has_all_tables.then_some(it.database)).collect()
+}
+
+fn collation_key(number: u32) -> Key {
+    name_key(number, "\0collation")
 }
 
 fn configuration_key(configuration: Oid) -> Key {

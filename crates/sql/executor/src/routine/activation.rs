@@ -74,7 +74,7 @@ impl<'a> Activation<'a> {
             let argument = (parameter.is_input() || routine.is_procedure).then(|| arguments.next()).flatten();
             if parameter.is_input() || routine.language == Language::PlPgSql {
                 let value = argument.filter(|_| parameter.is_input()).cloned();
-                self.declare(&parameter.name, parameter.ty, value.into());
+                self.declare(&parameter.name, parameter.ty, value.into()).domain = parameter.domain;
             }
         }
         self.parameters = self.variables.len();
@@ -245,6 +245,7 @@ impl<'a> Activation<'a> {
             }
             (.., value) => convert(Typed { value, ty: given.ty }, result, NO_MODIFIER, context)?,
         };
+        let value = in_domain(value, self.code.routine.result_domain, context)?;
         self.memory.add(value.size_bytes())?;
         self.results.push(value);
         Ok(())

@@ -143,7 +143,7 @@ fn has_cast_function(from: Type, to: Type) -> bool {
         Type::REGCLASS => &[Type::TEXT],
         Type::CHAR => &[Type::INT4, Type::TEXT],
         Type::NAME => &[Type::TEXT, Type::VARCHAR, Type::BPCHAR],
-        Type::TEXT => &[Type::BOOL, Type::CHAR, Type::NAME, Type::BPCHAR, Type::INET],
+        Type::TEXT => &[Type::BOOL, Type::CHAR, Type::NAME, Type::BPCHAR, Type::INET, Type::CIDR],
         Type::VARCHAR => &[Type::NAME],
         Type::BPCHAR => &[Type::CHAR, Type::NAME],
         Type::DATE => &[Type::TIMESTAMP, Type::TIMESTAMPTZ],

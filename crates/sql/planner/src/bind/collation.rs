@@ -66,21 +66,35 @@ impl Derived {
     }
 }
 
-/// What a COLLATE clause names for a value of this type. `None` is the database's.
-pub fn collation_named(name: &[ast::Node], ty: Type) -> Result<Option<Collation>> {
-    if !ty.is_collatable() && ty != Type::UNKNOWN {
-        return Err(Error::new(
-            code::DATATYPE_MISMATCH,
-            format!("collations are not supported by type {ty}"),
-        ));
-    }
-    match Name::from_nodes(name)?.name {
-        "default" => Ok(None),
-        name => Collation::named(name).map(Some),
-    }
-}
-
 impl Binder<'_> {
+    /// What a COLLATE clause names for a value of this type. `None` is the database's.
+    pub fn collation_named(&self, name: &[ast::Node], ty: Type) -> Result<Option<Collation>> {
+        if !ty.is_collatable() && ty != Type::UNKNOWN {
+            return Err(Error::new(
+                code::DATATYPE_MISMATCH,
+                format!("collations are not supported by type {ty}"),
+            ));
+        }
+        let name = Name::from_nodes(name)?;
+        if let Some((schema, own)) = self.catalog.find_collation(name, &self.search_path) {
+            refuse([(
+                self.is_in_stored_text(),
+                "a collation of one's own in a view or a stored expression",
+            )])?;
+            self.context.require(
+                self.catalog,
+                self.context.role(),
+                catalog::Privileges::USAGE,
+                schema.oid,
+            )?;
+            return Ok(Some(own.collation()));
+        }
+        match name.name {
+            "default" => Ok(None),
+            name => Collation::named(name).map(Some),
+        }
+    }
+
     pub(super) fn derive(&self, expr: &Expr) -> Result<Derived> {
         governor::work(1);
         match &expr.op {

@@ -47,7 +47,7 @@ impl Binder<'_> {
                 if let Op::Collate(_) = value.op {
                     value = value.arguments.remove(0);
                 }
-                let (collation, ty) = (super::collation_named(&collate.collname, value.ty)?, value.ty);
+                let (collation, ty) = (self.collation_named(&collate.collname, value.ty)?, value.ty);
                 Expr::new(Op::Collate(collation), vec![value], ty)
             }
             Syntax::SetToDefault(_) => return Err(syntax_error("DEFAULT is not allowed in this context")),

@@ -392,7 +392,7 @@ impl<'a> Binder<'a> {
             let definition = unpack!(definition, ColumnDef)?;
             let (ty, modifier) = self.type_name(required(&definition.type_name)?)?;
             let collation = match &definition.coll_clause {
-                Some(clause) => super::collation_named(&clause.collname, ty)?,
+                Some(clause) => self.collation_named(&clause.collname, ty)?,
                 None => None,
             };
             columns.push(Column { collation, ..Column::new(&definition.colname, ty, modifier) });

@@ -59,6 +59,11 @@ impl Binder<'_> {
         if function.result == Type::BOOL {
             self.check_alike(&operands)?;
         }
+        if let ("-", [Type::JSONB, _]) = (name, &given[..]) {
+            let keys =
+                if operands[1].op == Op::Coalesce { &operands[1].arguments[..] } else { &operands[1..] };
+            keys.iter().for_each(|keys| _ = self.settle_first_subscript(keys));
+        }
         let mut op = operator_op(function.clone());
         let mut call = self.apply(function, operands)?;
         for (side, ty) in call.arguments.iter_mut().zip(given) {

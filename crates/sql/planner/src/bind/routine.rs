@@ -17,6 +17,8 @@ struct Candidate<'a> {
     routine: &'a Rc<Routine>,
     /// For each argument, the place of its parameter.
     places: Vec<usize>,
+    /// The place of a VARIADIC parameter whose elements are written as arguments.
+    spread: Option<usize>,
 }
 
 impl Binder<'_> {
@@ -30,10 +32,14 @@ impl Binder<'_> {
         if overloads.is_empty() || call.agg_star {
             return Ok(None);
         }
-        refuse([(call.func_variadic, "VARIADIC")])?;
-        let (names, arguments) = self.named_arguments(&call.args)?;
+
+        let (names, mut arguments) = self.named_arguments(&call.args)?;
         let mut candidates: Vec<_> =
-            overloads.into_iter().filter_map(|it| Candidate::of(it, &names)).collect();
+            overloads.into_iter().filter_map(|it| Candidate::of(it, &names, !call.func_variadic)).collect();
+        let fixed = Vec::from_iter(
+            candidates.iter().filter(|it| it.spread.is_none()).map(|it| (it.routine.schema, it.types())),
+        );
+        candidates.retain(|it| it.spread.is_none() || !fixed.contains(&(it.routine.schema, it.types())));
         let with_builtins = name.schema.is_none()
             && !self.is_resolved()
             && self.may_be_built_in(name)
@@ -62,7 +68,8 @@ impl Binder<'_> {
             return Ok(None);
         }
         let chosen = Function::choose(name.name, with_builtins, &signatures, ahead, &types_of(&arguments))?;
-        let Some(Candidate { routine, places }) = chosen.and_then(|place| candidates.get(place)) else {
+        let Some(Candidate { routine, places, spread }) = chosen.and_then(|place| candidates.get(place))
+        else {
             let missing =
                 Error::new(code::UNDEFINED_FUNCTION, format!("function {name} has no such parameters"));
             return if self.is_resolved() || names.iter().any(Option::is_some) {
@@ -81,7 +88,7 @@ impl Binder<'_> {
         self.note(call.location, || Meaning::Routine(routine.oid));
         self.note_home((!self.is_resolved()).then_some(routine.schema));
         if self.is_checking && self.is_resolved() {
-            self.check_unrivalled(routine, &names, &types_of(&arguments))?;
+            self.check_unrivalled(routine, &names, !call.func_variadic, &types_of(&arguments))?;
         }
         // Even within a view, it is the session's role that needs the right.
         match self.role {
@@ -93,24 +100,42 @@ impl Binder<'_> {
             }
             None => self.require_nameable(routine.oid)?,
         }
+        if let Some((place, parameter)) = spread.zip(routine.passed().last()) {
+            let elements = arguments.drain(place..).map(|it| self.coerce(it, parameter.ty.element_or_self()));
+            let array = Expr::new(Op::Array, elements.collect::<Result<_>>()?, parameter.ty);
+            arguments.push(array);
+        }
         let mut given = vec![None; routine.passed().count()];
         places.iter().zip(arguments).for_each(|(&place, argument)| given[place] = Some(argument));
         let argument = |(given, parameter): (Option<Expr>, &Parameter)| match given {
             Some(given) if !parameter.is_input() => {
                 self.coerce(given, parameter.ty).map(|it| Expr::null(it.ty))
             }
-            Some(given) => self.coerce(given, parameter.ty),
-            None => self.default_argument(parameter),
+            Some(given) => {
+                self.coerce(given, parameter.ty).and_then(|it| self.enter_domain(it, parameter.domain))
+            }
+            None => self.enter_domain(self.default_argument(parameter)?, parameter.domain),
         };
         let arguments = given.into_iter().zip(routine.passed()).map(argument).collect::<Result<_>>()?;
-        self.invoke(Rc::clone(routine), arguments).map(Some)
+        let call = self.invoke(Rc::clone(routine), arguments)?;
+        // Other calls name the columns that they give in FROM. The routine itself tests what it returns.
+        let is_plain =
+            matches!(call.op, Op::Inline(_)) || !routine.returns_set && named_results(&call).is_empty();
+        self.enter_domain(call, routine.result_domain.filter(|_| is_plain)).map(Some)
     }
 
     /// A dump says only the schema and the name of what stored SQL calls. That must be enough to find it again.
-    fn check_unrivalled(&self, routine: &Routine, names: &[Option<&str>], arguments: &[Type]) -> Result<()> {
+    fn check_unrivalled(
+        &self,
+        routine: &Routine,
+        names: &[Option<&str>],
+        spreads: bool,
+        arguments: &[Type],
+    ) -> Result<()> {
         let name =
             Name { schema: Some(self.catalog.schema_name(routine.schema)), ..Name::bare(&routine.name) };
-        let rivals = self.catalog.overloads(name, &[]).into_iter().filter_map(|it| Candidate::of(it, names));
+        let rivals =
+            self.catalog.overloads(name, &[]).into_iter().filter_map(|it| Candidate::of(it, names, spreads));
         let (oids, signatures): (Vec<_>, Vec<_>) = rivals.map(|it| (it.routine.oid, it.types())).collect();
         let chosen = Function::choose(name.name, false, &signatures, 0, arguments).ok().flatten();
         let is_rivalled = oids.len() > 1 && chosen.is_none_or(|place| oids[place] != routine.oid);
@@ -243,15 +268,27 @@ impl Binder<'_> {
 
 impl<'a> Candidate<'a> {
     /// `None` unless the routine has a parameter for each argument, and a default for each other parameter.
-    fn of(routine: &'a Rc<Routine>, names: &[Option<&str>]) -> Option<Candidate<'a>> {
+    fn of(routine: &'a Rc<Routine>, names: &[Option<&str>], spreads: bool) -> Option<Candidate<'a>> {
         let parameters: Vec<_> = routine.passed().collect();
+        if spreads
+            && names.len() >= parameters.len()
+            && parameters.last().is_some_and(|last| last.is_variadic)
+        {
+            let last = parameters.len() - 1;
+            let places = (0..names.len()).map(|place| place.min(last)).collect();
+            return names.iter().all(Option::is_none).then_some(Candidate {
+                routine,
+                places,
+                spread: Some(last),
+            });
+        }
         let mut places = Vec::new();
         for (position, name) in names.iter().enumerate() {
             let place = name.map_or(Some(position), |name| parameters.iter().position(|it| it.name == name));
             places.push(place.filter(|place| *place < parameters.len() && !places.contains(place))?);
         }
         let is_served = |place: usize| places.contains(&place) || parameters[place].default.is_some();
-        (0..parameters.len()).all(is_served).then_some(Candidate { routine, places })
+        (0..parameters.len()).all(is_served).then_some(Candidate { routine, places, spread: None })
     }
 
     fn types(&self) -> Vec<Type> {

@@ -370,6 +370,11 @@ impl Binder<'_> {
         })
     }
 
+    /// A publication's condition on the rows of `table`.
+    pub fn publication_filter(&self, table: &Table, sql: &Sql) -> Result<Expr> {
+        self.over_table(table).check(sql)
+    }
+
     pub(super) fn check(&mut self, sql: &Sql) -> Result<Expr> {
         let condition = self.stored_expression("check constraint", sql)?;
         // Whoever copies the table's rows, as an import does, would go on under a search path of its author's choice.

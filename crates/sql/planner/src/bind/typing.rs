@@ -18,7 +18,7 @@ use crate::plan::TimeLiterals;
 use crate::plan::expression::{Comparison, Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
-const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
+const MISSING_TYPES: &str = "box circle line lseg macaddr macaddr8 money path point polygon \
     timetz xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
     cstring internal event_trigger index_am_handler table_am_handler cid \
     regcollation regoper regoperator pg_snapshot txid_snapshot sql_identifier";

@@ -11,7 +11,8 @@ use parser::split_identifiers;
 use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};
 
-use super::{Output, Row, has_full_identity, invalid_option, is_identifying};
+use super::excerpt::Sieve;
+use super::{Output, Row, invalid_option};
 use crate::command::{Options, is_on};
 use crate::decoder::Commit;
 use crate::link::Link;
@@ -26,6 +27,7 @@ pub struct PgOutput<'a> {
     unmade: Vec<Oid>,
     /// What the consumer has last been told of each table, since the catalog changed.
     described: HashMap<Oid, Rc<Table>>,
+    sieves: HashMap<Oid, Rc<Sieve>>,
 }
 
 impl<'a> PgOutput<'a> {
@@ -53,6 +55,51 @@ impl<'a> PgOutput<'a> {
             publications: Vec::new(),
             unmade: Vec::new(),
             described: HashMap::default(),
+            sieves: HashMap::default(),
+        })
+    }
+
+    /// A name means the publication that had it at the change, or else what it means at the commit, as that was then.
+    fn as_of<'p>(&'p self, former: Option<&'p Definition>) -> impl Iterator<Item = &'p Publication> {
+        let changed = move || former.into_iter().flat_map(|it| it.publications.values().flatten());
+        self.names.iter().zip(&self.publications).map(move |(name, last)| {
+            let named = changed().find(|it| it.name == *name);
+            named.or_else(|| changed().find(|it| it.oid == last.oid)).unwrap_or(last)
+        })
+    }
+
+    /// `None` if all of the table is sent.
+    fn sieve(
+        &mut self,
+        table: &Rc<Table>,
+        former: Option<&Definition>,
+        action: PublishedAction,
+    ) -> Result<Option<Rc<Sieve>>> {
+        if self.as_of(former).all(|it| !it.excerpts.contains_key(&table.oid)) {
+            return Ok(None);
+        }
+        let senders = self.as_of(former).filter(|it| it.actions.contains(&action) && it.sends(table));
+        let excerpts = Vec::from_iter(
+            senders.map(|it| it.excerpts.get(&table.oid).filter(|_| !it.schemas.contains(&table.schema))),
+        );
+        let known = self.sieves.get(&table.oid).filter(|it| it.is_for(table, &excerpts)).cloned();
+        let sieve = known.map_or_else(|| Sieve::new(table, &excerpts, self.context).map(Rc::new), Ok)?;
+        self.sieves.insert(table.oid, sieve.clone());
+        Ok(Some(sieve))
+    }
+
+    fn send_row(&mut self, Row { table, lsn, old, new, action, .. }: Row, link: &mut Link) -> Result<()> {
+        self.describe(table, link)?;
+        link.send(lsn, |out| {
+            out.put_u8(match action {
+                PublishedAction::Insert => b'I',
+                PublishedAction::Update => b'U',
+                _ => b'D',
+            });
+            out.put_u32(table.oid);
+            let old_tag = if table.is_identified_by_all() { b'O' } else { b'K' };
+            old.map_or(Ok(()), |old| self.put_tuple(out, old_tag, table, old))?;
+            new.map_or(Ok(()), |new| self.put_tuple(out, b'N', table, new))
         })
     }
 
@@ -79,10 +126,10 @@ impl<'a> PgOutput<'a> {
             out.put_u32(table.oid);
             put_text(out, catalog.schema_name(table.schema));
             put_text(out, &table.name);
-            out.put_u8(if has_full_identity(table) { b'f' } else { b'd' });
+            out.put_u8(if table.is_identified_by_all() { b'f' } else { b'd' });
             out.put_u16(sent_columns(table).count() as u16);
             for (place, column) in sent_columns(table) {
-                out.put_u8(is_identifying(table, place).into());
+                out.put_u8(table.is_identified_by(place).into());
                 put_text(out, &column.name);
                 out.put_u32(column.ty.oid());
                 out.put_i32(column.modifier);
@@ -97,7 +144,7 @@ impl<'a> PgOutput<'a> {
         out.put_u16(sent_columns(table).count() as u16);
         for (place, column) in sent_columns(table) {
             let value = &row[place];
-            if value.is_null() || tag == b'K' && !is_identifying(table, place) {
+            if value.is_null() || tag == b'K' && !table.is_identified_by(place) {
                 out.put_u8(b'n');
                 continue;
             }
@@ -134,15 +181,12 @@ impl Output for PgOutput<'_> {
         self.unmade =
             self.publications.iter().map(|it| it.oid).filter(|&oid| catalog.get(oid).is_none()).collect();
         self.described.clear();
+        self.sieves.clear();
         Ok(())
     }
 
-    /// A name means the publication that had it at the change, or else what it means at the commit, as that was then.
     fn wants(&self, table: &Table, former: Option<&Definition>, action: PublishedAction) -> bool {
-        let changed = || former.into_iter().flat_map(|it| it.publications.values().flatten());
-        self.names.iter().zip(&self.publications).any(|(name, last)| {
-            let named = changed().find(|it| it.name == *name);
-            let then = named.or_else(|| changed().find(|it| it.oid == last.oid)).unwrap_or(last);
+        self.as_of(former).any(|then| {
             then.actions.contains(&action)
                 && then.sends(table)
                 && (action != PublishedAction::Truncate || then.names(table))
@@ -188,7 +232,10 @@ impl Output for PgOutput<'_> {
     }
 
     fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
-        tables.iter().try_for_each(|table| self.describe(table, link))?;
+        for table in tables {
+            let sieve = self.sieve(table, None, PublishedAction::Truncate)?;
+            self.describe(sieve.as_ref().map_or(table, |it| &it.shown), link)?;
+        }
         link.send(lsn, |out| {
             out.put_u8(b'T');
             out.put_u32(tables.len() as u32);
@@ -198,8 +245,9 @@ impl Output for PgOutput<'_> {
         })
     }
 
-    fn row(&mut self, Row { table, lsn, old, new, action }: Row, link: &mut Link) -> Result<()> {
-        let roots = self.publications.iter().filter(|it| it.sends(table)).filter_map(|it| it.root_for(table));
+    fn row(&mut self, row: Row, link: &mut Link) -> Result<()> {
+        let Row { table, former, old, new, action, .. } = row;
+        let roots = self.as_of(former).filter(|it| it.sends(table)).filter_map(|it| it.root_for(table));
         if let Some(root) = roots.max_by_key(|root| table.ancestors.iter().position(|it| it == root))
             && let Some(Object::Table(root)) = self.context.catalog().get(root)
         {
@@ -208,21 +256,12 @@ impl Output for PgOutput<'_> {
             };
             let [old, new] = [old, new]
                 .map(|row| row.map(|row| Vec::from_iter(root.columns.iter().map(|it| value(row, it)))));
-            return self
-                .row(Row { table: root, lsn, old: old.as_deref(), new: new.as_deref(), action }, link);
+            return self.row(Row { table: root, old: old.as_deref(), new: new.as_deref(), ..row }, link);
         }
-        self.describe(table, link)?;
-        link.send(lsn, |out| {
-            out.put_u8(match action {
-                PublishedAction::Insert => b'I',
-                PublishedAction::Update => b'U',
-                _ => b'D',
-            });
-            out.put_u32(table.oid);
-            let old_tag = if has_full_identity(table) { b'O' } else { b'K' };
-            old.map_or(Ok(()), |old| self.put_tuple(out, old_tag, table, old))?;
-            new.map_or(Ok(()), |new| self.put_tuple(out, b'N', table, new))
-        })
+        match self.sieve(table, former, action)? {
+            Some(sieve) => sieve.pass(row, self.context)?.map_or(Ok(()), |row| self.send_row(row, link)),
+            None => self.send_row(row, link),
+        }
     }
 
     fn commit(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {

@@ -7,7 +7,7 @@ use catalog::{PublishedAction, Table};
 use context::Context;
 use types::{Environment, Lsn, Result, Type, Value, quote_identifier, to_text};
 
-use super::{Output, Row, invalid_option, is_identifying};
+use super::{Output, Row, invalid_option};
 use crate::command::{Options, is_on};
 use crate::decoder::Commit;
 use crate::link::Link;
@@ -47,7 +47,7 @@ impl<'a> TestDecoding<'a> {
         let mut line = String::new();
         for (place, column) in table.visible() {
             let value = &row[place];
-            if is_old && (value.is_null() || !is_identifying(table, place)) {
+            if is_old && (value.is_null() || !table.is_identified_by(place)) {
                 continue;
             }
             let text = to_text(value, column.ty, self.context)?;
@@ -87,7 +87,7 @@ impl Output for TestDecoding<'_> {
         send(format!("table {}: TRUNCATE: {flags}", names.join(", ")), lsn, link)
     }
 
-    fn row(&mut self, Row { table, lsn, old, new, action }: Row, link: &mut Link) -> Result<()> {
+    fn row(&mut self, Row { table, lsn, old, new, action, .. }: Row, link: &mut Link) -> Result<()> {
         let old = old.map(|old| self.tuple(table, old, true)).transpose()?;
         let new = new.map(|new| self.tuple(table, new, false)).transpose()?.unwrap_or_default();
         let change = match (action, old) {

@@ -215,6 +215,17 @@ pub(crate) fn instant(timestamp: i64) -> jiff::Timestamp {
     jiff::Timestamp::from_second((near - UNIX_EPOCH).div_euclid(SECOND)).expect("within 4,400 years of 2000")
 }
 
+/// Each named zone as it is at `utc`: its name, its abbreviation, its offset, and whether that is summer time.
+pub fn zones_at(utc: i64) -> impl Iterator<Item = (String, String, crate::Interval, bool)> {
+    jiff::tz::db().available().filter_map(move |name| {
+        governor::work(64);
+        let zone = TimeZone::get(name.as_str()).ok()?;
+        let state = zone.to_offset_info(instant(utc));
+        let offset = crate::Interval { micros: offset_at(utc, &zone), ..Default::default() };
+        Some((name.to_string(), state.abbreviation().into(), offset, state.dst().is_dst()))
+    })
+}
+
 /// In microseconds east of UTC.
 pub(crate) fn offset_at(utc: i64, zone: &TimeZone) -> i64 {
     i64::from(zone.to_offset(instant(utc)).seconds()) * SECOND

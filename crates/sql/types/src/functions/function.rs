@@ -120,7 +120,11 @@ impl Function {
             words.insert(arguments.len() / 2, name.into());
             let call = words.join(" ");
             let is_like_on_bytes = name.ends_with("~~") && arguments.first() == Some(&Type::BYTEA);
-            if functions::is_missing(name) || arguments.contains(&Type::INET) || is_like_on_bytes {
+            if functions::is_missing(name)
+                || arguments.contains(&Type::INET)
+                || arguments.contains(&Type::CIDR)
+                || is_like_on_bytes
+            {
                 return Error::unsupported(format_args!("the operator {call}"));
             }
             failure

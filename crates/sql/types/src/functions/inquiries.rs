@@ -29,8 +29,14 @@ pub(super) fn define(table: &mut Table) {
     table.set(
         "pg_get_publication_tables(text) record stable relid:oid attrs:int2vector qual:text",
         |name, call| {
-            let record = |table: &Value| call.record([table.clone(), Value::Null, Value::Null]);
-            rows(Vec::from_iter(inquire(name, call)?.elements().iter().map(record)))
+            rows(Vec::from_iter(
+                inquire(name, call)?
+                    .record()
+                    .as_chunks::<3>()
+                    .0
+                    .iter()
+                    .map(|row| call.record(row.clone().map(|it| it.value))),
+            ))
         },
     );
     table.scalar("pg_wal_lsn_diff,-(pg_lsn, pg_lsn) numeric", |sides, _| {
@@ -125,6 +131,9 @@ const INQUIRIES: &[&str] = &[
     "current_setting(text, bool?) text stable",
     "set_config(text, text, bool) text lax volatile",
     "pg_backend_pid() int4 stable",
+    "inet_client_addr() inet stable",
+    "inet_client_port() int4 stable",
+    "current_query() text volatile",
     "pg_get_partkeydef(oid) text stable",
     "pg_partition_root(regclass) regclass stable",
     "row_security_active(T) bool stable | text oid",

@@ -7,6 +7,7 @@ use crate::network::{Inet, address_text};
 pub(super) fn define(table: &mut Table) {
     table.scalar("host(inet) text", |inet, _| Ok(address_text(Inet::of(&inet[0]).address).into()));
     table.scalar("masklen(inet) int4", |inet, _| Ok(Value::Int(Inet::of(&inet[0]).prefix.into())));
+    table.scalar("network(inet) cidr", |inet, _| Ok(Inet::of(&inet[0]).without_host().into()));
     table.scalar("family(inet) int4", |inet, _| {
         Ok(if Inet::of(&inet[0]).address.is_ipv4() { 4 } else { 6 }.into())
     });

@@ -14,7 +14,7 @@ structs! {
     v7::Database => crate::Database { oid, name, connection_limit, defaults, locale, is_template };
     v7::Locale => crate::Locale { collate, ctype, icu };
     v7::Schema => crate::Schema { oid, database, name, extensions, comment }
-        with { search_configurations: Vec::new() };
+        with { search_configurations: Vec::new(), collations: Vec::new() };
     v7::InstalledExtension => crate::InstalledExtension { oid, name, comment };
     v7::Table => crate::Table {
         oid, schema, name, columns, indexes, checks, foreign_keys, triggers, has_full_identity, loaded_over, successor,
@@ -65,13 +65,14 @@ structs! {
     v7::Routine => crate::Routine {
         oid, schema, name, signature, is_procedure, parameters, result, row_of, returns_set, language, body, volatility,
         strict, security_definer, settings, hints, comment
-    };
+    } with { result_domain: None };
     v7::PlannerHints => crate::PlannerHints { cost, rows, parallel, leakproof };
-    v7::Parameter => crate::Parameter { name, ty, mode, default };
+    v7::Parameter => crate::Parameter { name, ty, mode, default } with { domain: None, is_variadic: false };
     v7::Trigger => crate::Trigger {
         oid, name, function, arguments, timing, for_each_row, events, columns, condition, enabled, comment
     } with { constraint: None, transition_tables: Default::default() };
-    v7::Publication => crate::Publication { oid, database, name, has_all_tables, tables, schemas, actions, is_via_root };
+    v7::Publication => crate::Publication { oid, database, name, has_all_tables, tables, schemas, actions, is_via_root }
+        with { excerpts: Default::default() };
     v7::Truncation => table_event::Truncation { cascades, restarts_identity };
     v7::TableDefinition => table_event::Definition { database, table, publications }
         without { surroundings }
