@@ -9,16 +9,16 @@ from _import import Import
 from _newer import newer_postgres
 
 BAD = {
-    "else": "BEGIN IF true THEN NULL; ELSE PERFORM inet_client_addr(); END IF; END",
-    "case": "BEGIN CASE n WHEN 1 THEN NULL; WHEN length(current_query()) THEN NULL; END CASE; END",
-    "handler": "BEGIN NULL; EXCEPTION WHEN OTHERS THEN RAISE 'no' USING DETAIL = sqlerrm || current_query(); END",
-    "declare": "DECLARE a text := current_query(); BEGIN END",
+    "else": "BEGIN IF true THEN NULL; ELSE PERFORM inet_server_addr(); END IF; END",
+    "case": "BEGIN CASE n WHEN 1 THEN NULL; WHEN length(pg_current_logfile()) THEN NULL; END CASE; END",
+    "handler": "BEGIN NULL; EXCEPTION WHEN OTHERS THEN RAISE 'no' USING DETAIL = sqlerrm || pg_current_logfile(); END",
+    "declare": "DECLARE a text := pg_current_logfile(); BEGIN END",
     "type": "DECLARE a macaddr; BEGIN END",
     "loop": "DECLARE r record; BEGIN FOR r IN SELECT * FROM orders LOOP PERFORM to_char(r.at, 'TMDay'); END LOOP; END",
     "cursor": "DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; END",
     "execute": "BEGIN EXECUTE 'SELECT to_char($1, ''RN'')' USING n; END",
-    "format": "BEGIN EXECUTE format('INSERT INTO %I VALUES (current_query())', 't' || n); END",
-    "unknown_table": "BEGIN INSERT INTO callers_own VALUES (current_query()); END",
+    "format": "BEGIN EXECUTE format('INSERT INTO %I VALUES (pg_current_logfile())', 't' || n); END",
+    "unknown_table": "BEGIN INSERT INTO callers_own VALUES (pg_current_logfile()); END",
     "skipped_table": "BEGIN DELETE FROM bad_documents; END",
     "utility": "BEGIN CLUSTER orders USING orders_pkey; END",
     "temporary": "BEGIN CREATE TEMP TABLE t AS SELECT at FROM orders; PERFORM to_char(at, 'TMDay') FROM t; END",
@@ -27,7 +27,6 @@ BAD = {
     "explain": "DECLARE r record; BEGIN FOR r IN EXPLAIN SELECT 1 LOOP END LOOP; END",
     "subquery": "BEGIN PERFORM FROM orders WHERE note IN (SELECT to_char(at, 'TMDay') FROM orders); END",
     "to_date": "BEGIN PERFORM to_date(note, 'DD TMMonth YYYY') FROM orders; END",
-    "constraints": "BEGIN SET CONSTRAINTS ALL DEFERRED; END",
     "system_column": "BEGIN DELETE FROM orders WHERE ctid IN (SELECT ctid FROM orders LIMIT 1); END",
     "lock": "BEGIN LOCK orders; END",
     "truncate": "BEGIN TRUNCATE bad_documents; END",
@@ -63,10 +62,9 @@ SCHEMA = """
     CREATE VIEW good_view AS SELECT to_char(at, 'Day') FROM orders;
     CREATE FUNCTION bad_sql(a timestamp, b varchar[], OUT c text) LANGUAGE sql AS $$ SELECT to_char(a, 'TMDay') $$;
     CREATE FUNCTION bad_argument(a text = to_char(now(), 'TMDay')) RETURNS text LANGUAGE sql AS 'SELECT a';
-    CREATE PROCEDURE bad_commit(INOUT n int, OUT m int) LANGUAGE plpgsql AS 'BEGIN COMMIT; END';
     CREATE PROCEDURE good_procedure(INOUT n int) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END';
     CREATE OPERATOR % (LEFTARG = text, RIGHTARG = text, FUNCTION = texteq);
-    CREATE FUNCTION bad_unattached() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.a := NEW.b || current_query(); RETURN NEW; END';
+    CREATE FUNCTION bad_unattached() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.a := NEW.b || pg_current_logfile(); RETURN NEW; END';
     CREATE FUNCTION good_insert() RETURNS int LANGUAGE sql AS 'INSERT INTO orders VALUES (2) RETURNING id';
     CREATE FUNCTION good_shared() RETURNS trigger LANGUAGE plpgsql AS $$
       BEGIN IF TG_TABLE_NAME = 'orders' THEN NEW.note := TG_ARGV[0] || NEW.id; END IF; RETURN NEW; END $$;

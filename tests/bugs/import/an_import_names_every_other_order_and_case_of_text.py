@@ -50,5 +50,5 @@ with newer_postgres(15) as p, cluster() as c:
                  'CREATE TABLE t (in_column text COLLATE "sv_FI", alike text COLLATE "sv-x-icu", bytes text COLLATE "C", name text)',
                  'CREATE INDEX in_index ON t (name COLLATE "sv_FI")', 'CREATE VIEW in_view AS SELECT name FROM t ORDER BY name COLLATE "sv_FI"',
                  """CREATE FUNCTION in_body(a text) RETURNS bool LANGUAGE sql AS $$ SELECT a < 'B' COLLATE "sv_FI" $$""")
-    expect_all(*cases, *((name, name in said, True) for name in ("in_column", "in_domain", "in_index", "in_view", "in_body", "namesake")),
-               *((name, name in said, False) for name in ("alike", "bytes")))
+    expect_all(*cases, *((name, name in said, True) for name in ("in_column", "in_domain", "in_index", "in_view", "in_body")),
+               *((name, name in said, False) for name in ("alike", "bytes", "namesake")))

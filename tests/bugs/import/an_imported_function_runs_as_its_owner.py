@@ -11,7 +11,7 @@ with postgres() as p, cluster() as c:
         "CREATE FUNCTION sign() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN NEW.who = current_user; RETURN NEW; END'",
         "CREATE TRIGGER signs BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION public.sign()",
         'ALTER FUNCTION who(int) OWNER TO "In tern"', 'ALTER FUNCTION public.sign() OWNER TO "In tern"')
-    words = ["import", "--from", p.url, "--to", c.url]
+    words = ["import", "--from", p.url, "--to", c.url, "--no-roles"]
     expect(ledgerline(*words).returncode, 1, what="the exit code while the target lacks the owner")
     Session(c.url).must('CREATE ROLE "In tern"', "CREATE USER shop")
     done = ledgerline(*words)

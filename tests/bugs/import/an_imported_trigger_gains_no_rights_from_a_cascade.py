@@ -15,10 +15,10 @@ with postgres() as p, cluster() as c:
         "CREATE FUNCTION cheapen() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE prices SET cents = 1; RETURN OLD; END'",
         "CREATE TRIGGER cheapen BEFORE DELETE ON notes FOR EACH ROW EXECUTE FUNCTION cheapen()")
     target = Session(c.url)
-    checked = ledgerline("import", "--from", p.url, "--to", c.url, "--check")
+    checked = ledgerline("import", "--from", p.url, "--to", c.url, "--no-roles", "--check")
     expect('"intern"' in checked.stdout and checked.returncode != 0, True, what="the check asks for the intern's role")
     target.must("CREATE USER intern", "CREATE USER shop")
-    done = ledgerline("import", "--from", p.url, "--to", c.url)
+    done = ledgerline("import", "--from", p.url, "--to", c.url, "--no-roles")
     assert done.returncode == 0, done.stderr
     target.must("GRANT ALL ON carts TO shop")
     log_in(c.url, "shop")("DELETE FROM carts")

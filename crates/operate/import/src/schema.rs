@@ -131,14 +131,10 @@ pub async fn dump(
     snapshot: Option<&str>,
     has_rights: bool,
 ) -> Result<Vec<Statement>> {
-    dump_of(
-        source,
-        url,
-        tables,
-        Vec::from_iter(snapshot.map(|snapshot| format!("--snapshot={snapshot}"))),
-        has_rights,
-    )
-    .await
+    let arguments = Vec::from_iter(snapshot.map(|snapshot| format!("--snapshot={snapshot}")));
+    let mut statements = dump_of(source, url, tables, arguments, has_rights).await?;
+    statements.splice(..0, has_rights.then(|| Statement::new(Stage::BeforeCopy, WITH_RIGHTS)));
+    Ok(statements)
 }
 
 async fn dump_of(

@@ -16,6 +16,7 @@ use crate::sql::{self, qualified};
 #[derive(Default)]
 pub struct Rearrangement {
     dropped: Vec<String>,
+    missing: Vec<String>,
     creations: Vec<String>,
 }
 
@@ -82,18 +83,33 @@ impl Rearrangement {
             let statements = dump_of(source, url, &[], options, has_rights).await?;
             creations
                 .extend(statements.into_iter().filter(|it| it.stage == Stage::BeforeCopy).map(|it| it.text));
+            // The parent has its indexes already. A table that is attached with the like of them keeps those, and else gets new ones.
+            creations.retain(|text| !text.starts_with("ALTER INDEX"));
+            creations
+                .sort_by_key(|text| text.starts_with("ALTER TABLE") && text.contains(" ATTACH PARTITION "));
         }
-        Ok(Rearrangement { dropped, creations })
+        Ok(Rearrangement { dropped, missing: missing.into_iter().cloned().collect(), creations })
     }
 
     /// Within a transaction. The rows of the partitions that go are lost.
     pub async fn make(&self, target: &mut Connection) -> Result<()> {
-        for statement in
-            self.dropped.iter().map(|name| format!("DROP TABLE {name}")).chain(self.creations.clone())
+        for statement in self
+            .dropped
+            .iter()
+            .map(|name| format!("DROP TABLE IF EXISTS {name}"))
+            .chain(self.creations.clone())
         {
             target.run(&statement).await?;
         }
         Ok(())
+    }
+
+    /// Within a transaction that is rolled back. The importer that follows may have made the change meanwhile.
+    pub async fn try_out(&self, target: &mut Connection) -> Result<()> {
+        for name in &self.missing {
+            target.run(&format!("DROP TABLE IF EXISTS {name}")).await?;
+        }
+        self.make(target).await
     }
 
     /// In one commit that leaves `table` with the rows that it has.

@@ -115,7 +115,11 @@ pub fn translate(
         NodeEnum::GrantStmt(grant) => {
             statement.is_changed_by_fence =
                 matches!(grant.objtype(), ObjectType::ObjectSequence | ObjectType::ObjectSchema);
-            has_superuser(&grant.grantees)
+            statement.text = text.trim_end_matches(" WITH GRANT OPTION").into();
+            // Any other that a dump revokes from is the owner, whose own rights only the closing of the source takes.
+            let was_fenced =
+                statement.is_changed_by_fence && !grant.is_grant && !text.ends_with(" FROM PUBLIC");
+            was_fenced || has_superuser(&grant.grantees)
         }
         NodeEnum::AlterDefaultPrivilegesStmt(alter) => {
             let mut alter = alter.clone();

@@ -43,7 +43,7 @@ pub async fn run(
     loop {
         begin(target).await?;
         for rearrangement in rearrangements {
-            rearrangement.make(target).await?;
+            rearrangement.try_out(target).await?;
         }
         trial.create(target, statements).await?;
         let mut failures = Vec::new();

@@ -351,9 +351,12 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// Inserts a row that `COPY` has read into a table that has triggers. False if one of them skips it.
+    /// Inserts a row that `COPY` has read into a table that has triggers or partitions. False if a trigger skips it.
     pub async fn copy_row(&self, operation: &Rc<Operation>, row: Vec<Value>) -> Outcome<bool> {
-        let change = self.before_row(operation, None, Some(row), &|_| false, None).await?;
+        let change = match &operation.layout.family {
+            Some(family) => self.routed_copy(family, row).await?,
+            None => self.before_row(operation, None, Some(row), &|_| false, None).await?,
+        };
         Ok(change.map(|change| self.gather(&operation.layout, Some(operation), change)).is_some())
     }
 

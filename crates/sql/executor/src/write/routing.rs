@@ -52,11 +52,7 @@ impl Execution<'_> {
             }
         }
         if placed.is_none() {
-            let leaf = family.route(&new, self.context)?;
-            let mut own = leaf.own_row(&new);
-            if leaf.layout.table.indexes[0].kind == IndexKind::RowId {
-                own[leaf.layout.key[0]] = self.context.services.row_id();
-            }
+            let (leaf, own) = self.place(family, &new)?;
             placed = pass_triggers(leaf, Event::Insert, None, own).await?.map(|own| (leaf, own));
         }
         // As in PostgreSQL, a row that has left its partition is gone if a trigger keeps it out of the next.
@@ -69,6 +65,28 @@ impl Execution<'_> {
         complete_update(&leaf.layout, &mut own, self.context, |_| false, |_| false)?;
         self.assert_of(write, &new, &checks.in_views).await?;
         Ok(Some(Change::Row { old, new: Some(new) }))
+    }
+
+    /// The same for a row of `COPY`, to which no policy applies.
+    pub(crate) async fn routed_copy(&self, family: &Family, new: Vec<Value>) -> Outcome<Option<Change>> {
+        let (leaf, own) = self.place(family, &new)?;
+        let operation = operation(leaf, Event::Insert, &[]);
+        Ok(match self.before_row(&operation, None, Some(own), &|_| false, None).await? {
+            Some(Change::Row { new: Some(own), .. }) => {
+                Some(Change::Row { old: None, new: Some(family.shared_row(leaf, &own)) })
+            }
+            _ => None,
+        })
+    }
+
+    /// The leaf of a row that is new to it, and the row as that leaf has it.
+    fn place<'f>(&self, family: &'f Family, new: &[Value]) -> Result<(&'f Leaf, Vec<Value>)> {
+        let leaf = family.route(new, self.context)?;
+        let mut own = leaf.own_row(new);
+        if leaf.layout.table.indexes[0].kind == IndexKind::RowId {
+            own[leaf.layout.key[0]] = self.context.services.row_id();
+        }
+        Ok((leaf, own))
     }
 
     /// To its foreign keys a move is a deletion, which must not set off what an update would not.

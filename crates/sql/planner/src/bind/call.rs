@@ -186,9 +186,6 @@ fn named_parameters(function: &str) -> Option<&'static [(&'static str, Option<&'
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
-        if call.func_variadic {
-            return self.variadic_call(call);
-        }
         let sets_before = self.level().sets.len();
         if let Some(expr) = self.routine_call(call, false)? {
             let Op::Routine(callee) = &expr.op else { return Ok(expr) };
@@ -200,6 +197,9 @@ impl Binder<'_> {
             } else {
                 Ok(expr)
             };
+        }
+        if call.func_variadic {
+            return self.variadic_call(call);
         }
         let name = self.function_name(call)?;
         if name == "count" && call.args.is_empty() && !call.agg_star {

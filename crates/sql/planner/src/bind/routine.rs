@@ -292,7 +292,11 @@ impl<'a> Candidate<'a> {
     }
 
     fn types(&self) -> Vec<Type> {
-        self.places.iter().filter_map(|&place| Some(self.routine.passed().nth(place)?.ty)).collect()
+        let ty = |&place: &usize| {
+            let ty = self.routine.passed().nth(place)?.ty;
+            Some(if self.spread == Some(place) { ty.element_or_self() } else { ty })
+        };
+        self.places.iter().filter_map(ty).collect()
     }
 }
 

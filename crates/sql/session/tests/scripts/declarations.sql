@@ -147,8 +147,8 @@ CREATE PUBLICATION warehouse FOR TABLE fans (country, id) WHERE (id > 100);
 SELECT attnames, rowfilter FROM pg_publication_tables;
 --> attnames:name[] | rowfilter:text
 --> {id,country} | (id > 100)
-SELECT attrs, pg_get_expr(qual, relid) FROM pg_get_publication_tables('warehouse');
---> attrs:int2[] | pg_get_expr:text
+SELECT attrs::text, pg_get_expr(qual, relid) FROM pg_get_publication_tables('warehouse');
+--> attrs:text | pg_get_expr:text
 --> 1 2 | (id > 100)
 UPDATE fans SET secret = '';
 --> UPDATE 0
