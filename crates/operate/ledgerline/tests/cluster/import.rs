@@ -121,7 +121,7 @@ fn an_import_reports_first_and_then_carries_an_awkward_database_over() {
     assert!(
         import(&postgres, &cluster, "--check --follow --skip-unsupported")
             .succeeds()
-            .contains("becomes one table")
+            .contains("Owners and privileges are carried over")
     );
     assert_eq!(query(target, "SELECT count(*) FROM pg_tables WHERE schemaname !~ '^(pg_|information)'"), "0");
     assert_eq!(query(source, LEFT_IN_SOURCE), "0|0|0");
