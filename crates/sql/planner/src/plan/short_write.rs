@@ -134,6 +134,7 @@ impl Kind {
         if !layout.table.triggers.is_empty()
             || layout.table.successor.is_some()
             || layout.family.is_some()
+            || layout.table.has_exclusions()
             || !layout.lineage.is_empty()
             || is_unsteady
         {
