@@ -656,8 +656,10 @@ impl Reader {
         let Some(mut scan) = self.long_scans.pop_front() else { return Ok(()) };
         let (asker, is_due) = (scan.asker, context.now >= scan.due);
         let delay = self.advance(asker, &mut scan.cursor, store)?;
-        // A reduction that has got this far without the cache is most likely the first page of a report.
-        let is_uncached = scan.cursor.rest().is_some_and(|rest| !store.index.knows(&rest.start));
+        // A reduction that has had a whole slice, and goes on beyond the cache, is most likely the first page of a report.
+        // One that has merely met the disk may be of a small table, and must not queue behind copies and exports.
+        let is_uncached = scan.cursor.seen_rows >= self.config.long_scan_rows_per_turn
+            && scan.cursor.rest().is_some_and(|rest| !store.index.knows(&rest.start));
         if is_due || self.view_for_more(asker, &scan.cursor, store).is_none() {
             self.finish_long_scan(asker, scan.cursor, context);
         } else if is_uncached && matches!(scan.cursor.sink, Sink::Reduced(_)) {
