@@ -53,6 +53,17 @@ fn a_zone_that_comes_back_gets_every_role_again_and_no_range_is_copied() {
 }
 
 #[test]
+fn a_stand_in_stays_while_another_voter_is_silent() {
+    let mut fleet = in_three_zones();
+    silence_zone(&mut fleet, 2);
+    fleet.run(120);
+    let voters = fleet.topology().sequencer.clone();
+    fleet.silent = ["m13".into()].into();
+    fleet.run(28);
+    assert_eq!(fleet.topology().sequencer, voters);
+}
+
+#[test]
 fn a_zone_that_comes_back_without_one_machine_gets_its_places_on_others() {
     let mut fleet = in_three_zones();
     silence_zone(&mut fleet, 2);

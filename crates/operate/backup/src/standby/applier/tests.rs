@@ -136,11 +136,16 @@ fn nothing_is_added_to_a_sealed_archive() {
 fn a_commit_that_is_under_way_when_its_cluster_is_sealed_fails() {
     let mut cluster = simulator::Cluster::start();
     let database = cluster.add_gateway();
-    let transaction = database.begin(Isolation::Snapshot);
-    transaction.put(key("a"), "late".into()).unwrap();
-    let mut commit = pin!(transaction.commit());
+    let write = async |name| {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.put(key(name), "row".into())?;
+        transaction.commit().await
+    };
+    // A gateway appends only to a journal that has lately answered.
+    cluster.block_on(write("b")).unwrap();
+    let mut commit = pin!(write("a"));
     cluster.pause(Role::Journal);
-    assert!(!cluster.block_on(run_for(300, commit.as_mut(), &database)));
+    assert!(!cluster.block_on(run_for(30, commit.as_mut(), &database)));
     cluster.block_on(set_standing(&database, Standing::Sealed)).unwrap();
     cluster.resume(Role::Journal);
     let outcome = cluster.block_on(commit);
