@@ -235,6 +235,19 @@ mod tests {
     }
 
     #[test]
+    fn journals_keep_all_that_two_silent_replicas_have_missed() {
+        let (mut retention, config) = (Retention::new(Epoch(0)), Config::default());
+        for (node, epoch) in
+            [(0, 100), (1, 200), (2, 1_000_000)].map(|(node, epoch)| (NodeId(node), Epoch(epoch)))
+        {
+            let report = RangeReport { keys: KeyRange::all(), applied: epoch, durable: epoch };
+            retention.hear(node, vec![report], &config, epoch);
+        }
+        let verdict = retention.judge(&with_replicas(3), &config, Epoch(1_000_000));
+        assert_eq!((verdict.unneeded, verdict.throttled.is_empty()), (Epoch(200), true));
+    }
+
+    #[test]
     fn a_new_leader_assumes_that_silent_replicas_were_counted_on() {
         assert_eq!(narrow(&[50, 50, 50], 100, 0), 5);
         assert_eq!(narrow(&[50, 100, 100], 100, 0), 3);

@@ -135,7 +135,7 @@ fn commits_resume_within_a_second_of_any_one_lost_switch() {
 
 #[test]
 fn zones_slow_disks_and_slow_gateways_break_no_promise() {
-    check(Scenario::Zones, 0..30);
+    check(Scenario::Zones, (0..30).chain([110]));
 }
 
 #[test]

@@ -113,7 +113,9 @@ impl Transaction {
         if self.database.schema_log(|log| log.version(fresh)) > self.schema_version().await? {
             return Err(Error::SchemaChanged);
         }
-        let is_proven = self.await_evidence(fresh).await == Evidence::Unchanged;
+        let came = self.database.now();
+        let is_proven = self.await_evidence(fresh, waited).await == Evidence::Unchanged;
+        let waited = waited + (self.database.now() - came);
         if !is_proven {
             // The checker has sent the newer rows, and as a rule has granted them from there. That spares two round trips.
             Box::pin(self.follow_unread_news()).await?;
@@ -143,9 +145,11 @@ impl Transaction {
     }
 
     /// A checker answers at once, even if only to say that the rows are locked. A silent one is not waited for
-    /// long, since storage can give the rows instead.
-    async fn await_evidence(&self, fresh: Epoch) -> Evidence {
-        let mut timeout = pin!(async { self.database.sleep(self.database.config().ask_again_after).await });
+    /// long, since storage can give the rows instead. The statement has already `waited` for part of a read's time limit.
+    async fn await_evidence(&self, fresh: Epoch, waited: Duration) -> Evidence {
+        let config = self.database.config();
+        let limit = config.ask_again_after.min(config.read_timeout.saturating_sub(waited) / 2);
+        let mut timeout = pin!(async { self.database.sleep(limit).await });
         loop {
             let (evidence, attempt) = (self.evidence(fresh), self.state().early_attempt);
             let (Evidence::Awaited, Some(attempt)) = (evidence, attempt) else { return evidence };
