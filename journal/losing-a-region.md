@@ -17,9 +17,23 @@ It is a restore that goes on with each new segment of a continuous backup. So th
 `DRILLS=21 tests/bugs/run feed/a_standby_has_an_unbroken_prefix_of_a_lost_primarys_commits.py` has six clients, and eight kills among both clusters' processes and the two commands in each drill.
 In twenty the primary was killed whole. Every audit was clean, and no commit was there that began after a lost one. That was a lightly optimized build on three cores, at a few hundred commits a second, with the archive in a directory.
 
-**Not shown.** One thread ships, and one applies, so neither will keep up with 150,000 commits a second. Both could be divided by bucket. The cost of shipping was not measured: [a consumer of the row log](the-row-log.md) costs 8%.
-One try, with `bench cold` on b48e2c66, gave 18, 951 and 1,462 commits a second without a backup and 1,325 and 1,192 with one. The machine's load was 1,500, so that says nothing.
-The simulator has no standby, so the seal and the applier's row have tests, and no mutants.
+### Keeping up
+
+At first one thread read the log, packed it and stored it, in turn. And since the nodes' pages end at different epochs, its reader came to ask only one node in each round trip.
+
+| option | why not |
+|---|---|
+| A reader on each thread, for some of the buckets | A node reads all of its log for each reader, so storage would pay once for each thread |
+| **One reader that does nothing for each row, and threads that pack pieces of 8 MiB** | Chosen. The archive's format already had pieces. The reader also keeps a page ahead at every node, and is not sent the rows that were replaced |
+
+The standby folds each segment on several threads, by bucket, and one thread commits what they have prepared. Twenty more drills with both changes opened within 0.4 s, and lacked at most 1.0 s.
+To catch up with a million changes took the shipper 1.09 s of processor time, where it had taken 1.31, in one run each on three crowded cores. **Neither side has run on a wide cluster.**
+
+### The cost of shipping
+
+On three crowded cores, `bench peak` gave 1,108, 1,329, 1,393 and 955 commits a second without a backup and 1,212, 969, 1,138 and 895 with one, which is too noisy to judge. An earlier try, with `bench cold` on b48e2c66, gave 18, 951 and 1,462 commits a second without a backup and 1,325 and 1,192 with one. The machine's load was 1,500, so that says nothing.
+
+No scenario of the simulator has a standby. Its mutants are caught by the crate's own tests, which freeze an applier at every moment of a simulated cluster. The seal's mutant survived at first, because that test's commit had not yet been appended.
 
 ## Regions as zones
 
@@ -29,8 +43,18 @@ On real processes a ping's limit of 150 ms left 80, and a checker's locks were w
 So placement measures the round trip to the furthest zone, and puts it in the topology. Each node could have timed its own peers, but a slow machine would then lengthen its own limits. Only a whole zone's best answer in three rounds counts.
 Elections, checkers' reports, pings, routers' reports and the hand-over of locks follow it. Leases of locks do not, since renewals come at a steady pace over any distance. A commit's deadline already followed what was measured.
 
+Two more faults showed once the recorder kept the metrics of a cluster that is unwell:
+
+- **The sequencer's clock ran at a quarter of its pace.** It stands still while five cuts are uncommitted, which at 70 ms was most of the time. Deadlines, leases and suspicions all go by it. Cuts are now a third of the distance apart.
+- **A row of 1 MB stopped all commits for seconds.** It needs four round trips, and a router gave up on its tail after 250 ms. Each new tail put another window behind the old one's. Routers and subscribers now allow for that time, and a late slice shows that the journal is alive.
+
 | run of `tests/promises/check zones` | outcome |
 |---|---|
 | Seed 250859431, 70 ms, before the limits followed the distance. Nine machines on three cores that builds shared, 99% busy | **Failed** B6, D6, D8, D9, D27, D35 and D39: gaps of 3 to 39 s, 113 lost hand-overs of locks, and one zone not spread again within 90 s. No answer was wrong, and no commit lost |
 | Seed 896544248, 70 ms, with those limits. Eight cores, 65% busy | Stopped 16 s into its first outage, because the cores were wanted. A lone update of eight partitions took 0.40 to 0.47 s at the median. The longest gap was 1.33 s, before the fault, and 1.05 s after it. Not judged |
 | Seed 589132114, 30 ms, with those limits and one outage. Three cores, 97% busy | **Failed** D6: a gap of 1.54 s, where 1.3 is allowed, while the zone took its places back. So letting the roles take turns has not cured that. Not traced. All else held |
+| Seed 896544248, 70 ms, one outage, on b5ae17f0. Eight cores, 75% busy | **Failed.** Commits took up to 11 s as the zone took its places back, by the two faults above. It was stopped at its last restart, and not judged |
+| The same, with both mended, in a lightly optimized build | The longest gap was 1.32 s, where 1.7 are allowed. **Failed** D9, by five statements with no answer after 40 s. All else held |
+
+Three of those five were changes of schema at the gateway that was cut off for 60 s. They try again after a timeout, and `outages` allows for that while `zones` does not. Two were calls of `nextval` on sequences that other clients restart all the time.
+They probably keep arriving too late for each incarnation, which is not traced. And the zone's own gateway took ten seconds to serve again, while its stream replayed the minute.

@@ -24,6 +24,7 @@ A third router for each shard, so that every zone has one, was not built. It wou
 
 **Two replicas of a range.** The sequencer held back a range's writes while its second best replica was a second behind, and counted silence as lag. That lets busy replicas catch up, and does nothing for dead ones.
 Now a replica sets the pace only while it reports. One that returns is far behind, so only what it loses beyond its least lag since then counts. Trimming is as it was, so the journals keep all that the two have missed, and refuse appends when they are full.
+`tests/bugs/cluster/commits_go_on_while_two_replicas_of_a_range_are_dead.py` shows it on real processes, and then takes the third's disk away.
 
 **A loss of all power, and one of the sequencer's machines stays off.** With three replicas this cannot be safe against an old disk. Take two histories:
 
