@@ -1,7 +1,7 @@
 //! The driver's timer. Tokio's own rounds up to the next millisecond, twice, which would double the
 //! time between cuts.
 
-use protocol::Time;
+use protocol::{Time, timing};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
@@ -15,6 +15,7 @@ use tokio::io::unix::AsyncFd;
 pub struct Alarm {
     timer: AsyncFd<OwnedFd>,
     set_for: Time,
+    set_at: Time,
     last_turn: Time,
 }
 
@@ -26,6 +27,7 @@ impl Alarm {
         Ok(Alarm {
             timer: AsyncFd::with_interest(timer, Interest::READABLE)?,
             set_for: Time::NEVER,
+            set_at: Time::ZERO,
             last_turn: Time::ZERO,
         })
     }
@@ -39,12 +41,14 @@ impl Alarm {
         }
         let pause = now - std::mem::replace(&mut self.last_turn, now);
         let would_soon_ring_in_vain = wanted > self.set_for && self.set_for < now + 2 * pause;
-        if wanted < self.set_for || would_soon_ring_in_vain {
+        // Where turns are far apart, their pauses say nothing about the next.
+        let is_stale = wanted > self.set_for && now - self.set_at >= timing::JITTER;
+        if wanted < self.set_for || would_soon_ring_in_vain || is_stale {
             // Zero would switch it off.
             let wait = (wanted - now).max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?;
             let once = Itimerspec { it_interval: Default::default(), it_value: wait };
             timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::empty(), &once)?;
-            self.set_for = wanted;
+            (self.set_for, self.set_at) = (wanted, now);
         }
         Ok(())
     }

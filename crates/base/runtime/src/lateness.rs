@@ -17,7 +17,7 @@ const SHORT_NAP: Duration = Duration::from_millis(5);
 /// Elsewhere the figure is only for operators, and each wake-up costs processor time.
 const LONG_NAP: Duration = timing::HEARTBEAT;
 /// A cluster on one host has hundreds of lookouts, since each node counts as a machine. They nap this many times as long.
-const SHARED_HOST_FACTOR: u32 = 20;
+const SHARED_HOST_FACTOR: u32 = 200;
 /// One long pause is not starvation, so no wake-up counts as later than this.
 const MAX_LATENESS: Duration = timing::JITTER;
 /// The mean is of this many naps.

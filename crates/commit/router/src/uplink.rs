@@ -20,6 +20,8 @@ pub struct Uplink {
     has_news: bool,
     /// The least time between reports that travel alone.
     spacing: Duration,
+    /// The version of the topology that it follows from.
+    spaced_for: Option<u64>,
     /// The latest from each member, so it cannot outgrow the topology.
     progress: BTreeMap<NodeId, Progress>,
     /// Shown by subscribers. When it is full, others are dropped, and are shown again with the next renewal.
@@ -124,8 +126,10 @@ impl Uplink {
         if self.leader.is_none() || self.is_silent(config, context.now) {
             self.search(topology, config, context);
         }
-        (self.reported_at, self.has_news, self.spacing) =
-            (context.now, false, config.report_spacing(topology));
+        if self.spaced_for.replace(topology.version) != Some(topology.version) {
+            self.spacing = config.report_spacing(topology);
+        }
+        (self.reported_at, self.has_news) = (context.now, false);
         context.now + config.heartbeat_interval
     }
 

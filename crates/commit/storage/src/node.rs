@@ -34,6 +34,7 @@ const LEAST_BYTES_OF_A_TURN: usize = 200;
 /// and then for the sake of the errors that it tells of.
 const CONGESTION_POLL: Duration = timing::RETRY_INTERVAL;
 const ERROR_POLL: Duration = timing::FAILURE_TIMEOUT;
+const DOZING_ERROR_POLL: Duration = timing::RENEWAL_INTERVAL;
 /// A node that has applied nothing new for this long does not call itself ready.
 const STALE: Duration = timing::MAX_DELAY;
 /// How often the disk's free space is measured.
@@ -135,8 +136,9 @@ impl<E: Engine> Storage<E> {
         }
         if context.now >= self.congestion.1 {
             let is_congested = self.store.engine.is_congested()?;
+            let usual = if self.subscriber.is_dozing() { DOZING_ERROR_POLL } else { ERROR_POLL };
             self.congestion =
-                (is_congested, context.now + if is_congested { CONGESTION_POLL } else { ERROR_POLL });
+                (is_congested, context.now + if is_congested { CONGESTION_POLL } else { usual });
         }
         let writes = self.follow_stream(context)?.min(self.copy(context)?);
         self.look_further_ahead()?;

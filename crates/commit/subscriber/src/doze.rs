@@ -34,7 +34,7 @@ impl Subscriber {
         self.doze.iter_mut().for_each(|doze| (doze.unneeded_batches, doze.idle_since) = (0, None));
     }
 
-    pub(crate) fn is_dozing(&self) -> bool {
+    pub fn is_dozing(&self) -> bool {
         self.doze.as_ref().is_some_and(|doze| doze.stride == DOZING_STRIDE)
     }
 
