@@ -250,6 +250,9 @@ impl Checker {
             // Its rival has committed, and would be gone a moment after we had refused.
             return Ok(false);
         }
+        if !caught_up && intent.is_early && self.is_clear_ahead_of_stream(intent) {
+            return Ok(true);
+        }
         let values = if caught_up {
             self.history.validate(read_write_set, position, &self.keys)?
         } else {
@@ -269,6 +272,18 @@ impl Checker {
                 Ok(false)
             }
         }
+    }
+
+    /// Whether an attempt can be granted although the stream has not reached its snapshot. Whatever the stream has yet to
+    /// bring of this generation was granted here, and still has its intents. So it is enough that none of those is a rival.
+    fn is_clear_ahead_of_stream(&self, intent: &Intent) -> bool {
+        let (read_write_set, position) = (&intent.read_write_set, self.history.position());
+        let has_no_rival =
+            |values: Values| self.intents.oldest_rival(read_write_set, &values, &self.keys).is_none();
+        position >= self.generation.first_epoch()
+            && read_write_set.counters.iter().all(|(_, counter)| counter.as_of <= position)
+            && self.lock_table.obstacle(intent).is_none()
+            && self.history.validate(read_write_set, position, &self.keys).is_ok_and(has_no_rival)
     }
 
     /// `slots` stand for keys that have been taken out of its read and write set.
@@ -321,7 +336,7 @@ impl Checker {
 
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
     fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
-        let Intent { attempt, revision, deadline, .. } = *intent;
+        let Intent { attempt, revision, deadline, is_early, .. } = *intent;
         let lease_id = self.lock_table.vouch_for(intent.transaction, context.now);
         let grant = Grant { snapshot: intent.read_write_set.snapshot, deadline, lease_id };
         let result = match self.judge(&mut intent) {
@@ -335,7 +350,7 @@ impl Checker {
                 }
                 let (position, first) = (self.history.position(), self.generation.first_epoch());
                 assert!(
-                    (first.max(grant.snapshot)..deadline).contains(&position),
+                    (first..deadline).contains(&position) && (is_early || grant.snapshot <= position),
                     "{grant:?} is given at {position}, in a generation from {first}"
                 );
                 self.grants += 1;

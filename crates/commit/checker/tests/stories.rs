@@ -53,6 +53,19 @@ fn the_first_committer_wins() {
 }
 
 #[test]
+fn an_early_check_waits_for_the_stream_only_if_that_may_bring_a_rival_or_it_has_read_a_counter() {
+    check(
+        "
+        check d@10 write:x          => d granted
+        foresee a@11 write:y        => a granted
+        foresee b@11 write:x        =>
+        foresee c@11 add:c:-2:5:2   =>
+        cut 11 d                    => b granted, c granted
+    ",
+    );
+}
+
+#[test]
 fn a_filtered_range_meets_only_writes_that_may_match() {
     check(
         "
