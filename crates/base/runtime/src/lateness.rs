@@ -3,9 +3,13 @@
 //! Unlike steal time, this does not depend on how busy the machine is, so an idle one can be
 //! compared with a busy one. Time spent in our own kernel's queue is left out for the same reason.
 //!
+//! Some hosts wake a sleeper promptly, and take their time from threads that are running. So [stolen time](crate::steal) counts
+//! too, if that gives the worse figure.
+//!
 //! Only one process of each machine measures, and reports: the one that [`Topology::lookout`] names.
 
-use protocol::{NodeId, Role, Topology, limits, timing};
+use crate::steal::Steal;
+use protocol::{NodeId, Report, Role, Topology, limits, timing};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -20,6 +24,8 @@ const LONG_NAP: Duration = timing::HEARTBEAT;
 const SHARED_HOST_FACTOR: u32 = 200;
 /// One long pause is not starvation, so no wake-up counts as later than this.
 const MAX_LATENESS: Duration = timing::JITTER;
+/// A machine that is denied this share of the time that it wants counts as just [starved](Report::STARVED).
+const STARVING_STEAL: f64 = 0.25;
 /// The mean is of this many naps.
 const SAMPLES: usize = limits::SHORT_LIST;
 
@@ -27,9 +33,12 @@ struct Watch {
     /// `None` while this process is not the lookout.
     nap: Option<Duration>,
     samples: VecDeque<Duration>,
+    /// The lateness that the stolen time is as bad as.
+    by_steal: Duration,
 }
 
-static WATCH: Mutex<Watch> = Mutex::new(Watch { nap: None, samples: VecDeque::new() });
+static WATCH: Mutex<Watch> =
+    Mutex::new(Watch { nap: None, samples: VecDeque::new(), by_steal: Duration::ZERO });
 static APPOINTED: Condvar = Condvar::new();
 
 fn watch() -> MutexGuard<'static, Watch> {
@@ -60,19 +69,23 @@ pub fn follow(topology: &Topology, me: NodeId) {
 
 /// The recent mean, if this process is the lookout and has been for long enough.
 pub fn mean() -> Option<Duration> {
-    let Watch { nap, samples } = &*watch();
-    (nap.is_some() && samples.len() == SAMPLES).then(|| samples.iter().sum::<Duration>() / SAMPLES as u32)
+    let Watch { nap, samples, by_steal } = &*watch();
+    (nap.is_some() && samples.len() == SAMPLES)
+        .then(|| (samples.iter().sum::<Duration>() / SAMPLES as u32).max(*by_steal))
 }
 
 fn measure() {
-    let queue = RunQueue::of_this_thread();
+    let (queue, mut steal) = (RunQueue::of_this_thread(), Steal::default());
     loop {
         let appointed = APPOINTED.wait_while(watch(), |watch| watch.nap.is_none());
         let nap = appointed.ok().and_then(|watch| watch.nap).unwrap_or(LONG_NAP);
         let (queued, began) = (queue.time_waited(), Instant::now());
         std::thread::sleep(nap);
         let (slept, queued) = (began.elapsed(), queue.time_waited().saturating_sub(queued));
-        let samples = &mut watch().samples;
+        // The many lookouts of one host would all read the same.
+        let stolen = if nap <= LONG_NAP { steal.recent_share() } else { 0.0 };
+        let Watch { samples, by_steal, .. } = &mut *watch();
+        *by_steal = Report::STARVED.mul_f64(stolen / STARVING_STEAL);
         samples.push_front(slept.saturating_sub(nap + queued).min(MAX_LATENESS));
         samples.truncate(SAMPLES);
     }

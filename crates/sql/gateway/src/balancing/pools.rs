@@ -15,6 +15,9 @@ const OUTSIDERS_HANDICAP: f64 = 0.5;
 const WITHOUT_JOURNAL: f64 = 2.0;
 /// This is added to every delay, so that differences between small ones count for little.
 const BASE_DELAY: Duration = Duration::from_millis(1);
+/// A probe's delay also depends on whom it happens to ask, and on how busy the gateway is. The machine's lateness follows only
+/// its host, so it counts this many times.
+const WEIGHT_OF_LATENESS: u32 = 30;
 /// Each review's delay makes up this part of the average.
 const SMOOTHING: f64 = 0.25;
 /// By how much of itself a gateway moves between the pools in one review.
@@ -28,6 +31,13 @@ pub struct Candidate {
     pub score: Duration,
     /// How much of a gateway's work it can do, from 0 to 1.
     pub capacity: f64,
+}
+
+/// What a gateway knows of its own machine.
+#[derive(Clone, Copy)]
+pub struct Machine {
+    pub leads_journal: bool,
+    pub lateness: Duration,
 }
 
 /// This gateway's place in the pools.
@@ -47,14 +57,15 @@ impl Membership {
     }
 
     /// Gateways with lower scores get the writers. `load` is the weight that they have lost for their commits' waits.
-    pub fn score(&mut self, delay: Option<Duration>, load: f64, leads_journal: bool) -> Option<Duration> {
+    pub fn score(&mut self, delay: Option<Duration>, load: f64, machine: Machine) -> Option<Duration> {
         let (delay, for_writers) = delay.zip(self.for_writers())?;
+        let delay = delay + WEIGHT_OF_LATENESS * machine.lateness;
         let mean =
             self.mean_delay.map_or(delay, |mean| mean.mul_f64(1.0 - SMOOTHING) + delay.mul_f64(SMOOTHING));
         self.mean_delay = Some(mean);
         let handicap = (1.0 + OUTSIDERS_HANDICAP * (1.0 - for_writers))
             * (1.0 + 2.0 * load)
-            * if leads_journal { 1.0 } else { WITHOUT_JOURNAL };
+            * if machine.leads_journal { 1.0 } else { WITHOUT_JOURNAL };
         // The peers are told whole microseconds, and must rank alike.
         Some(Duration::from_micros((BASE_DELAY + mean).mul_f64(handicap).as_micros() as u64))
     }

@@ -17,7 +17,7 @@ use protocol::message::admin::Admin;
 use protocol::{Context, NodeId, Report, Role, Time, Topology, timing};
 
 use super::load::RecentWaits;
-use super::pools::{Candidate, Membership};
+use super::pools::{Candidate, Machine, Membership};
 use super::probe::Prober;
 
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
@@ -191,7 +191,7 @@ impl Weight {
             self.review(context.now);
             let workers = workers();
             let waits = Clients::BOTH.map(|it| self.recent_waits[it as usize].sample(it, &workers));
-            self.measure(context.me, self.prober.delay(), waits, leads_journal(topology, context.me));
+            self.measure(context.me, self.prober.delay(), waits, machine_of(topology, context.me));
             peers(topology, context.me).for_each(|peer| context.send(peer, Admin::Inspect));
         }
         self.prober.tick(topology, context).min(self.review_at)
@@ -203,13 +203,13 @@ impl Weight {
         me: NodeId,
         delay: Option<Duration>,
         waits: [Option<Duration>; 2],
-        leads_journal: bool,
+        machine: Machine,
     ) {
         (self.me, self.own.delay) = (me, delay);
         // Waits compare only within a pool.
         self.own.waits = Clients::BOTH.map(|it| waits[it as usize].filter(|_| self.part_for(it) > 0.0));
         self.own.score =
-            self.membership.score(delay, self.penalties[Clients::Writers as usize].load, leads_journal);
+            self.membership.score(delay, self.penalties[Clients::Writers as usize].load, machine);
     }
 
     /// Takes an answer to a probe.
@@ -315,9 +315,14 @@ fn median(times: impl Iterator<Item = Option<Duration>>) -> Option<Duration> {
     times.get(times.len().checked_sub(1)? / 2).copied()
 }
 
-fn leads_journal(topology: &Topology, gateway: NodeId) -> bool {
+fn machine_of(topology: &Topology, gateway: NodeId) -> Machine {
     let machine = |node: &NodeId| topology.nodes.get(node).map(|spec| &spec.machine);
-    topology.journals.values().any(|journal| journal.replicas.first().and_then(machine) == machine(&gateway))
+    let mut leaders = topology.journals.values().filter_map(|journal| journal.replicas.first());
+    Machine {
+        leads_journal: leaders.any(|leader| machine(leader) == machine(&gateway)),
+        // If another process measures it, this is what a calm machine has.
+        lateness: runtime::machine_lateness().unwrap_or(Report::STARVED / 4),
+    }
 }
 
 /// The gateways with which `me` compares itself: the others of its team.
@@ -357,7 +362,12 @@ mod tests {
                 for (index, gateway) in self.gateways.iter_mut().enumerate() {
                     let (delay, wait) = figures(index, f64::from(followed[index]) / mean);
                     let [delay, wait] = [delay, wait].map(|ms| Some(Duration::from_secs_f64(ms / 1e3)));
-                    gateway.measure(NodeId(index as u64), delay, [wait; 2], true);
+                    gateway.measure(
+                        NodeId(index as u64),
+                        delay,
+                        [wait; 2],
+                        Machine { leads_journal: true, lateness: Duration::ZERO },
+                    );
                     reports.push(Report {
                         ready: true,
                         metrics: gateway.metrics().collect(),
