@@ -42,7 +42,7 @@ impl Audience {
 
     /// Whether `node` is one of so many gateways that are sent the cuts, that its answers have to share those packets.
     pub fn is_one_of_many(&self, node: NodeId) -> bool {
-        self.gateways.len() > self.few_gateways && self.gateways.contains_key(&node)
+        self.gateways.len() > 2 * self.few_gateways && self.gateways.contains_key(&node)
     }
 
     pub fn has_router(&self, node: NodeId) -> bool {
@@ -51,7 +51,7 @@ impl Audience {
 
     /// Whether a cut in every tick would cost the followers too many packets.
     pub fn is_large(&self) -> bool {
-        self.gateways.len() > 2 * self.few_gateways
+        self.gateways.len() > 4 * self.few_gateways
     }
 
     /// `followers` are the replicas other than the leader, or none while no leader is known.

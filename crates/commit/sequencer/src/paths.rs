@@ -18,6 +18,8 @@ use std::time::Duration;
 const LAPSE: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
 /// One ping lapses again after this much more.
 const FURTHER_LAPSE: Duration = timing::FAILURE_TIMEOUT;
+/// The leader has no packets to spare, so among many peers each is pinged less often: by this much for each.
+const PING_SPACING: Duration = timing::RESOLUTION;
 /// Two lapses within this time are no accident.
 const MEMORY: Duration = timing::STEP_TIMEOUT;
 
@@ -110,11 +112,14 @@ impl Paths {
             }
             peers.contains(peer) || now < path.blamed_until
         });
+        let least_gap = (PING_SPACING * peers.len() as u32).min(timing::HEARTBEAT);
         for peer in peers {
             let path = self.paths.entry(peer).or_default();
             path.note_lapse(now);
             // A ping is lost with its connection.
-            if path.lapses_at.is_none() || now - path.pinged_at >= LAPSE {
+            if now - path.pinged_at >= if path.lapses_at.is_none() { least_gap } else { LAPSE }
+                || path.answered_at.or(path.lapses_at).is_none()
+            {
                 context.send(peer, Detour::Ping);
                 path.lapses_at.get_or_insert(now + LAPSE + self.distance);
                 path.pinged_at = now;
