@@ -9,6 +9,7 @@ use crate::state::schema::guard_key;
 use protocol::message::check::{Access, Allowance, RangeRead, ReadWriteSet};
 use protocol::row::{Columns, Filter};
 use protocol::{Epoch, Key, KeyRange, NodeId, PartitionOwner, TableId, Topology};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 const FEW_KEYS: usize = 24;
@@ -77,13 +78,19 @@ impl<'a> Divider<'a> {
 
     /// A table has a guard in every bucket, so take one whose checker is asked anyway. The choice depends only
     /// on the keys that are changed, so it comes out the same whether they are expected or done.
+    ///
+    /// A bucket that is divided among checkers is hot, and its guards lie with only one of them. So any other is better.
     fn guard(&mut self, tables: impl Iterator<Item = TableId>) {
+        let starts = self.topology.checkers.pieces().iter().map(|(range, _)| &range.start);
+        let mut divided: SmallVec<[u8; 32]> =
+            starts.filter(|start| start.len() > 1).map(Key::bucket).collect();
+        divided.dedup();
         let used = self.keys.len();
         for table in tables {
             let rank = |(key, access): &(Key, Access)| {
                 u32::from_be_bytes([
-                    0,
                     (!access.changes()).into(),
+                    divided.contains(&key.bucket()).into(),
                     (key.table() != Some(table)).into(),
                     key.bucket(),
                 ])
