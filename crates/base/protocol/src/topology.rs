@@ -298,7 +298,9 @@ impl Topology {
     /// It is longer where routers are few, so that sending takes no more than about a third of their time.
     pub fn tick(&self) -> Duration {
         let routers = self.shards.values().map(Vec::len).sum::<usize>().max(1);
-        let for_gateways = (self.nodes_in(Role::Gateway).count() * 200).min(2500);
+        let gateways = self.nodes_in(Role::Gateway).count();
+        // The sequencer's followers send each cut to every gateway that has writers.
+        let for_gateways = (gateways * 200).min(2500).max((gateways * 70).min(3500));
         let for_routers = self.nodes_in(Role::Storage).count() * 100 / routers;
         let micros = (self.nodes.len() * 5).max(for_gateways).max(for_routers);
         Duration::from_micros((micros as u64).clamp(1000, 10_000))

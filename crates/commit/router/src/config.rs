@@ -3,6 +3,9 @@
 use protocol::{Topology, limits, timing};
 use std::time::Duration;
 
+/// The sequencer's leader has more packets than any other process. This holds the routers' reports to 7,000 a second.
+const REPORT_SPACING_PER_ROUTER: Duration = Duration::from_micros(150);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// A quarter is for the ring, under a fifth for entries around their cut, and an eighth each
@@ -17,7 +20,7 @@ pub struct Config {
     pub replay_bytes_per_second: u64,
     /// About how many journal entries one chunk of a replay covers.
     pub chunk_entries: u64,
-    /// The least time between reports to the sequencer. `None` is half of the topology's tick.
+    /// The least time between reports to the sequencer. `None` is half of the topology's tick, or more among many routers.
     pub report_spacing: Option<Duration>,
     pub heartbeat_interval: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company, for
@@ -90,6 +93,8 @@ impl Config {
     }
 
     pub(crate) fn report_spacing(&self, topology: &Topology) -> Duration {
-        self.report_spacing.unwrap_or_else(|| topology.tick() / 2)
+        let routers = topology.shards.values().map(Vec::len).sum::<usize>() as u32;
+        let for_sequencer = (REPORT_SPACING_PER_ROUTER * routers).min(timing::LONGEST_BEAT);
+        self.report_spacing.unwrap_or_else(|| for_sequencer.max(topology.tick() / 2))
     }
 }
