@@ -110,6 +110,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Indexes that compete](indexes-that-compete.md): a scan tries its indexes as it runs
 - [Pages in order](pages-in-order.md): stripes, merges and guesses in place of 256 scans
 - [Other spellings](other-spellings.md): casts of times, skip scans, outer joins and rankings
+- [Applications on eight cores](applications-on-eight-cores.md): eleven workloads beside PostgreSQL 18, and why most are behind
 - [One way to spill](one-way-to-spill.md): whatever does not fit is sorted
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change

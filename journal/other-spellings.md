@@ -53,3 +53,4 @@ A skip within the primary key is left to storage's filter, which is linear.
 
 `crates/sql/session/tests/plans.rs` compares each kind with a table that has no index. Random queries of outer joins, windows, `IN` and casts of times were also compared with PostgreSQL 18.
 The first run, of 1,292, showed three differences, all in Havana's time zone in November 2026. They were differences of data: we bundle tzdata 2026f, in which Cuba's clocks stay forward, and that PostgreSQL had 2026c.
+With St. John's in its place, 24,468 more showed none. Most of those also had a partitioned table.
