@@ -13,7 +13,7 @@ const CACHE_LINE_BYTES: usize = 64;
 const MOST_PARTS: usize = 12;
 
 /// The addresses of what a session touches in nearly every statement. They are only hints, so they may go stale.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct WorkingSet {
     /// Each with its size. They are held in place, since a list on the heap would itself have to be waited for.
     parts: [(usize, usize); MOST_PARTS],
@@ -22,8 +22,12 @@ pub struct WorkingSet {
 impl WorkingSet {
     /// Adds `value` itself, and not what it points to.
     pub fn add<T: ?Sized>(&mut self, value: &T) {
+        self.add_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    }
+
+    pub fn add_bytes(&mut self, start: *const u8, bytes: usize) {
         if let Some(unused) = self.parts.iter_mut().find(|part| part.1 == 0) {
-            *unused = (std::ptr::from_ref(value).addr(), size_of_val(value));
+            *unused = (start.addr(), bytes);
         }
     }
 

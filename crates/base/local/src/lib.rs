@@ -12,7 +12,7 @@ use std::path::Path;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::unix::pipe::{Receiver, Sender};
 
 const PAUSE: Duration = Duration::from_millis(10);
@@ -30,19 +30,18 @@ impl Stream {
         Ok(Stream { socket: Receiver::from_owned_fd_unchecked(socket.into())?, blocked: None })
     }
 
-    /// Waits while the listener's backlog is full, as TCP does.
     pub async fn connect(path: impl AsRef<Path>) -> io::Result<Stream> {
-        loop {
-            match tokio::net::UnixStream::connect(&path).await {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => tokio::time::sleep(PAUSE).await,
-                socket => return Stream::new(socket?.into_std()?),
-            }
-        }
+        Stream::new(connect(path).await?)
     }
+}
 
-    /// Waits until there is something to read, or the other end has gone.
-    pub async fn readable(&self) -> io::Result<Ready> {
-        self.socket.ready(Interest::READABLE).await
+/// Waits while the listener's backlog is full, as TCP does.
+pub async fn connect(path: impl AsRef<Path>) -> io::Result<UnixStream> {
+    loop {
+        match tokio::net::UnixStream::connect(&path).await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => tokio::time::sleep(PAUSE).await,
+            socket => return socket?.into_std(),
+        }
     }
 }
 
@@ -102,6 +101,6 @@ mod tests {
         let ((mut near, far), bytes) = (pair(), vec![0; 4 << 20]);
         let (written, ()) = tokio::join!(biased; near.write_all(&bytes), async { drop(far) });
         assert!(written.is_err());
-        assert!(near.readable().await.unwrap().is_read_closed());
+        assert!(!matches!(near.read(&mut [0]).await, Ok(1)));
     }
 }

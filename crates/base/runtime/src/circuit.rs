@@ -272,11 +272,7 @@ impl AsyncWrite for Circuit {
     }
 }
 
-impl Transport for Circuit {
-    fn has_hung_up(&self) -> bool {
-        self.line.0.borrow().ends[&self.number].is_closed
-    }
-}
+impl Transport for Circuit {}
 
 impl Drop for Circuit {
     fn drop(&mut self) {

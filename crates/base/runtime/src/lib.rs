@@ -46,7 +46,6 @@ pub use nearby::Nearby;
 pub use protocols::NoCommonProtocol;
 pub use security::{Certificates, Pem, Security, Tls};
 pub use switch::{Switch, SwitchAddress};
-pub use transport::Transport;
 pub use vanished::hang_up_if_vanished;
 
 use protocol::timing;

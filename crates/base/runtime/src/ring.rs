@@ -210,10 +210,6 @@ impl AsyncWrite for RingStream {
 }
 
 impl Transport for RingStream {
-    fn has_hung_up(&self) -> bool {
-        self.socket.has_hung_up()
-    }
-
     fn bell(&self) -> Option<&Rc<Bell>> {
         Some(&self.bell)
     }

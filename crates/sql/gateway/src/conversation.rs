@@ -5,35 +5,59 @@
 //! dropped, which rolls back its transaction.
 
 use protocol::limits;
+use std::cell::RefCell;
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Instant;
 
+use conveyor::Port;
 use futures_util::FutureExt;
-use governor::boxed;
+use futures_util::future::LocalBoxFuture;
+use governor::{WorkingSet, boxed};
 use session::{Client, Formats, Session, Status};
 use types::{Error, Result, code};
 
 use crate::backend::Signal;
+use crate::connections::{Eviction, Slot};
 use crate::frontend::{self, Bind, MAX_MESSAGE_BYTES, Request, Target};
 use crate::metrics::Shape;
-use crate::socket::Socket;
+use crate::socket::{Caller, Socket};
 use crate::startup::{self, STARTUP_TIME};
 use crate::worker::{Arrival, Shedding, Worker};
 
-/// Serves a client in a task of its own, on this thread.
-pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
-    tokio::task::spawn_local(serve(arrival, worker));
+/// In exchanges. Buffers and tables move as they grow.
+const NAME_WORKING_SET_EVERY: u32 = 128;
+
+/// Talks with a client until it leaves.
+pub fn attend(
+    Arrival { caller, assignment, slot, eviction }: Arrival,
+    worker: Rc<Worker>,
+) -> LocalBoxFuture<'static, ()> {
+    governor::pinned(|| async move {
+        let (address, _assignment) = (caller.address(), assignment);
+        let is_local = matches!(caller, Caller::Local(_));
+        let Ok(port) = caller.into_port() else { return };
+        // A panic has been logged, and ends only this connection.
+        let _ =
+            AssertUnwindSafe(serve(&port, (address, is_local), slot, eviction, &worker)).catch_unwind().await;
+        let _ = tokio::time::timeout(STARTUP_TIME, port.drain()).await;
+    })
 }
 
-async fn serve(Arrival { caller, assignment: _assignment, mut slot, eviction }: Arrival, worker: Rc<Worker>) {
-    let address = caller.address();
-    let Ok(socket) = Socket::new(caller, worker.unfinished.clone()) else { return };
+async fn serve(
+    port: &Port,
+    (address, is_local): (Option<SocketAddr>, bool),
+    mut slot: Slot,
+    eviction: Eviction,
+    worker: &Worker,
+) {
+    let socket = Socket::new(port.clone(), is_local, worker.unfinished.clone());
     let greeting =
-        tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, address, &mut slot, &worker)));
+        tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, address, &mut slot, worker)));
     let greeted = tokio::select! {
         greeted = greeting => greeted,
         () = eviction.wait() => return,
@@ -45,22 +69,27 @@ async fn serve(Arrival { caller, assignment: _assignment, mut slot, eviction }: 
         is_shed: false.into(),
         task: poll_fn(|task| Poll::Ready(task.waker().clone())).await,
     });
-    worker.list(slot.process_id(), session.canceller(), socket.stream.clone(), shedding.clone());
+    worker.list(slot.process_id(), session.canceller(), port.clone(), shedding.clone());
     let shedding = &*shedding;
     let governor = session.governor();
     let termination = session.termination();
-    let mut conversation =
-        Conversation { socket, session, worker: &worker, shedding, bound: None, is_busy: false };
+    let task_parts = &RefCell::default();
+    let mut conversation = Conversation {
+        socket,
+        session,
+        worker,
+        shedding,
+        bound: None,
+        is_busy: false,
+        exchanges: 0,
+        task_parts,
+    };
     let outcome = {
-        let mut working_set = conversation.session.working_set();
-        conversation.socket.add_to(&mut working_set);
-        working_set.add(shedding);
-        working_set.add(&conversation);
         let run = pin!(conversation.run());
-        working_set.add(&*run);
+        task_parts.borrow_mut().add(&*run);
         let mut run = pin!(AssertUnwindSafe(governor.run(run)).catch_unwind());
+        task_parts.borrow_mut().add(&*run);
         poll_fn(move |task| {
-            working_set.prefetch();
             // Before the session is polled, so that it is as idle as when the worker chose it.
             if shedding.is_shed.get() {
                 return Poll::Ready(Err(shed()));
@@ -102,6 +131,9 @@ struct Conversation<'a> {
     /// Of the statement that was bound last, which is nearly always the one that is executed.
     bound: Option<Rc<Shape>>,
     is_busy: bool,
+    exchanges: u32,
+    /// The parts of the task's own future that it runs through each time.
+    task_parts: &'a RefCell<WorkingSet>,
 }
 
 impl Conversation<'_> {
@@ -209,7 +241,21 @@ impl Conversation<'_> {
         heard?;
         self.socket.flush().await?;
         self.set_busy(self.session.status() != Status::Idle);
+        self.exchanges = self.exchanges.wrapping_add(1);
+        if self.exchanges % NAME_WORKING_SET_EVERY == 1 {
+            self.name_working_set();
+        }
         Ok(())
+    }
+
+    #[cold]
+    fn name_working_set(&self) {
+        let mut set = self.task_parts.borrow().clone();
+        set.add(self);
+        set.add(self.shedding);
+        self.session.add_to(&mut set);
+        self.socket.add_to(&mut set);
+        conveyor::set_working_set(set);
     }
 
     /// Answers a whole [exchange](session::Exchange) but for its ReadyForQuery, if that is what comes next. After an
@@ -270,6 +316,7 @@ impl Conversation<'_> {
     }
     fn set_busy(&mut self, is_busy: bool) {
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
+        conveyor::set_urgent(is_busy);
         self.shedding.is_movable.set(!is_busy && !self.session.holds_locks_or_cursors());
         self.worker.busy_sessions.update(|count| count + usize::from(is_busy) - usize::from(was_busy));
     }

@@ -109,6 +109,18 @@ pub fn read_exchange(input: &[u8]) -> Option<(Exchange<'_>, &[u8])> {
     body.0.is_empty().then_some((exchange, rest))
 }
 
+/// A number that is likely to be the same for two pieces of input if they run the same statement.
+pub fn kind_of(input: &[u8]) -> u32 {
+    let telling = match input {
+        // The name of the statement, after that of the unnamed portal.
+        [b'B', _, _, _, _, 0, rest @ ..] => rest.split(|&byte| byte == 0).next().unwrap_or_default(),
+        [QUERY | b'P', _, _, _, _, rest @ ..] => &rest[..rest.len().min(16)],
+        // It may well be encrypted.
+        _ => return input.len() as u32,
+    };
+    telling.iter().fold(0, |hash, &byte| hash.wrapping_mul(31).wrapping_add(byte.into()))
+}
+
 /// What is left of a message's body.
 pub struct Reader<'a>(pub &'a [u8]);
 

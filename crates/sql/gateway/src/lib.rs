@@ -90,7 +90,7 @@ pub fn run(mut config: Config) -> Fatal {
     };
     runtime::block_on(async {
         let (surveys, survey_events) = survey::channel();
-        let (crew, mut failures) = match Crew::start(&mut config, conversation::spawn, surveys) {
+        let (crew, mut failures) = match Crew::start(&mut config, conversation::attend, surveys) {
             Ok(started) => started,
             Err(error) => return error.into(),
         };

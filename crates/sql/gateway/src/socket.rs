@@ -4,20 +4,19 @@
 //! only as bytes really arrive, and shrink again. Any wait here may be abandoned without losing a byte.
 
 use protocol::{limits, timing};
-use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use conveyor::Port;
 use futures_util::future::poll_immediate;
-use runtime::Transport;
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use types::{Error, Result, code};
 
 use crate::frontend;
@@ -52,25 +51,27 @@ impl Caller {
             Caller::Local(_) => None,
         }
     }
+
+    pub fn into_port(self) -> io::Result<Port> {
+        let socket = match self {
+            Caller::Remote(socket) => socket,
+            Caller::Local(socket) => return Port::new(socket),
+        };
+        let probes =
+            socket2::TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY).with_retries(3);
+        socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+        socket.set_nodelay(true)?;
+        Port::new(socket)
+    }
 }
 
-/// Shared, so that the worker can look at it while the session is busy.
-#[derive(Clone)]
-pub struct Stream(Rc<RefCell<Box<dyn Transport>>>);
-
-impl Stream {
-    pub fn has_hung_up(&self) -> bool {
-        self.0.borrow().has_hung_up()
-    }
-
-    /// Keepalives find a vanished client only while it has acknowledged all that was sent to it. This finds the rest.
-    pub fn hang_up_if_vanished(&self) {
-        self.0.borrow().tcp().inspect(|socket| runtime::hang_up_if_vanished(socket, 3 * PROBE_EVERY));
-    }
+enum Stream {
+    Plain(Port),
+    Encrypted(Box<TlsStream<Port>>),
 }
 
 pub struct Socket {
-    pub stream: Stream,
+    stream: Stream,
     /// Nobody can listen in: it is encrypted, or never leaves the machine.
     pub is_private: bool,
     /// The one that has logged in, or else 0.
@@ -103,22 +104,11 @@ fn lost(error: io::Error) -> Error {
 }
 
 impl Socket {
-    pub fn new(caller: Caller, unfinished: Rc<Unfinished>) -> io::Result<Socket> {
-        let socket = match caller {
-            Caller::Remote(socket) => socket,
-            Caller::Local(socket) => {
-                return Ok(Socket::over(Box::new(local::Stream::new(socket)?), true, unfinished));
-            }
-        };
-        let probes =
-            socket2::TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY).with_retries(3);
-        socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
-        socket.set_nodelay(true)?;
-        Ok(Socket::over(Box::new(TcpStream::from_std(socket)?), false, unfinished))
+    pub fn new(port: Port, is_local: bool, unfinished: Rc<Unfinished>) -> Socket {
+        Socket::over(Stream::Plain(port), is_local, unfinished)
     }
 
-    fn over(transport: Box<dyn Transport>, is_private: bool, unfinished: Rc<Unfinished>) -> Socket {
-        let stream = Stream(Rc::new(RefCell::new(transport)));
+    fn over(stream: Stream, is_private: bool, unfinished: Rc<Unfinished>) -> Socket {
         Socket {
             stream,
             is_private,
@@ -137,12 +127,11 @@ impl Socket {
 
     /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
     pub async fn encrypt(self, acceptor: &TlsAcceptor) -> Result<Socket> {
-        let plain = Rc::into_inner(self.stream.0).expect("not shared before the session starts").into_inner();
-        Ok(Socket::over(
-            Box::new(TlsStream::from(acceptor.accept(plain).await.map_err(lost)?)),
-            true,
-            self.unfinished,
-        ))
+        let Stream::Plain(port) = self.stream else {
+            unreachable!("a private connection is not encrypted again")
+        };
+        let stream = Stream::Encrypted(Box::new(acceptor.accept(port).await.map_err(lost)?));
+        Ok(Socket::over(stream, true, self.unfinished))
     }
 
     /// The next message's type and body.
@@ -291,11 +280,9 @@ impl Socket {
     async fn fill(&mut self) -> Result<()> {
         let most_bytes = self.prepare_to_read();
         let mut input = (&mut self.input).limit(most_bytes);
-        let room = self.output.spare_capacity_mut();
-        let read = poll_fn(|task| {
-            // The answer will go there, and the wait for it is hidden by the system call.
-            governor::prefetch(&room[..room.len().min(128)]);
-            pin!(self.stream.0.borrow_mut().read_buf(&mut input)).poll(task)
+        let read = poll_fn(|task| match &mut self.stream {
+            Stream::Plain(port) => pin!(port.read_buf(&mut input)).poll(task),
+            Stream::Encrypted(stream) => pin!(stream.read_buf(&mut input)).poll(task),
         });
         match read.await.map_err(lost)? {
             0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
@@ -367,24 +354,31 @@ impl Socket {
         self.input.first().copied()
     }
 
-    pub async fn flush(&mut self) -> Result<()> {
+    pub fn flush(&mut self) -> impl Future<Output = Result<()>> {
+        poll_fn(|task| self.poll_flush(task).map_err(lost))
+    }
+
+    fn poll_flush(&mut self, task: &mut Context) -> Poll<io::Result<()>> {
+        let mut stream: Pin<&mut (dyn AsyncWrite + Unpin)> = Pin::new(match &mut self.stream {
+            Stream::Plain(port) => port,
+            Stream::Encrypted(stream) => stream,
+        });
         while self.sent < self.output.len() {
-            let unsent = &self.output[self.sent..];
-            let write = poll_fn(|task| Pin::new(&mut *self.stream.0.borrow_mut()).poll_write(task, unsent));
-            self.sent += write.await.map_err(lost)?;
+            self.sent += ready!(stream.as_mut().poll_write(task, &self.output[self.sent..]))?;
         }
-        poll_fn(|task| Pin::new(&mut *self.stream.0.borrow_mut()).poll_flush(task)).await.map_err(lost)?;
+        ready!(stream.poll_flush(task))?;
         // A buffer that was full is likely to fill again at once.
         let keep = if self.is_full() { 2 * FULL_BYTES } else { IDLE_BYTES };
         self.retired += std::mem::take(&mut self.sent) as u64;
         self.output.clear();
         self.output.shrink_to(keep);
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 
+    /// Adds the room that a short request and its answer take.
     pub fn add_to(&self, working_set: &mut governor::WorkingSet) {
-        working_set.add(&*self.stream.0);
-        working_set.add(&**self.stream.0.borrow());
+        working_set.add_bytes(self.input.as_ptr(), 96);
+        working_set.add_bytes(self.output.as_ptr(), 192);
     }
 
     pub fn is_full(&self) -> bool {

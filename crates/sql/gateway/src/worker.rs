@@ -4,13 +4,15 @@ pub mod survey;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime};
 
+use conveyor::{Conveyor, Port};
 use futures_util::future::LocalBoxFuture;
 use protocol::{Fatal, Node, NodeId, Report, Role, Topology, limits, timing};
 use router::{ProxyBypass, RequestCount};
@@ -21,7 +23,7 @@ use transaction::Database;
 
 use crate::connections::{Connections, Eviction, Slot};
 use crate::metrics::{Rankings, Timings};
-use crate::socket::{Caller, Stream};
+use crate::socket::{Caller, PROBE_EVERY};
 use crate::unfinished::Unfinished;
 use crate::{Config, Guard};
 
@@ -31,8 +33,8 @@ pub const PUBLISH_EVERY: Duration = timing::REVIEW_INTERVAL;
 /// A statement whose client has hung up is cancelled after one to two of these.
 const SWEEP_EVERY: Duration = timing::FAILURE_TIMEOUT;
 
-/// Starts a task on this thread that talks with a client until it leaves.
-pub type Serve = fn(Arrival, Rc<Worker>);
+/// Makes the task that talks with a client until it leaves.
+pub type Serve = fn(Arrival, Rc<Worker>) -> LocalBoxFuture<'static, ()>;
 
 pub enum Command {
     Serve(Arrival),
@@ -236,7 +238,7 @@ pub struct Shedding {
 struct Listing {
     shedding: Rc<Shedding>,
     canceller: Canceller,
-    stream: Stream,
+    port: Port,
     hung_up: bool,
     /// Counted from a random start.
     sweeps: u64,
@@ -265,7 +267,7 @@ impl Worker {
         endpoint: Endpoint,
         serve: Serve,
     ) -> Fatal {
-        tokio::task::spawn_local(self.clone().obey(inbox, serve));
+        let clients = tokio::task::spawn_local(self.clone().serve_clients(inbox, serve));
         tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
         tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
         tokio::task::spawn_local(self.engine.clone().tidy());
@@ -274,19 +276,34 @@ impl Worker {
             ProxyBypass::new(self.database.clone(), self.crew.gateway, requests, router::Config::default());
         // As a task of its own, the node's turn queues behind the sessions that are ready, and so batches their requests.
         let driver = tokio::task::spawn_local(runtime::drive(node, endpoint));
-        driver.await.unwrap_or_else(|error| Fatal(error.to_string()))
+        futures_util::future::select(driver, clients)
+            .await
+            .factor_first()
+            .0
+            .unwrap_or_else(|error| Fatal(error.to_string()))
     }
 
-    async fn obey(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>, serve: Serve) {
-        while let Some(command) = inbox.recv().await {
-            match command {
-                Command::Serve(arrival) => serve(arrival, self.clone()),
-                // Whoever asked may have given up.
-                Command::Answer(_, asker) if asker.is_closed() => {}
-                Command::Answer(question, asker) => _ = asker.send(self.answer(&question)),
-                Command::Shed(balancer, count) => self.shed(balancer, count),
+    async fn serve_clients(self: Rc<Worker>, mut inbox: mpsc::Receiver<Command>, serve: Serve) -> Fatal {
+        let mut conveyor = match Conveyor::new(crate::frontend::kind_of) {
+            Ok(conveyor) => conveyor,
+            Err(error) => return error.into(),
+        };
+        poll_fn(|task| {
+            while let Poll::Ready(Some(command)) = inbox.poll_recv(task) {
+                match command {
+                    Command::Serve(arrival) => conveyor.push(serve(arrival, self.clone())),
+                    // Whoever asked may have given up.
+                    Command::Answer(_, asker) if asker.is_closed() => {}
+                    Command::Answer(question, asker) => _ = asker.send(self.answer(&question)),
+                    Command::Shed(balancer, count) => self.shed(balancer, count),
+                }
             }
-        }
+            match conveyor.poll(task) {
+                Poll::Ready(Err(error)) => Poll::Ready(error.into()),
+                _ => Poll::Pending,
+            }
+        })
+        .await
     }
 
     fn shed(&self, balancer: IpAddr, count: usize) {
@@ -354,23 +371,24 @@ impl Worker {
     /// An idle session sees a hang-up for itself. This finds the busy ones, at no cost to a statement.
     fn sweep(&self) {
         // To ask the kernel takes a system call, so the sessions take turns.
-        let turns = (crate::socket::PROBE_EVERY.as_millis() / SWEEP_EVERY.as_millis()) as u64;
+        let turns = (PROBE_EVERY.as_millis() / SWEEP_EVERY.as_millis()) as u64;
         for listing in self.sessions.borrow_mut().values_mut() {
             listing.sweeps += 1;
             if listing.sweeps % turns == 0 {
-                listing.stream.hang_up_if_vanished();
+                // Keepalives find a vanished client only while it has acknowledged all that was sent to it.
+                listing.port.with_descriptor(|socket| runtime::hang_up_if_vanished(socket, 3 * PROBE_EVERY));
             }
             if listing.hung_up {
                 listing.canceller.cancel();
             }
-            listing.hung_up = listing.stream.has_hung_up();
+            listing.hung_up = listing.port.has_hung_up();
         }
     }
 
-    pub fn list(&self, process_id: i32, canceller: Canceller, stream: Stream, shedding: Rc<Shedding>) {
+    pub fn list(&self, process_id: i32, canceller: Canceller, port: Port, shedding: Rc<Shedding>) {
         self.sessions.borrow_mut().insert(
             process_id,
-            Listing { shedding, canceller, stream, hung_up: false, sweeps: rand::random::<u16>().into() },
+            Listing { shedding, canceller, port, hung_up: false, sweeps: rand::random::<u16>().into() },
         );
     }
 

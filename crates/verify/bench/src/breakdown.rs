@@ -28,7 +28,8 @@ pub enum Stage {
 
 /// The stopwatch of one request.
 pub struct Laps {
-    last: Instant,
+    /// When the latest stage ended.
+    pub last: Instant,
     times: [Duration; STAGE_NAMES.len()],
     /// It is for the seats that everybody wants.
     pub is_contested: bool,

@@ -1,9 +1,13 @@
 //! A connection that outlives its gateway: it moves to the next URL, and goes home when it can.
 
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use client::{Connection, Statement, Url, within};
+use tokio::time::{Sleep, sleep_until};
 
 pub const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const CONNECT_PAUSE: Duration = Duration::from_millis(50);
@@ -19,6 +23,37 @@ pub struct Session<'a> {
     pub gateway: usize,
     connection: Option<Connection>,
     connected_at: Instant,
+    pub alarm: Alarm,
+    requests: u32,
+}
+
+/// A timer for deadlines that only get later. It is set again only when it rings, since nearly all are met.
+#[derive(Default)]
+pub struct Alarm(Option<(Pin<Box<Sleep>>, Instant)>);
+
+impl Alarm {
+    /// `None` if `work` has not ended by the `deadline`.
+    pub fn within<F: Future>(
+        &mut self,
+        deadline: Instant,
+        mut work: Pin<&mut F>,
+    ) -> impl Future<Output = Option<F::Output>> {
+        poll_fn(move |task| {
+            if let Poll::Ready(output) = work.as_mut().poll(task) {
+                return Poll::Ready(Some(output));
+            }
+            let (timer, set_for) =
+                self.0.get_or_insert_with(|| (Box::pin(sleep_until(deadline.into())), deadline));
+            while timer.as_mut().poll(task).is_ready() {
+                if *set_for >= deadline {
+                    return Poll::Ready(None);
+                }
+                *set_for = deadline;
+                timer.as_mut().reset(deadline.into());
+            }
+            Poll::Pending
+        })
+    }
 }
 
 impl<'a> Session<'a> {
@@ -26,7 +61,16 @@ impl<'a> Session<'a> {
     pub fn new(urls: &'a [Url], number: usize, statements: &'a [Statement]) -> Session<'a> {
         let home = number % urls.len();
         let gateway = (home + urls.len() - 1) % urls.len();
-        Session { urls, statements, home, gateway, connection: None, connected_at: Instant::now() }
+        Session {
+            urls,
+            statements,
+            home,
+            gateway,
+            connection: None,
+            connected_at: Instant::now(),
+            alarm: Alarm::default(),
+            requests: 0,
+        }
     }
 
     /// Connects at once, so that URLs of which none works are an error and not a wait.
@@ -61,7 +105,20 @@ impl<'a> Session<'a> {
             }
             self.connected_at = Instant::now();
         }
+        self.requests = self.requests.wrapping_add(1);
+        if self.requests % 64 == 2 {
+            self.name_working_set();
+        }
         self.connection().await.is_ok()
+    }
+
+    /// Done again now and then, since buffers move, and so do sessions from task to task.
+    fn name_working_set(&self) {
+        let mut set = conveyor::WorkingSet::default();
+        set.add(self);
+        self.alarm.0.iter().for_each(|(timer, _)| set.add(&**timer));
+        self.connection.iter().for_each(|connection| connection.add_to(&mut set));
+        conveyor::set_working_set(set);
     }
 
     /// After an error: leaves the session outside any transaction, or else without a connection.

@@ -3,8 +3,11 @@
 //! Invariant: each call reads up to `ReadyForQuery`, so the next one starts in step with the server. A call that
 //! is cancelled, or fails with a disconnection, breaks this: drop the connection.
 
+use std::num::TryFromIntError;
+
 use bytes::{BufMut, BytesMut};
 use postgres_protocol::message::frontend;
+use smallvec::SmallVec;
 
 use crate::wire::{Wire, server_error};
 use crate::{Error, Result, Row, Url, handshake};
@@ -13,15 +16,18 @@ const SMALLINT: u32 = 21;
 const INTEGER: u32 = 23;
 const BIGINT: u32 = 20;
 const COPY_MESSAGE_BYTES: usize = 64 << 10;
+/// All the rows of the unnamed portal.
+const EXECUTE_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
 
 /// SQL whose parameters are all integers. Each connection prepares it on first use.
 pub type Statement = &'static str;
 
 struct Prepared {
     statement: Statement,
-    name: String,
+    /// Its name is "s" and this number.
+    number: u64,
     /// As the server chose them.
-    parameter_types: Vec<u32>,
+    parameter_types: SmallVec<[u32; 4]>,
 }
 
 pub struct Connection {
@@ -93,13 +99,13 @@ impl Connection {
             Some(place) => place,
             None => Box::pin(self.prepare(statement)).await?,
         };
-        let Prepared { name, parameter_types: types, .. } = &self.prepared[place];
+        let Prepared { number, parameter_types: types, .. } = &self.prepared[place];
         if types.len() != parameters.len() {
             return Err(Error::protocol(format!("{statement} takes {} parameters", types.len())));
         }
-        bind(name, types, parameters, &mut self.wire.outgoing)?;
-        frontend::execute("", 0, &mut self.wire.outgoing)?;
-        frontend::sync(&mut self.wire.outgoing);
+        bind(*number, types, parameters, &mut self.wire.outgoing)
+            .map_err(|_| Error::protocol(format!("a parameter of {statement} does not fit its type")))?;
+        self.wire.outgoing.put_slice(EXECUTE_AND_SYNC);
         self.exchange(b'D', |body| each(Row { body, binary: true })).await
     }
 
@@ -124,23 +130,30 @@ impl Connection {
     pub fn take_notifications(&mut self) -> Vec<String> {
         std::mem::take(&mut self.notifications)
     }
+
+    /// Adds what nearly every statement touches.
+    pub fn add_to(&self, working_set: &mut conveyor::WorkingSet) {
+        self.wire.add_to(working_set);
+        working_set.add(&self.prepared[..]);
+    }
+
     fn place_of(&self, statement: Statement) -> Option<usize> {
-        self.prepared.iter().position(|prepared| prepared.statement == statement)
+        self.prepared.iter().position(|it| std::ptr::eq(it.statement, statement) || it.statement == statement)
     }
 
     async fn prepare(&mut self, statement: Statement) -> Result<usize> {
-        let name = format!("s{}", self.names_used);
+        let (number, name) = (self.names_used, format!("s{}", self.names_used));
         self.names_used += 1;
         frontend::parse(&name, statement, [], &mut self.wire.outgoing)?;
         frontend::describe(b'S', &name, &mut self.wire.outgoing)?;
         frontend::sync(&mut self.wire.outgoing);
-        let mut types = Vec::new();
+        let mut types = SmallVec::new();
         self.exchange(b't', |body| {
             let (chunks, _) = body.get(2..).unwrap_or_default().as_chunks();
             types.extend(chunks.iter().copied().map(u32::from_be_bytes));
         })
         .await?;
-        self.prepared.push(Prepared { statement, name, parameter_types: types });
+        self.prepared.push(Prepared { statement, number, parameter_types: types });
         Ok(self.prepared.len() - 1)
     }
 
@@ -178,17 +191,31 @@ fn rows_touched(tag: &[u8]) -> u64 {
     word.and_then(|word| std::str::from_utf8(word).ok()?.parse().ok()).unwrap_or(0)
 }
 
-fn bind(name: &str, types: &[u32], parameters: &[i64], buffer: &mut BytesMut) -> Result<()> {
-    let formats = types.iter().map(|kind| i16::from(matches!(*kind, SMALLINT | INTEGER | BIGINT)));
-    let encode = |(kind, value): (&u32, &i64), buffer: &mut BytesMut| {
-        match *kind {
-            SMALLINT => buffer.put_i16((*value).try_into()?),
-            INTEGER => buffer.put_i32((*value).try_into()?),
-            BIGINT => buffer.put_i64(*value),
-            _ => buffer.put_slice(value.to_string().as_bytes()),
-        }
-        Ok(postgres_protocol::IsNull::No)
-    };
-    frontend::bind("", name, formats, types.iter().zip(parameters), encode, [1], buffer)
-        .map_err(|_| Error::protocol(format!("a parameter of {name} does not fit its type")))
+/// Binds the unnamed portal, and asks for binary results. After an error `buffer` is as it was.
+fn bind(
+    number: u64,
+    types: &[u32],
+    parameters: &[i64],
+    buffer: &mut BytesMut,
+) -> std::result::Result<(), TryFromIntError> {
+    let (mut body, mut digits) = (SmallVec::<[u8; 128]>::from_slice(b"\0s"), itoa::Buffer::new());
+    let count = u16::try_from(types.len())?.to_be_bytes();
+    body.extend(digits.format(number).bytes().chain([0]).chain(count));
+    body.extend(types.iter().flat_map(|kind| [0, matches!(*kind, SMALLINT | INTEGER | BIGINT).into()]));
+    body.extend(count);
+    for (&kind, &value) in types.iter().zip(parameters) {
+        let bytes: &[u8] = match kind {
+            SMALLINT => &i16::try_from(value)?.to_be_bytes(),
+            INTEGER => &i32::try_from(value)?.to_be_bytes(),
+            BIGINT => &value.to_be_bytes(),
+            _ => digits.format(value).as_bytes(),
+        };
+        body.extend((bytes.len() as u32).to_be_bytes());
+        body.extend_from_slice(bytes);
+    }
+    body.extend([0, 1, 0, 1]);
+    buffer.put_u8(b'B');
+    buffer.put_u32(4 + body.len() as u32);
+    buffer.put_slice(&body);
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use conveyor::Port;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
 use socket2::{SockRef, TcpKeepalive};
@@ -35,10 +36,15 @@ pub(crate) async fn open(url: &Url) -> Result<Wire> {
     }
 }
 
-/// Like libpq, it never encrypts a Unix socket.
+/// Like libpq, it never encrypts a Unix socket. A connection that is made on a conveyor must be used on one.
 async fn connect(url: &Url, encrypted: bool) -> Result<Box<dyn Stream>> {
     if let Some(path) = url.socket_path() {
-        return Ok(Box::new(local::Stream::connect(path).await?));
+        let socket = local::connect(path).await?;
+        return Ok(if conveyor::exists() {
+            Box::new(Port::new(socket)?)
+        } else {
+            Box::new(local::Stream::new(socket)?)
+        });
     }
     let socket = TcpStream::connect((url.host.as_str(), url.port)).await?;
     socket.set_nodelay(true)?;
@@ -46,7 +52,9 @@ async fn connect(url: &Url, encrypted: bool) -> Result<Box<dyn Stream>> {
         let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
         SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(MOST_PROBES))?;
     }
-    Ok(if encrypted { encrypt(socket, url).await? } else { Box::new(socket) })
+    let socket: Box<dyn Stream> =
+        if conveyor::exists() { Box::new(Port::new(socket.into_std()?)?) } else { Box::new(socket) };
+    if encrypted { encrypt(socket, url).await } else { Ok(socket) }
 }
 
 async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
@@ -101,13 +109,13 @@ async fn challenge(wire: &mut Wire) -> Result<(u32, &[u8])> {
     }
 }
 
-async fn encrypt(mut socket: TcpStream, url: &Url) -> Result<Box<dyn Stream>> {
+async fn encrypt(mut socket: Box<dyn Stream>, url: &Url) -> Result<Box<dyn Stream>> {
     let mut request = bytes::BytesMut::new();
     frontend::ssl_request(&mut request);
     socket.write_all(&request).await?;
     match socket.read_u8().await? {
         b'S' => {}
-        b'N' if url.tls() == Tls::IfOffered => return Ok(Box::new(socket)),
+        b'N' if url.tls() == Tls::IfOffered => return Ok(socket),
         _ => return Err(Error::protocol("the server does not offer TLS")),
     }
     let configuration = configure(url).map_err(|problem| Error::protocol(format!("TLS: {problem}")))?;

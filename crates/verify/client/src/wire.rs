@@ -1,6 +1,6 @@
 //! Messages on a stream.
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{Error, Result};
@@ -8,21 +8,29 @@ use crate::{Error, Result};
 const HEADER_BYTES: usize = 5;
 const MESSAGE_BYTES_MAX: usize = 256 << 20;
 const READ_BYTES: usize = 4096;
+/// The size of a short request, or of its answer.
+const USUAL_BYTES: usize = 128;
 
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 pub(crate) struct Wire {
     stream: Box<dyn Stream>,
     pub outgoing: BytesMut,
-    incoming: BytesMut,
-    /// The length of the message last lent out, which is still at the front of `incoming`.
-    lent: usize,
+    incoming: Vec<u8>,
+    /// So much of `incoming` has been handed out.
+    taken: usize,
 }
 
 impl Wire {
     pub fn new(stream: Box<dyn Stream>) -> Wire {
-        Wire { stream, outgoing: BytesMut::new(), incoming: BytesMut::new(), lent: 0 }
+        Wire { stream, outgoing: BytesMut::new(), incoming: Vec::new(), taken: 0 }
+    }
+
+    pub fn add_to(&self, working_set: &mut conveyor::WorkingSet) {
+        working_set.add(&*self.stream);
+        working_set.add_bytes(self.outgoing.as_ptr(), USUAL_BYTES);
+        working_set.add_bytes(self.incoming.as_ptr(), USUAL_BYTES);
     }
 
     pub async fn flush(&mut self) -> Result<()> {
@@ -33,25 +41,24 @@ impl Wire {
 
     /// The next message's tag and body.
     pub async fn receive(&mut self) -> Result<(u8, &[u8])> {
-        self.incoming.advance(std::mem::take(&mut self.lent));
-        self.fill(HEADER_BYTES).await?;
-        let length = 1 + (&self.incoming[1..]).get_u32() as usize;
-        if !(HEADER_BYTES..=MESSAGE_BYTES_MAX).contains(&length) {
-            return Err(Error::protocol(format!("a message of {length} bytes")));
-        }
-        self.fill(length).await?;
-        self.lent = length;
-        Ok((self.incoming[0], &self.incoming[HEADER_BYTES..length]))
-    }
-
-    async fn fill(&mut self, wanted: usize) -> Result<()> {
-        while self.incoming.len() < wanted {
+        loop {
+            if let [tag, a, b, c, d, ref rest @ ..] = self.incoming[self.taken..] {
+                let length = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+                if !(HEADER_BYTES..=MESSAGE_BYTES_MAX).contains(&length) {
+                    return Err(Error::protocol(format!("a message of {length} bytes")));
+                }
+                if HEADER_BYTES + rest.len() >= length {
+                    let body = self.taken + HEADER_BYTES..self.taken + length;
+                    self.taken = body.end;
+                    return Ok((tag, &self.incoming[body]));
+                }
+            }
+            self.incoming.drain(..std::mem::take(&mut self.taken));
             self.incoming.reserve(READ_BYTES);
             if self.stream.read_buf(&mut self.incoming).await? == 0 {
                 return Err(Error::Connection(std::io::ErrorKind::UnexpectedEof.into()));
             }
         }
-        Ok(())
     }
 }
 

@@ -302,6 +302,11 @@ impl Reads {
         self.remember(topology, holds, config);
         self.shuffle = context.random.random();
         self.routes.clear();
+        // Tables that a burst has grown would cost every later lookup a few cache misses.
+        if self.pending.capacity() > limits::SHORT_QUEUE.max(16 * self.pending.len()) {
+            self.pending.shrink_to(limits::SHORT_LIST.max(2 * self.pending.len()));
+            self.by_hash.shrink_to(self.pending.capacity());
+        }
         self.release_held(topology, config, context);
         let mut to_send = std::mem::take(&mut self.to_send);
         to_send.drain(..).for_each(|id| self.send_or_hold(id, topology, config, context));

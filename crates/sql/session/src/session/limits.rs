@@ -64,14 +64,19 @@ impl Session {
         self.context.services.traffic.count_answer(time);
     }
 
-    /// What nearly every statement touches, apart from this struct itself.
-    pub fn working_set(&self) -> WorkingSet {
-        let mut set = WorkingSet::default();
+    /// Adds what nearly every statement touches, apart from this struct itself.
+    pub fn add_to(&self, set: &mut WorkingSet) {
         set.add(&*self.context);
         set.add(&*self.context.locks);
-        self.governor.add_to(&mut set);
+        self.governor.add_to(set);
         set.add(&*self.canceller.0);
-        set
+        if self.prepared.capacity() < 32 {
+            // The table's tags lie just behind its entries, one byte for each.
+            let entries = || self.prepared.keys().map(|name| std::ptr::from_ref(name).cast::<u8>());
+            if let Some((first, last)) = entries().min().zip(entries().max()) {
+                set.add_bytes(first, last.addr() - first.addr() + 128);
+            }
+        }
     }
 
     /// For each message that asks for work. A cancel that came before it is forgotten.

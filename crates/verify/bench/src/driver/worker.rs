@@ -5,13 +5,15 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use client::{Statement, Url};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, TryStreamExt};
+use conveyor::Conveyor;
+use futures_util::future::LocalBoxFuture;
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
@@ -57,7 +59,9 @@ pub(super) async fn work(
     let mut statements: Vec<Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
     statements.extend(shop::REFUNDING.iter().filter(|_| mix.refunds > 0.0));
     let opening = futures_util::stream::iter(numbers).map(|number| Session::open(urls, number, &statements));
-    let mut sessions: Vec<_> = opening.buffered(LOGINS_AT_ONCE).try_collect().await?;
+    let mut opened = Ok(Vec::new());
+    all([async { opened = opening.buffered(LOGINS_AT_ONCE).try_collect().await }.boxed_local()]).await?;
+    let mut sessions = opened?;
     let acknowledged = &RefCell::default();
     while ready.send(Ok(())).await.is_ok()
         && let Some(run) = &tasks.recv().await
@@ -69,21 +73,28 @@ pub(super) async fn work(
         let worker = Worker { run, thread, start: run.start, timeout, traffic, acknowledged };
         tokio::time::sleep_until(run.start.into()).await;
         match run.task {
-            Task::Sell if run.plan.is_open_loop() => worker.open_loop(&mut sessions, &mut random).await,
-            Task::Sell => all(sessions.iter_mut().map(|session| worker.closed_loop(session))).await,
-            Task::Confirm => all(sessions.iter_mut().map(|session| worker.confirm(session))).await,
+            Task::Sell if run.plan.is_open_loop() => worker.open_loop(&mut sessions, &mut random).await?,
+            Task::Sell => {
+                all(sessions.iter_mut().map(|session| worker.closed_loop(session).boxed_local())).await?
+            }
+            Task::Confirm => {
+                all(sessions.iter_mut().map(|session| worker.confirm(session).boxed_local())).await?
+            }
         }
     }
     Ok(())
 }
 
-async fn all(tasks: impl Iterator<Item = impl Future<Output = ()>>) {
+async fn all<'a>(tasks: impl IntoIterator<Item = LocalBoxFuture<'a, ()>>) -> Result<()> {
+    // The answers to one statement have much the same length.
+    let mut conveyor = Conveyor::new(|answer| answer.len() as u32)?;
+    tasks.into_iter().for_each(|task| conveyor.push(task));
     // Without a budget: one task holds all the connections, and would be made to yield every 128 operations.
-    tokio::task::unconstrained(tasks.collect::<FuturesUnordered<_>>().collect::<()>()).await;
+    Ok(tokio::task::unconstrained(std::future::poll_fn(|owner| conveyor.poll(owner))).await?)
 }
 
 impl Worker<'_> {
-    async fn open_loop(&self, sessions: &mut [Session<'_>], random: &mut SmallRng) {
+    async fn open_loop(&self, sessions: &mut [Session<'_>], random: &mut SmallRng) -> Result<()> {
         let (mix, threads) = (self.run.plan.scenario.mix(), self.run.records.len() as u64);
         let mut lanes = Vec::new();
         for (reads, weight) in [(false, mix.checkouts + mix.refunds), (true, mix.reads)] {
@@ -98,12 +109,13 @@ impl Worker<'_> {
             }
         }
         let sessions = sessions.chunks_mut(sessions.len().div_ceil(lanes.len()));
-        all(lanes.into_iter().zip(sessions).map(async |((reads, arrivals), sessions)| {
-            let pool = Pool::new(self.run.client.pool);
-            let serving = all(sessions.iter_mut().map(|session| self.serve(reads, &pool, session)));
-            tokio::join!(biased; self.dispatch(reads, arrivals, &pool), serving);
-        }))
-        .await;
+        let pools = Vec::from_iter(lanes.iter().map(|_| Pool::new(self.run.client.pool)));
+        let mut tasks = Vec::new();
+        for (((reads, arrivals), sessions), pool) in lanes.into_iter().zip(sessions).zip(&pools) {
+            tasks.extend(sessions.iter_mut().map(|session| self.serve(reads, pool, session).boxed_local()));
+            tasks.push(self.dispatch(reads, arrivals, pool).boxed_local());
+        }
+        all(tasks).await
     }
 
     /// Gives each fan of a lane to a connection, once he has arrived and one is idle.
@@ -224,7 +236,10 @@ impl Worker<'_> {
 
     /// `None` if the request timed out, ended in doubt, or failed for good.
     async fn ask(&self, session: &mut Session<'_>, request: Request, laps: &mut Laps) -> Option<Answer> {
-        tokio::time::timeout(self.timeout, self.insist(session, request, laps)).await.unwrap_or_else(|_| {
+        let (mut alarm, deadline) = (std::mem::take(&mut session.alarm), laps.last + self.timeout);
+        let answer = alarm.within(deadline, pin!(self.insist(session, request, laps))).await;
+        session.alarm = alarm;
+        answer.unwrap_or_else(|| {
             session.hang_up();
             self.count_error("timeout");
             None
