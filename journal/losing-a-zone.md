@@ -25,6 +25,8 @@ A third router for each shard, so that every zone has one, was not built. It wou
 **Two replicas of a range.** The sequencer held back a range's writes while its second best replica was a second behind, and counted silence as lag. That lets busy replicas catch up, and does nothing for dead ones.
 Now a replica sets the pace only while it reports. One that returns is far behind, so only what it loses beyond its least lag since then counts. Trimming is as it was, so the journals keep all that the two have missed, and refuse appends when they are full.
 `tests/bugs/cluster/commits_go_on_while_two_replicas_of_a_range_are_dead.py` shows it on real processes, and then takes the third's disk away.
+That rule forgave too much: a starved replica falls silent now and then, and all three could stay far behind for good with no write held back. That fits the recorder's run with 18 gateways, though it was found by reading.
+So writes also wait while no replica is current.
 
 **A loss of all power, and one of the sequencer's machines stays off.** With three replicas this cannot be safe against an old disk. Take two histories:
 

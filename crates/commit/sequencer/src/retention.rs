@@ -25,6 +25,8 @@ pub struct Verdict {
 struct Replica {
     /// `None` if it is silent, or has yet to copy the range.
     lag: Option<Duration>,
+    /// It reports, and has applied enough to answer fresh reads.
+    is_current: bool,
     durable: Epoch,
     /// It has been behind for so long that it had better fetch what it missed from another replica.
     is_given_up: bool,
@@ -84,8 +86,10 @@ impl Retention {
             replicas.sort_by_key(|replica| replica.lag);
             // Of only two replicas, the second best is the lone laggard.
             let pace = replicas.iter().filter_map(|replica| replica.lag).take((last / 2).min(1) + 1).last();
+            // Replicas that are starved fall silent now and then, and their lag would be forgiven each time.
+            let is_unreadable = pace.is_some() && !replicas.iter().any(|replica| replica.is_current);
             // A new leader may have heard from none yet.
-            if pace.unwrap_or(now.since(self.since) / 2) > config.most_storage_lag {
+            if is_unreadable || pace.unwrap_or(now.since(self.since) / 2) > config.most_storage_lag {
                 lagging.push(keys.clone());
             }
             replicas.sort_by_key(|replica| Reverse(replica.durable));
@@ -152,9 +156,10 @@ impl Retention {
                 let is_given_up = now.since(*kept_up) > config.most_retention;
                 let lag =
                     (!report.is_silent(config, now)).then(|| heard.since(applied).saturating_sub(*backlog));
-                Some(Replica { lag, durable, is_given_up })
+                let is_current = lag.is_some() && heard.since(applied) <= config.most_storage_lag;
+                Some(Replica { lag, is_current, durable, is_given_up })
             });
-        known.unwrap_or(Replica { lag: None, durable: Epoch(0), is_given_up: false })
+        known.unwrap_or(Replica { lag: None, is_current: false, durable: Epoch(0), is_given_up: false })
     }
 }
 
@@ -232,6 +237,14 @@ mod tests {
         steps.extend([[Some(0), None, None]; 20]);
         steps.extend([10_000, 6_000, 6_500, 7_500].map(|lag| [Some(0), Some(lag), Some(lag)]));
         assert_eq!(throttles(&steps).iter().position(|it| *it), Some(steps.len() - 1));
+    }
+
+    #[test]
+    fn writes_wait_while_no_replica_is_current_although_all_have_been_away() {
+        let mut steps = vec![[Some(0); 3]];
+        steps.extend([[None; 3]; 6]);
+        steps.extend([[Some(3_000); 3], [Some(3_000); 3], [Some(0), Some(3_000), Some(3_000)]]);
+        assert_eq!(throttles(&steps)[7..], [true, true, false]);
     }
 
     #[test]
