@@ -14,6 +14,8 @@ One that is stopped for 300 ms of every 305 keeps its locks, which lapse after 4
 
 A checker knows that a gateway is late from the gaps between its renewals, so nothing new is sent. If the checker itself stalls, all seem late, and nobody is passed.
 In the reproduction the sound gateway went from 62 commits a second to 111, and its longest gap was 0.49 s. That was a lightly optimized build on three cores.
+On 336cc653, beside the rest of the tests, it **failed** with a gap of 1.09 s. By reading, the row can be promised to a second slow waiter before the first late renewal has come.
+[A patch](patches/notice-a-slow-gateway-sooner.patch) looks at that waiter's own silence first. It has not been built or run.
 
 ## A client that vanishes
 
