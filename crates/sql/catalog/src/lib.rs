@@ -418,6 +418,13 @@ impl Catalog {
         catalog.database_by_oid(database).is_some().then_some(catalog).ok_or_else(dropped)
     }
 
+    /// Tells of more objects of other databases: their weights, and the roles that they name.
+    pub fn add_elsewhere(&mut self, mut weights: BTreeMap<Oid, usize>, mut roles: BTreeSet<Oid>) {
+        weights.extend(&*self.elsewhere);
+        roles.extend(&*self.roles_named_elsewhere);
+        (self.elsewhere, self.roles_named_elsewhere) = (Rc::new(weights), Rc::new(roles));
+    }
+
     /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].
     pub fn derived<T: Any>(&self, table: Oid) -> Option<Rc<T>> {
         self.derived.borrow().get(&table)?.clone().downcast().ok()

@@ -4,6 +4,7 @@
 //! two objects never writes the same row. The rows of a new cluster are implied until they are
 //! overwritten, for the same reason.
 
+mod memory;
 mod text_only_sql;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,8 @@ use protocol::{Key, KeyRange, TableId};
 use transaction::{Reading, Transaction};
 use types::{Error, code};
 
+pub use self::memory::Memory;
+use self::memory::Sorted;
 pub use self::text_only_sql::resolve_text_only_sql;
 use crate::failure::Outcome;
 use crate::services::oids::counter_in;
@@ -82,27 +85,44 @@ pub(crate) async fn scan_first_under(
 
 /// The catalog of `database`, from all the stored rows of the catalog's own table.
 pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) -> types::Result<Catalog> {
-    let (implied, mut rows) = (implied_rows(), BTreeMap::from_iter(stored));
-    let implies_owner = |key: &Key| rows.get(key).is_none_or(|row| format::implies_owner(row));
+    from_known_rows(BTreeMap::from_iter(stored), database, &mut Memory::default())
+}
+
+/// The same, for a thread that has met most of the rows before.
+pub(crate) fn from_known_rows(
+    mut rows: BTreeMap<Key, Bytes>,
+    database: Oid,
+    memory: &mut Memory,
+) -> types::Result<Catalog> {
+    let implied = implied_rows();
+    let stored = rows.iter().filter(|(_, row)| format::implies_owner(row)).map(|(key, _)| key);
     let oid_of = |key: &Key| Some(Oid::from_be_bytes(key.columns().try_into().ok()?));
     let mut inherited: Vec<Oid> =
-        rows.keys().chain(implied.keys()).filter(|key| implies_owner(key)).filter_map(oid_of).collect();
+        stored.chain(implied.keys().filter(|key| !rows.contains_key(*key))).filter_map(oid_of).collect();
     implied.into_iter().for_each(|(key, row)| _ = rows.entry(key).or_insert(row));
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
     let wraparound = rows.remove(&wraparound_key()).map_or(Ok(0), |row| counter_in(&row))?;
     let (mut objects, mut rights) = (Vec::new(), Vec::new());
-    for (key, row) in rows {
-        match decode(&key, &row)? {
-            Some(Entry::Object(object)) => objects.push(object),
-            Some(Entry::Rights(oid, found)) => rights.push((oid, found)),
-            None => {}
+    for (key, row) in &rows {
+        if let Some(oid) = oid_of(key) {
+            objects.push((oid, &row[..]));
+        } else if let Some(Entry::Rights(oid, found)) = decode(key, row)? {
+            rights.push((oid, found));
         }
     }
+    let decode_object = |oid, row: &[u8]| {
+        Ok(match decode(&object_key(oid), row)? {
+            Some(Entry::Object(object)) => Some(object),
+            _ => None,
+        })
+    };
+    let Sorted { objects, elsewhere, roles } = memory.sort(&objects, database, decode_object)?;
     let has_owner: BTreeSet<Oid> =
         rights.iter().filter(|(_, it)| it.owner.is_some()).map(|(oid, _)| *oid).collect();
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
+    catalog.add_elsewhere(elsewhere, roles);
     inherited.retain(|oid| !has_owner.contains(oid));
     catalog.add_implied_owners(inherited);
     catalog.wraparound = wraparound;

@@ -66,6 +66,7 @@ pub struct Services {
     /// A buffer to borrow by taking it, and to put back.
     pub scratch: Cell<Vec<u8>>,
     catalogs: RefCell<catalogs::Catalogs>,
+    known_rows: RefCell<catalog_store::Memory>,
     /// After a change of schema, one session loads the catalog while the others wait.
     loading: Mutex<()>,
     /// Those that the last session to log in started with.
@@ -97,6 +98,7 @@ impl Services {
             has_lock_holders: Signal::default(),
             scratch: Cell::default(),
             catalogs: RefCell::default(),
+            known_rows: RefCell::default(),
             loading: Default::default(),
             last_settings: RefCell::default(),
         })
@@ -186,7 +188,9 @@ impl Services {
         if let Some(catalog) = self.cached_catalog(version, database) {
             return Ok(catalog);
         }
-        let catalog = catalog_store::load(transaction, database).await?;
+        let rows =
+            catalog_store::scan_rows(transaction, catalog::CATALOG, transaction::Reading::Schema).await?;
+        let catalog = catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?;
         transaction.count_wait(self.database.now() - turn_came);
         Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes() / 2))
     }

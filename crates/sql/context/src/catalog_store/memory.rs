@@ -1,0 +1,90 @@
+//! What a thread remembers of the catalog's rows, so that a new version costs it the decoding of only those that changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use std::hash::{BuildHasher, RandomState};
+
+use catalog::{Object, Oid};
+use protocol::HashMap;
+use types::Result;
+
+#[derive(Default)]
+pub struct Memory {
+    /// Keeps anybody from making two rows with one digest.
+    hasher: RandomState,
+    rows: HashMap<Oid, Known>,
+}
+
+struct Known {
+    digest: u64,
+    /// `None` for what is in no schema. Such an object is needed for every database's catalog.
+    schema: Option<Oid>,
+    weight: usize,
+    roles: Vec<Oid>,
+    /// Absent if the last catalog that was made was another database's.
+    object: Option<Object>,
+}
+
+/// The stored objects, as one database sees them.
+#[derive(Default)]
+pub(super) struct Sorted {
+    pub objects: Vec<Object>,
+    /// The weights of those in other databases' schemas, and the roles that they name.
+    pub elsewhere: BTreeMap<Oid, usize>,
+    pub roles: BTreeSet<Oid>,
+}
+
+impl Memory {
+    /// `decode` gives `None` for a tombstone.
+    pub(super) fn sort(
+        &mut self,
+        rows: &[(Oid, &[u8])],
+        database: Oid,
+        decode: impl Fn(Oid, &[u8]) -> Result<Option<Object>>,
+    ) -> Result<Sorted> {
+        let mut schemas = BTreeSet::new();
+        for &(oid, row) in rows {
+            let digest = self.hasher.hash_one(row);
+            if self.rows.get(&oid).is_none_or(|known| known.digest != digest) {
+                self.rows.remove(&oid);
+                self.rows.extend(decode(oid, row)?.map(|object| (oid, Known::of(object, digest))));
+            }
+            if let Some(Known { object: Some(Object::Schema(schema)), .. }) = self.rows.get(&oid) {
+                schemas.extend((schema.database == database).then_some(oid));
+            }
+        }
+
+        let (mut sorted, mut weights) = (Sorted::default(), Vec::new());
+        for &(oid, row) in rows {
+            let Some(known) = self.rows.get_mut(&oid) else { continue };
+            if known.schema.is_some_and(|schema| !schemas.contains(&schema)) {
+                known.object = None;
+                weights.push((oid, known.weight));
+                sorted.roles.extend(&known.roles);
+                continue;
+            } else if known.object.is_none() {
+                known.object = decode(oid, row)?;
+            }
+            sorted.objects.extend(known.object.clone());
+        }
+        if self.rows.len() > sorted.objects.len() + weights.len() {
+            self.rows.retain(|oid, _| rows.binary_search_by_key(oid, |row| row.0).is_ok());
+        }
+        Ok(Sorted { elsewhere: weights.into_iter().collect(), ..sorted })
+    }
+}
+
+impl Known {
+    fn of(object: Object, digest: u64) -> Known {
+        let is_in_schema =
+            !object.is_shared() && !matches!(object, Object::Schema(_) | Object::Publication(_));
+        let schema = is_in_schema.then(|| object.identity().1);
+        Known {
+            digest,
+            schema,
+            weight: object.weight_bytes(),
+            roles: object.named_roles(),
+            object: Some(object),
+        }
+    }
+}
