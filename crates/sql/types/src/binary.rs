@@ -74,6 +74,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::BIT | Type::VARBIT => crate::bits::read(input)?,
         _ if ty.subtype().is_some() => crate::range::read(ty, input, environment)?,
         _ if ty.composite_id().is_some() => crate::composite::read(ty, input, environment)?,
+        Type::HSTORE => return Err(Error::unsupported("hstore in binary")),
         Type::JSONB | Type::JSONPATH if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
         _ => match ty.element() {
@@ -181,6 +182,7 @@ fn write_any_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
             out.extend(interval.micros.to_be_bytes());
             write_words(&[interval.days, interval.months], out);
         }
+        Value::Text(_) if ty == Type::HSTORE => return Err(Error::unsupported("hstore in binary")),
         Value::Text(path) if ty == Type::JSONPATH => out.extend([&[JSONB_VERSION], path.as_bytes()].concat()),
         Value::Json(_) => {
             out.push(JSONB_VERSION);

@@ -283,6 +283,9 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
                 parse_text(cast.to, &truth.bool().to_string(), environment)
             })
         }
+        (Type::HSTORE, Type::JSON | Type::JSONB) => by(Explicit, |pairs, cast, environment| {
+            parse_text(cast.to, &crate::hstore::parse(pairs.text())?.to_string(), environment)
+        }),
         (Type::CIDR, Type::INET) => Some((Implicit, None)),
         (Type::INET, Type::CIDR) => by(Assignment, |inet, _, _| Ok(Inet::of(&inet).without_host().into())),
         (Type::INET, Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::CITEXT) => {

@@ -84,7 +84,10 @@ fn corrupt(ty: Type) -> Error {
 }
 
 fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
-    if matches!(ty, Type::TEXT | Type::VARCHAR | Type::JSON | Type::JSONPATH | Type::BIT | Type::VARBIT) {
+    if matches!(
+        ty,
+        Type::TEXT | Type::VARCHAR | Type::JSON | Type::JSONPATH | Type::HSTORE | Type::BIT | Type::VARBIT
+    ) {
         return std::str::from_utf8(bytes).ok().map(Value::from);
     }
     if ty.is_record() || ty.subtype().is_some() {

@@ -20,6 +20,7 @@ mod composite;
 mod environment;
 mod error;
 mod functions;
+mod hstore;
 mod json;
 mod json_path;
 pub mod key;

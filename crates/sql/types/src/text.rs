@@ -77,6 +77,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::CIDR => Inet::parse_network(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::JSON => crate::json::check_written(input).map(|()| input.into())?,
         Type::JSONB => input.parse::<Json>()?.into(),
+        Type::HSTORE => crate::hstore::canonical(input)?.into(),
         Type::JSONPATH => input.parse::<crate::json_path::JsonPath>()?.to_string().into(),
         Type::OID => match parse_integer(ty, input)?.int() {
             oid @ -0x8000_0000..=0xffff_ffff => (oid as u32).into(),

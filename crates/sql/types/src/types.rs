@@ -141,6 +141,7 @@ builtins! {
     ANYCOMPATIBLE 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     ANYCOMPATIBLEARRAY 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
     CITEXT 12800 12801 "citext" "citext" -1 String;
+    HSTORE 12802 12803 "hstore" "hstore" -1 Other;
 }
 
 impl Type {
@@ -219,7 +220,11 @@ impl Type {
 
     /// The name of the extension that brings this type or its elements.
     pub fn extension(self) -> Option<&'static str> {
-        (self.element_or_self() == Type::CITEXT).then_some("citext")
+        match self.element_or_self() {
+            Type::CITEXT => Some("citext"),
+            Type::HSTORE => Some("hstore"),
+            _ => None,
+        }
     }
 
     pub(crate) fn named(name: &str) -> Option<Type> {
@@ -304,7 +309,7 @@ impl Type {
 
     /// Whether values of this type may be compared, grouped and indexed.
     pub fn is_comparable(self) -> bool {
-        !matches!(self.element_or_self(), Type::JSON | Type::JSONPATH | Type::VOID)
+        !matches!(self.element_or_self(), Type::JSON | Type::JSONPATH | Type::VOID | Type::HSTORE)
     }
 
     /// Packs the numbers of `numeric(10, 2)` or `varchar(5)` as PostgreSQL does.

@@ -162,3 +162,23 @@ ALTER TABLE fans REPLICA IDENTITY FULL;
 --> ALTER TABLE
 DELETE FROM fans;
 --> DELETE 0
+
+-- hstore, as far as old migrations need it.
+CREATE EXTENSION hstore;
+--> CREATE EXTENSION
+CREATE TABLE products (facts hstore NOT NULL DEFAULT '');
+--> CREATE TABLE
+INSERT INTO products VALUES (DEFAULT), (' size => L, a=>NULL,"b c"=>"NULL", a=>2, "q\""=>\\');
+--> INSERT 0 2
+INSERT INTO products VALUES ('a=>');
+--> ERROR 42601
+SELECT facts, to_json(facts) FROM products ORDER BY facts::text;
+--> facts:hstore | to_json:json
+-->  | {}
+--> "a"=>NULL, "q\""=>"\\", "b c"=>"NULL", "size"=>"L" | {"a": null, "q\"": "\\", "b c": "NULL", "size": "L"}
+ALTER TABLE products ALTER facts DROP DEFAULT, ALTER facts TYPE jsonb USING facts::jsonb;
+--> ALTER TABLE
+SELECT facts FROM products ORDER BY 1;
+--> facts:jsonb
+--> {}
+--> {"a": null, "q\"": "\\", "b c": "NULL", "size": "L"}

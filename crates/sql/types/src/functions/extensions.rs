@@ -29,6 +29,12 @@ impl Extension {
                 citext_ne citext_pattern_cmp citext_pattern_ge citext_pattern_gt citext_pattern_le citext_pattern_lt \
                 citext_smaller",
         },
+        Extension {
+            name: "hstore",
+            version: "1.8",
+            functions: "akeys avals defined delete each exist hstore hstore_to_array hstore_to_json hstore_to_json_loose \
+                hstore_to_jsonb hstore_to_jsonb_loose hstore_to_matrix populate_record skeys slice svals",
+        },
         // Its view is in `pg_catalog` whether or not it has been created.
         Extension { name: "pg_stat_statements", version: "1.10", functions: "" },
         Extension {

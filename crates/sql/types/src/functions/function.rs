@@ -115,6 +115,9 @@ impl Function {
 
     /// Takes one argument for a prefix operator, else two.
     pub fn operator(name: &str, arguments: &[Type]) -> Result<Function> {
+        if arguments.contains(&Type::HSTORE) {
+            return Err(Error::unsupported(format_args!("the operator {name} on hstore")));
+        }
         TABLE.resolve(name, arguments, true).map_err(|failure| {
             let mut words: Vec<_> = arguments.iter().map(Type::to_string).collect();
             words.insert(arguments.len() / 2, name.into());

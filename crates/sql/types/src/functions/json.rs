@@ -288,6 +288,7 @@ fn render(value: &Value, ty: Type, call: &Call) -> Result<String> {
             string(&calendar::timestamp_text(*moment, zone.as_ref(), true))
         }
         _ if ty.is_integer() || matches!(ty, Type::JSON | Type::JSONB) => text()?,
+        Value::Text(pairs) if ty == Type::HSTORE => crate::hstore::parse(pairs)?.to_string(),
         _ => string(&text()?),
     };
     check_size(1, rendered.len()).map(|()| rendered)

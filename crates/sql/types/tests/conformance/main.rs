@@ -90,7 +90,7 @@ async fn ask(postgres: &mut client::Connection, sql: &str) -> Answer {
 async fn every_answer_is_postgresqls_or_a_refusal() {
     let Some(server) = Postgres::start() else { return };
     let mut postgres = server.connect().await;
-    for extension in ["citext", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp"] {
+    for extension in ["citext", "hstore", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp"] {
         postgres.run(&format!("CREATE EXTENSION \"{extension}\"")).await.unwrap();
     }
     postgres.run(&format!("SET timezone = '{}'; SET statement_timeout = 200", calls::ZONE)).await.unwrap();
