@@ -69,3 +69,10 @@ So far beyond its capacity a worker does a quarter more, and its commits wait a 
 | One message for all of a turn's lookups | They share a packet already. All encoding, decoding and checksums are 1.8% |
 | `io_uring` | Reading clients' sockets is 2.6%, and `epoll` 1.5%. Sending is 28%, nearly all within TCP and the client's wake-up, which stay |
 | Pending lookups without their boxes | Their cache misses are 0.4%, and a slot of a large table would be as cold. The tables now shrink after a burst, which was not timed by itself |
+
+## Checks, and failed runs
+
+`scripts/compare-protocol --seed 5` found no unexplained difference from PostgreSQL 15 in 30,000 messages. Beside PostgreSQL 18 it found 78 in 15,000, with the conveyor and without.
+The five that were read all come from that release's taking a pipeline for a transaction block.
+
+The test of renewed and revoked keys failed once beside this change, as it did without. Of the overload's trials on three crowded cores, one could not load its data with 8d6fb8a7, and one did not connect in time.

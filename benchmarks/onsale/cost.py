@@ -58,7 +58,7 @@ def processor_seconds(roles: dict[int, str]) -> dict[str, float]:
 
 def sell(binary: Path, urls: list[str], roles: dict[int, str], mix: str, connections: int, seconds: int) -> bool:
     """Runs a closed loop and prints its figures. Returns whether the sale and its audit passed."""
-    start = int(time.time()) + 3
+    start = int(time.time()) + 3 + connections // 2048
     words = f"bench {mix} --connections {connections} --seconds {seconds} --warm-up {WARM_UP_S} --start-at {start}"
     with subprocess.Popen([binary, *words.split(), "--json", "--quiet", *as_shop(urls)], stdout=subprocess.PIPE) as sale:
         time.sleep(start + WARM_UP_S - time.time())
@@ -86,6 +86,7 @@ def main() -> None:
     parser.add_argument("--events", type=int, default=40)
     parser.add_argument("--seconds", type=int, default=8, help="measured in each sale and trial")
     parser.add_argument("--rate", type=int, help="also sells peak in an open loop, at so many commits a second")
+    parser.add_argument("--connections", type=int, nargs="+", default=[1024], help="of each closed loop of peak")
     parser.add_argument("--up", default="", help="further options of `ledgerline up`, as in --up='--beat 8'")
     parser.add_argument("--port", default="15432")
     parser.add_argument("--shops", nargs="*", default=["box-office", "storefront"])
@@ -97,9 +98,10 @@ def main() -> None:
         call(binary, "bench", "load", "--accounts", arguments.accounts, "--events", arguments.events, *urls)
         call("psql", urls[0], "-Xc", "GRANT SELECT, INSERT, UPDATE, DELETE ON wallets, inventory, seats, orders TO shop")
         stock = f"-D hot=0 -D accounts={arguments.accounts} -D events={arguments.events}".split()
-        alone = call("pgbench", "-nM", "prepared", "-T", seconds // 2, *stock, "-f", HERE / "checkout.pgbench", as_shop(urls)[0])
-        print(f"{len(urls)} gateways; a lone checkout:", *re.findall("latency average = (.*)", alone), flush=True)
-        sales = [("peak", 1024, seconds), ("hot", 512, seconds // 2)]
+        for name, script in ("checkout", "checkout.pgbench"), ("read", "browse.pgbench"):
+            alone = call("pgbench", "-nM", "prepared", "-T", seconds // 2, *stock, "-f", HERE / script, as_shop(urls)[0])
+            print(f"{len(urls)} gateways; a lone {name}:", *re.findall("latency average = (.*)", alone), flush=True)
+        sales = [*(("peak", count, seconds) for count in arguments.connections), ("hot", 512, seconds // 2)]
         if arguments.rate:
             sales.insert(0, (f"peak --rate {arguments.rate}", 1024, seconds))
         passed = [sell(binary, urls, roles, *sale) for sale in sales]
