@@ -15,7 +15,8 @@ One that is stopped for 300 ms of every 305 keeps its locks, which lapse after 4
 A checker knows that a gateway is late from the gaps between its renewals, so nothing new is sent. If the checker itself stalls, all seem late, and nobody is passed.
 In the reproduction the sound gateway went from 62 commits a second to 111, and its longest gap was 0.49 s. That was a lightly optimized build on three cores.
 On 336cc653, beside the rest of the tests, it **failed** with a gap of 1.09 s. By reading, the row can be promised to a second slow waiter before the first late renewal has come.
-[A patch](patches/notice-a-slow-gateway-sooner.patch) looks at that waiter's own silence first. It has not been built or run.
+[A patch](patches/notice-a-slow-gateway-sooner.patch) looks at that waiter's own silence first. It is not kept, since it showed no gain: on starved processors the longest gaps were 1.14, 1.16, 1.26 and 1.56 s with it, at opt-level 1, and 0.94, 1.15 and 1.19 s on 8710be1a.
+There the slow gateway got turns throughout. We suspect that the sound one was starved enough to count as late too.
 
 ## A client that vanishes
 
