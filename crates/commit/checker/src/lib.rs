@@ -90,7 +90,7 @@ pub struct Checker {
     /// The topology from which `ranges` were taken.
     assigned_by: Arc<Topology>,
     incoming: Incoming,
-    outgoing: Outgoing,
+    outgoing: Vec<Outgoing>,
     /// The newest generation known. No other is granted.
     generation: Generation,
     keys: Keys,
@@ -133,7 +133,7 @@ impl Checker {
             prospect: None,
             assigned_by: seed,
             incoming: Incoming::default(),
-            outgoing: Outgoing::new(),
+            outgoing: Vec::new(),
             generation,
             keys: Keys::default(),
             next_tidying: Time::ZERO,
@@ -577,7 +577,7 @@ impl Node for Checker {
             self.keys.tidy();
             self.next_tidying = context.now + self.config.history_time;
         }
-        let next_expiry = self.expire_awaited_locks(context.now);
+        let next_expiry = self.expire_awaited_locks(context.now).min(self.repeat_transfers(context));
         if self.progressed {
             self.reconsider(context);
             self.progressed = false;
@@ -595,7 +595,7 @@ impl Node for Checker {
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
         self.subscriber.disconnected(peer, context);
-        self.send_locks_again(peer, context);
+        self.send_locks_again_soon(peer, context.now);
     }
 
     fn topology(&self) -> Arc<Topology> {

@@ -23,8 +23,13 @@ use std::time::Duration;
 /// No copy is kept of a transfer with more queues than this. To make it would delay the transfer itself.
 const MOST_KEPT: usize = limits::LONG_QUEUE;
 
-/// The transfers that this checker has sent, each with its heir and the time until which that may be waiting for it.
-pub type Outgoing = Vec<(NodeId, Time, LockTransfer)>;
+/// A transfer that this checker has sent, and for which its heir may still be waiting.
+pub struct Outgoing {
+    heir: NodeId,
+    transfer: LockTransfer,
+    awaited_until: Time,
+    again_at: Time,
+}
 
 /// The locks that are on their way to this checker.
 #[derive(Default)]
@@ -84,11 +89,13 @@ impl Checker {
             tell_gateways(&queues, heir, context);
             let transfer = LockTransfer { generation: new.generation, queues };
             if transfer.queues.len() <= MOST_KEPT {
-                self.outgoing.push((
+                let awaited_until = context.now + timing::LINGER + new.succession.grace;
+                self.outgoing.push(Outgoing {
                     heir,
-                    context.now + timing::LINGER + new.succession.grace,
-                    transfer.clone(),
-                ));
+                    transfer: transfer.clone(),
+                    awaited_until,
+                    again_at: Time::NEVER,
+                });
             }
             context.send(heir, ToChecker::Transfer(transfer));
         }
@@ -100,11 +107,22 @@ impl Checker {
         }
     }
 
-    /// What was on its way to `peer` may be lost. An heir ignores a transfer that it has had already.
-    pub(crate) fn send_locks_again(&self, peer: NodeId, context: &mut Context) {
-        for (.., transfer) in self.outgoing.iter().filter(|(heir, ..)| *heir == peer) {
-            context.send(peer, ToChecker::Transfer(transfer.clone()));
+    /// What was on its way to `peer` may be lost. The peer may also be dead, so the next try follows a pause.
+    pub(crate) fn send_locks_again_soon(&mut self, peer: NodeId, now: Time) {
+        for sent in self.outgoing.iter_mut().filter(|sent| sent.heir == peer) {
+            sent.again_at = sent.again_at.min(now + timing::RETRY_INTERVAL);
         }
+    }
+
+    /// An heir ignores a transfer that it has had already. Returns when to call again.
+    pub(crate) fn repeat_transfers(&mut self, context: &mut Context) -> Time {
+        let now = context.now;
+        self.outgoing.retain(|sent| now < sent.awaited_until);
+        for sent in self.outgoing.iter_mut().filter(|sent| sent.again_at <= now) {
+            sent.again_at = Time::NEVER;
+            context.send(sent.heir, ToChecker::Transfer(sent.transfer.clone()));
+        }
+        self.outgoing.iter().map(|sent| sent.again_at).fold(Time::NEVER, Time::min)
     }
 
     /// What is known of the past of the keys that go to each other checker.
@@ -166,7 +184,6 @@ impl Checker {
 
     /// Stops waiting for transfers that are overdue, and returns when the next will be.
     pub(crate) fn expire_awaited_locks(&mut self, now: Time) -> Time {
-        self.outgoing.retain(|(_, until, _)| now < *until);
         for Awaited { from, .. } in self.incoming.awaited.extract_if(.., |it| it.deadline <= now) {
             tracing::warn!(%from, "the last checker of some keys has not sent their locks, which are lost");
             self.progressed = true;

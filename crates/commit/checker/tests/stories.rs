@@ -712,6 +712,9 @@ fn locks_are_sent_again_if_their_connection_breaks_while_the_heir_may_be_waiting
     for (pause, expected) in [("wait 100 =>", vec![key("x")]), ("wait 1000 =>", Vec::new())] {
         world.tell(pause);
         world.checker.disconnected(OTHER_OWNER.node, &mut world.context);
+        assert!(world.context.outbox.is_empty(), "a dead heir would be sent its locks without end");
+        world.context.now = world.context.now + timing::RETRY_INTERVAL;
+        world.checker.tick(&mut world.context).unwrap();
         let sent = world.context.outbox.drain(..).flat_map(|(_, message)| match message {
             Message::ToChecker(ToChecker::Transfer(transfer)) => transfer.queues,
             _ => Vec::new(),
