@@ -146,7 +146,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The cost of width](the-cost-of-width.md): rings in shared memory, deferred wake-ups, and journals in shifts
 - [Two weights for a gateway](two-weights.md): steering that settles, two pools, and the load generator
 - [The wide run](the-wide-run.md): what sets the p99 with 48 journals and 300 subscribers
-- [Room at the checkers](room-at-the-checkers.md): more partitions, packed history, and shorter holds of contested rows
+- [Room at the checkers](room-at-the-checkers.md): more partitions, and shorter holds of contested rows
 - [Calm machines first](calm-machines-first.md): gateways that choose their pools, and spares for the sequencer
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
 - [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed

@@ -25,20 +25,21 @@ At the target, 24 partitions would each be 58% busy, so it needs about 48. A sal
 
 `checker_waits` now has three stages: the thread, a row that another holds, and the stream. The first is worked out from the lengths of the turns, and so leaves out the wait for a core.
 
-## A cheaper checker
+## Not kept: a cheaper checker
 
-Its time is cache misses. Each key kept a slot, and two more allocations if it was a counter, for five seconds, so new slots were scattered over a hundred megabytes. A key that has changed once, and that nobody holds, is now *packed* into a queue of its table.
+Its time is cache misses. Each key keeps a slot for five seconds, and we guessed that new slots are scattered among those. So [a patch](patches/packed-history.patch) *packs* a key that has changed once, and that nobody holds, into a queue of its table.
 
-`load 30000 4`, the checker's example, in µs for each commit of the cluster. They ran in turns on a core of their own, on a machine whose other cores were building. The allocator kept no freed blocks, unless a row says so.
+`load 30000 4`, the checker's example, in µs for each commit of the cluster. They ran in turns, on a machine whose other cores were busy. A node's allocator keeps 16 KiB of freed blocks for each size.
 
-| | first | second | third | longest turn, ms |
-|---|--:|--:|--:|--:|
-| 8d6fb8a7 | 16.0 | 15.9 | 16.4 | 2.1 |
-| packed | 10.9 | 17.6 | 14.5 | 2.6 |
-| packed, and 512 KiB of freed blocks kept for each size | 13.0 | 10.6 | 9.1 | 2.7 |
-| packed, on huge pages | 15.8 | 12.5 | 11.4 | 10.3 |
+| freed blocks kept | as it was | packed |
+|---|---|---|
+| none | 16.0, 15.9, 16.4, 15.7, 14.7, 16.7 | 10.9, 17.6, 14.5, 15.1, 17.1, 15.3 |
+| 16 KiB | 14.5, 15.9, 9.6, 16.0 | 16.2, 10.4, 10.0, 12.2 |
+| 512 KiB | 16.4, 10.6, 10.1, 11.8 | 13.0, 10.6, 9.1, 10.9, 12.4, 7.3, 14.8, 10.8, 15.2, 14.3 |
+| none, on huge pages | | 15.8, 12.5, 11.4 |
 
-The noise is as large as the gain: on shared cores the first row took 9.4 to 18.9. Huge pages stay off, for their stalls. An attempt to count misses with Cachegrind died at start-up.
+The noise is larger than any gain, and the process took 86 MiB in place of 88. That does not pay for a second form of history. The misses that remain are on slots that are in use, and on new blocks.
+Longer lists of freed blocks may gain a fifth, which only a quiet machine can tell. Huge pages made the longest turn 10 ms in place of 2. An attempt to count misses with Cachegrind died at start-up.
 
 ## Contested rows
 

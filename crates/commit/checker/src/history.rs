@@ -8,9 +8,8 @@
 
 use crate::Config;
 use crate::inherited::{ENTRY_BYTES, InheritedHistory, MOST_SUMMED_BYTES};
-use crate::keys::{Keys, Prefix, ReadWriteSet, Slot, Table};
+use crate::keys::{Keys, Prefix, ReadWriteSet, Slot};
 use crate::moves::Moves;
-use crate::packed::LONGEST_KEY;
 use crate::recent::Recent;
 use crate::traces::Traces;
 use bytes::Bytes;
@@ -29,16 +28,13 @@ const MAX_FLOORS: usize = limits::LONG_QUEUE;
 /// A turn forgets this many more changes than it recorded, at most. A bulk load's all grow old in
 /// the same epoch, and forgetting them at once would take long enough to lose the partition.
 const FORGOTTEN_AT_ONCE: usize = limits::KEYS_PER_TURN;
-const PACKED_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
 /// Those of a read and write set's counters.
 pub type Values = SmallVec<[i128; 2]>;
 
 pub struct History {
     /// One for each key and epoch in which it changed, oldest first.
-    changes: VecDeque<(Epoch, Changed)>,
-    /// How many of the newest have not had their chance to be packed.
-    fresh: usize,
+    changes: VecDeque<(Epoch, Rc<Slot>)>,
     /// How many were left when some were last forgotten.
     kept: usize,
     /// The newest change forgotten, by bucket and table. A busy table thus shortens the life of no
@@ -56,52 +52,6 @@ pub struct History {
     followed_after: RangeMap<Option<Epoch>>,
     start: Epoch,
     position: Epoch,
-}
-
-/// The key of a change.
-enum Changed {
-    Slot(Rc<Slot>),
-    Packed { table: Rc<Table>, number: u32, hash: u64 },
-}
-
-impl Changed {
-    fn key(&self) -> Key {
-        match self {
-            Changed::Slot(slot) => slot.key.clone(),
-            Changed::Packed { table, number, .. } => table.packed.borrow().key(*number).into(),
-        }
-    }
-
-    /// For the oldest change. Returns the key's prefix and hash, and its slot if it has one.
-    fn forget(self) -> (Prefix, u64, Option<Rc<Slot>>) {
-        match self {
-            Changed::Slot(slot) => (slot.table.prefix, slot.hash, Some(slot)),
-            Changed::Packed { table, hash, .. } => {
-                (table.prefix, hash, table.packed.borrow_mut().forget_oldest())
-            }
-        }
-    }
-}
-
-/// The [`Record`] of a key that has changed in one epoch only.
-#[derive(Clone, Copy)]
-pub struct OnlyChange {
-    pub epoch: Epoch,
-    offset: u64,
-    overwrites: bool,
-    deletes: bool,
-    /// The column to which it added the amount, if any.
-    column: Option<u16>,
-    amount: i64,
-}
-
-impl From<OnlyChange> for Record {
-    fn from(OnlyChange { epoch, offset, overwrites, deletes, column, amount }: OnlyChange) -> Record {
-        let [overwritten, deleted] = [overwrites, deletes].map(|did| if did { epoch } else { Epoch(0) });
-        let mut record = Record { changed: epoch, overwritten, deleted, offset, ..Record::default() };
-        column.into_iter().for_each(|column| record.tally(column).add(epoch, amount.into()));
-        record
-    }
 }
 
 /// All zero for a key of which no change is remembered.
@@ -129,13 +79,7 @@ struct Tally {
 
 impl Tally {
     fn total_at(&self, epoch: Epoch) -> i128 {
-        // As a rule only the last few are later, and a search of them all would miss the cache at each step.
-        let later =
-            self.totals.iter().rev().take(limits::SHORT_LIST).position(|(changed, _)| *changed <= epoch);
-        let count = match later {
-            Some(later) => self.totals.len() - later,
-            None => self.totals.partition_point(|(changed, _)| *changed <= epoch),
-        };
+        let count = self.totals.partition_point(|(changed, _)| *changed <= epoch);
         count.checked_sub(1).map_or(self.before_first, |last| self.totals[last].1)
     }
 
@@ -153,30 +97,6 @@ impl Tally {
 }
 
 impl Record {
-    /// `None` unless that would say all that this does.
-    fn as_only_change(&self) -> Option<OnlyChange> {
-        let Record { changed: epoch, changed_before: Epoch(0), overwritten, deleted, offset, ref tallies } =
-            *self
-        else {
-            return None;
-        };
-        let (column, amount) = match &tallies[..] {
-            [] => (None, 0),
-            [Tally { column, before_first: 0, totals, known: None }] => {
-                (Some(*column), totals.back()?.1.try_into().ok()?)
-            }
-            _ => return None,
-        };
-        Some(OnlyChange {
-            epoch,
-            offset,
-            overwrites: overwritten == epoch,
-            deletes: deleted == epoch,
-            column,
-            amount,
-        })
-    }
-
     pub fn changed_after(&self, snapshot: Epoch) -> bool {
         self.changed > snapshot
     }
@@ -219,7 +139,6 @@ impl History {
     pub fn starting_after(start: Epoch) -> History {
         History {
             changes: VecDeque::new(),
-            fresh: 0,
             kept: 0,
             floors: BTreeMap::new(),
             table_floors: BTreeMap::new(),
@@ -235,9 +154,8 @@ impl History {
     }
 
     pub fn restart_after(&mut self, start: Epoch) {
-        let inherited = std::mem::take(&mut self.inherited);
-        *self = History::starting_after(start);
-        self.inherited = inherited;
+        self.changes.drain(..).for_each(|(_, slot)| drop(slot.record.take()));
+        *self = History { inherited: std::mem::take(&mut self.inherited), ..History::starting_after(start) };
     }
 
     /// From `position` on, the stream brings the changes of just these keys.
@@ -278,8 +196,7 @@ impl History {
         record.offset = offset;
         if record.changed != epoch {
             record.changed_before = std::mem::replace(&mut record.changed, epoch);
-            self.changes.push_back((epoch, Changed::Slot(slot.clone())));
-            self.fresh += 1;
+            self.changes.push_back((epoch, slot.clone()));
             slot.table.changed.set(epoch);
         }
         match operation {
@@ -318,25 +235,6 @@ impl History {
         self.position = position;
     }
 
-    /// Packs the new changes of keys that nothing else holds. Called at the end of each turn.
-    pub fn pack_some(&mut self) {
-        let first = self.changes.len().saturating_sub(self.fresh);
-        self.fresh = (self.changes.len() - first).saturating_sub(PACKED_AT_ONCE);
-        for (_, changed) in self.changes.range_mut(first..).take(PACKED_AT_ONCE) {
-            // Where ranges are read, the next one would only unpack it.
-            if let Changed::Slot(slot) = changed
-                && Rc::strong_count(slot) == 1
-                && slot.key.len() <= LONGEST_KEY
-                && slot.queue.borrow().unchanged.is_none()
-                && !slot.table.is_sorted()
-                && let Some(change) = { slot.record.borrow().as_only_change() }
-            {
-                let number = slot.table.packed.borrow_mut().push(slot, change);
-                *changed = Changed::Packed { table: slot.table.clone(), number, hash: slot.hash };
-            }
-        }
-    }
-
     /// Called once in each turn.
     pub fn forget_some(&mut self, config: &Config) {
         let least = self.kept.saturating_sub(FORGOTTEN_AT_ONCE);
@@ -355,16 +253,14 @@ impl History {
     }
 
     fn forget_oldest(&mut self, config: &Config) {
-        let Some((epoch, changed)) = self.changes.pop_front() else { return };
-        let (prefix, hash, slot) = changed.forget();
+        let Some((epoch, slot)) = self.changes.pop_front() else { return };
         assert!(self.highest_floor <= epoch, "{epoch} is forgotten after {}", self.highest_floor);
-        self.floors.insert(prefix, epoch);
+        self.floors.insert(slot.table.prefix, epoch);
         self.highest_floor = epoch;
-        self.traces.leave(hash, epoch, config.traces);
+        self.traces.leave(slot.hash, epoch, config.traces);
         if self.floors.len() > MAX_FLOORS {
             self.merge_floors();
         }
-        let Some(slot) = slot else { return };
         let mut record = slot.record.borrow_mut();
         assert!(epoch <= record.changed, "{:?} has lost its change at {epoch}", slot.key);
         if record.changed == epoch {
@@ -485,15 +381,14 @@ impl History {
             return parts;
         }
         let (mut bytes, mut untold) = (0, Epoch::default());
-        for (epoch, changed) in self.changes.iter().rev() {
-            let key = changed.key();
-            bytes += ENTRY_BYTES + key.len();
+        for (epoch, slot) in self.changes.iter().rev() {
+            bytes += ENTRY_BYTES + slot.key.len();
             if bytes > MOST_SUMMED_BYTES {
                 untold = *epoch;
                 break;
             }
-            if let Some(part) = parts.iter_mut().find(|part| part.range.contains(&key)) {
-                part.keys.entry(key).or_insert(*epoch);
+            if let Some(part) = parts.iter_mut().find(|part| part.range.contains(&slot.key)) {
+                part.keys.entry(slot.key.clone()).or_insert(*epoch);
             }
         }
         for part in &mut parts {
@@ -543,14 +438,6 @@ impl History {
     }
 }
 
-impl Drop for History {
-    /// Slots and tables may outlast it, and must be left without history.
-    fn drop(&mut self) {
-        let slots = self.changes.drain(..).filter_map(|(_, changed)| changed.forget().2);
-        slots.for_each(|slot| drop(slot.record.take()));
-    }
-}
-
 /// Its own, and that of the key beside it. A commit that puts another row in its place deletes only the second.
 fn slots_of_row(key: &Key, keys: &mut Keys) -> [Rc<Slot>; 2] {
     [keys.slot(key), keys.slot(&key.successor())]
@@ -572,61 +459,6 @@ mod tests {
         }
         let mut fate = |from, to| history.fate(&key, Epoch(from), Epoch(to), &mut keys);
         assert_eq!([fate(5, 20), fate(5, 30), fate(30, 30)], [Fate::SeemsToStay, Fate::Deleted, Fate::Stays]);
-    }
-
-    /// Two histories get the same random changes and questions, and only the first packs.
-    #[test]
-    fn packing_changes_no_answer() {
-        use rand::{Rng, SeedableRng};
-        let config = Config { max_history: 300, traces: 2_000, ..Config::default() };
-        let key = |number: u16| Key::new(0, TableId(100 + u32::from(number / 100)), &number.to_be_bytes());
-        let answers = [true, false].map(|packs| {
-            let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
-            let (mut random, mut answers, mut packed) =
-                (rand::rngs::SmallRng::seed_from_u64(1), Vec::new(), 0);
-            history.follow(&[KeyRange::all()]);
-            for epoch in (2..20_000).map(Epoch) {
-                for _ in 0..3 {
-                    let mut buffer = Vec::new();
-                    let delta = protocol::row::Delta::encode([(1, random.random_range(-3..3))], &mut buffer);
-                    let all =
-                        [Operation::Touch, Operation::SharedTouch, Operation::Delete, Operation::Add(delta)];
-                    let slot = keys.slot(&key(random.random_range(0..1000)));
-                    history.record(epoch, &slot, all[random.random_range(0..4)], 0);
-                }
-                history.advance(epoch);
-                history.forget_some(&config);
-                if packs {
-                    history.pack_some();
-                    packed +=
-                        usize::from(matches!(history.changes.back(), Some((_, Changed::Packed { .. }))));
-                }
-                let number = random.random_range(0..1000);
-                let snapshot = Epoch(epoch.0.saturating_sub(random.random_range(0..120)));
-                let mut asked = protocol::message::check::ReadWriteSet { snapshot, ..Default::default() };
-                let counter = Counter { column: 1, amount: 1, low: -9, high: 9, base: 0, as_of: snapshot };
-                let range = KeyRange { start: key(number), end: key(number + 4) };
-                match random.random_range(0..20) {
-                    0 => asked.ranges.push(RangeRead::unfiltered(range, Columns::ALL)),
-                    1 | 2 => keys.tidy(),
-                    3..8 => {
-                        answers.push(format!("{:?}", history.fate(&key(number), snapshot, epoch, &mut keys)))
-                    }
-                    8..14 => asked.counters.push((key(number), counter)),
-                    _ => asked.keys.push((key(number), Access::reading(Columns::only(number % 2)))),
-                }
-                let asked = keys.look_up(asked);
-                let answer = keys.sort_for(&asked).and_then(|()| history.validate(&asked, epoch, &keys));
-                answers.push(format!("{epoch}: {answer:?}"));
-                if epoch.0 % 5_000 == 0 {
-                    history.restart_after(epoch);
-                    history.follow(&[KeyRange::all()]);
-                }
-            }
-            assert_eq!(packed > 10_000, packs, "{packed} changes were packed");
-            answers
-        });
-        answers[0].iter().zip(&answers[1]).for_each(|(packed, plain)| assert_eq!(packed, plain));
     }
 
     #[test]

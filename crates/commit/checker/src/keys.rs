@@ -1,4 +1,4 @@
-//! One slot for each key of which anything is known, found by hashing, unless all of that is [packed](crate::packed).
+//! One slot for each key of which anything is known, found by hashing.
 //!
 //! A message's keys are looked up once, as it arrives. From then on history, intents and locks hold
 //! the slots themselves, and a slot lasts for as long as one of them does. Only a range that was read
@@ -7,7 +7,6 @@
 use crate::history::Record;
 use crate::intents::Pending;
 use crate::lock_table::Queue;
-use crate::packed::Packed;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use protocol::message::check::{self, Access, Counter, Image, RangeRead, Refusal};
@@ -20,8 +19,6 @@ use std::rc::{Rc, Weak};
 
 /// About 50 ms of work, well within the sequencer's timeout.
 const MOST_SORTED_AT_ONCE: usize = 150_000;
-/// To unpack a key costs as much as to sort this many.
-const COST_OF_UNPACKING: usize = 2;
 
 pub struct Slot {
     pub key: Key,
@@ -40,7 +37,6 @@ pub struct Table {
     pub pending: Cell<usize>,
     /// The slot of the key that has no columns, at which all of the table's rows are locked at once.
     pub whole: RefCell<Weak<Slot>>,
-    pub packed: RefCell<Packed>,
     slots: RefCell<HashTable<(u64, Weak<Slot>)>>,
     sorted: RefCell<Option<BTreeMap<Key, Weak<Slot>>>>,
     order_was_used: Cell<bool>,
@@ -103,9 +99,24 @@ pub struct Keys {
 
 impl Keys {
     pub fn slot(&mut self, key: &[u8]) -> Rc<Slot> {
-        let prefix = Prefix::of(key);
+        let (prefix, hash) = (Prefix::of(key), FixedState::default().hash_one(key));
         let add_table = || self.tables.entry(prefix).or_insert_with(|| Rc::new(Table::new(prefix))).clone();
-        self.tables_by_number.entry(prefix.0).or_insert_with(add_table).slot(key)
+        let table = self.tables_by_number.entry(prefix.0).or_insert_with(add_table);
+        let mut slots = table.slots.borrow_mut();
+        let alike = slots.iter_hash(hash).filter(|(other, _)| *other == hash);
+        if let Some(slot) = alike.filter_map(|(_, slot)| slot.upgrade()).find(|slot| *slot.key == *key) {
+            return slot;
+        }
+        let (record, pending, queue) = Default::default();
+        let slot = Rc::new(Slot { key: key.into(), hash, table: table.clone(), record, pending, queue });
+        slots.insert_unique(hash, (hash, Rc::downgrade(&slot)), |(hash, _)| *hash);
+        if key.len() == Key::PREFIX_LENGTH {
+            table.whole.replace(Rc::downgrade(&slot));
+        }
+        if let Some(sorted) = &mut *table.sorted.borrow_mut() {
+            sorted.insert(key.into(), Rc::downgrade(&slot));
+        }
+        slot
     }
 
     pub fn look_up(&mut self, read_write_set: check::ReadWriteSet) -> ReadWriteSet {
@@ -127,23 +138,23 @@ impl Keys {
         self.tables(range).filter(move |table| worth(table)).flat_map(move |table| table.within(range, &test))
     }
 
-    /// Unpacks and sorts the tables that the read and write set's ranges will look in, and so must come before it is validated. Beside a bulk load that is too much
+    /// Sorts the tables that the read and write set's ranges will look in. Beside a bulk load that is too much
     /// for one turn, and the asker has to come back.
     pub fn sort_for(&self, read_write_set: &ReadWriteSet) -> Result<(), Refusal> {
         let is_worth =
-            |table: &&Rc<Table>| table.changed.get() > read_write_set.snapshot || table.pending.get() > 0;
+            |table: &&Table| table.changed.get() > read_write_set.snapshot || table.pending.get() > 0;
         let mut sorted = 0;
         for table in read_write_set.ranges.iter().flat_map(|read| self.tables(&read.range)).filter(is_worth) {
             if sorted >= MOST_SORTED_AT_ONCE {
                 return Err(Refusal::NotNow);
             }
-            sorted += COST_OF_UNPACKING * table.unpack_after(read_write_set.snapshot) + table.sort();
+            sorted += table.sort();
         }
         Ok(())
     }
 
-    pub fn tables(&self, range: &KeyRange) -> impl Iterator<Item = &Rc<Table>> {
-        self.tables.range(Prefix::all_in(range)).map(|(_, table)| table)
+    pub fn tables(&self, range: &KeyRange) -> impl Iterator<Item = &Table> {
+        self.tables.range(Prefix::all_in(range)).map(|(_, table)| &**table)
     }
 
     /// Gives back the memory, and stops keeping the order, that nothing has needed since the last call.
@@ -155,53 +166,18 @@ impl Keys {
             if !table.order_was_used.take() {
                 table.sorted.take();
             }
-            table.packed.borrow_mut().shrink();
-            let is_needed = !slots.is_empty() || !table.packed.borrow().is_empty();
-            if !is_needed {
+            if slots.is_empty() {
                 self.tables_by_number.remove(&table.prefix.0);
             }
-            is_needed
+            !slots.is_empty()
         });
     }
 }
 
 impl Table {
     fn new(prefix: Prefix) -> Table {
-        let (changed, pending, whole, packed, slots, sorted, order_was_used) = Default::default();
-        Table { prefix, changed, pending, whole, packed, slots, sorted, order_was_used }
-    }
-
-    fn slot(self: &Rc<Table>, key: &[u8]) -> Rc<Slot> {
-        let (hash, mut slots) = (FixedState::default().hash_one(key), self.slots.borrow_mut());
-        let alike = slots.iter_hash(hash).filter(|(other, _)| *other == hash);
-        if let Some(slot) = alike.filter_map(|(_, slot)| slot.upgrade()).find(|slot| *slot.key == *key) {
-            return slot;
-        }
-        let (record, pending, queue) = Default::default();
-        let slot = Rc::new(Slot { key: key.into(), hash, table: self.clone(), record, pending, queue });
-        self.packed.borrow_mut().unpack(&slot);
-        slots.insert_unique(hash, (hash, Rc::downgrade(&slot)), |(hash, _)| *hash);
-        if key.len() == Key::PREFIX_LENGTH {
-            self.whole.replace(Rc::downgrade(&slot));
-        }
-        if let Some(sorted) = &mut *self.sorted.borrow_mut() {
-            sorted.insert(key.into(), Rc::downgrade(&slot));
-        }
-        slot
-    }
-
-    /// Gives a slot to every key that has changed after `epoch`. Returns how many that took.
-    fn unpack_after(self: &Rc<Table>, epoch: Epoch) -> usize {
-        let keys = std::iter::from_fn(|| self.packed.borrow_mut().next_to_unpack(epoch));
-        keys.fold(0, |count, key| {
-            self.slot(&key);
-            count + 1
-        })
-    }
-
-    /// Whether ranges have lately been read in it.
-    pub fn is_sorted(&self) -> bool {
-        self.sorted.borrow().is_some()
+        let (changed, pending, whole, slots, sorted, order_was_used) = Default::default();
+        Table { prefix, changed, pending, whole, slots, sorted, order_was_used }
     }
 
     pub fn has_any(&self, test: impl Fn(&Slot) -> bool) -> bool {

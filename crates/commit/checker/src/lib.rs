@@ -14,7 +14,6 @@ mod keys;
 mod lock_table;
 mod lock_transfer;
 mod moves;
-mod packed;
 mod recent;
 mod sequences;
 mod traces;
@@ -585,7 +584,6 @@ impl Node for Checker {
         let next_huge = self.attend_to_huge(context);
         let next_lapse = self.lock_table.tick(&self.history, &self.intents, context);
         self.take_due_checks(context);
-        self.history.pack_some();
         self.waits.left_waiting = [self.lock_table.waiting(), self.undecided.len()];
         self.detours.reroute(context);
         // A revision has dropped an intent, for which others may be waiting.
