@@ -153,7 +153,7 @@ impl Transaction {
                 Step::Finish(result) => return result.map(Some),
                 Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
                 Step::Pause(duration) => unless_stopped(stop, self.database.sleep(duration).map(Ok)).await?,
-                Step::Rebase(key) => unless_stopped(stop, self.rebase_on(key, wait)).await?,
+                Step::Rebase(key) => rarely(|| unless_stopped(stop, self.rebase_on(key, wait))).await?,
                 Step::ConfirmLocks => rarely(|| self.confirm_locks()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {
@@ -165,8 +165,10 @@ impl Transaction {
                     continue;
                 }
                 Step::Queue(key) => {
-                    unless_stopped(stop, self.queue_for(key, machine.validation.covers_reads(), wait))
-                        .await?;
+                    rarely(|| {
+                        unless_stopped(stop, self.queue_for(key, machine.validation.covers_reads(), wait))
+                    })
+                    .await?;
                     // A lock may be any time in coming.
                     (give_up, hurry_until) = (None, None);
                 }
@@ -188,7 +190,7 @@ impl Transaction {
     async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine, may_hurry: bool) -> Result<Fate> {
         if let Some(lane) = lane {
             // The commit is right without it, and will find out for itself if a checker is gone.
-            _ = self.queue_for_key(lane, QueueMode::Exclusive, Wait::Forever).await;
+            _ = rarely(|| self.queue_for_key(lane, QueueMode::Exclusive, Wait::Forever)).await;
         }
         let fate = self.attempt(machine.validation.covers_reads(), machine.voids, may_hurry).await?;
         if let Fate::Refused(Refusal::Changed(key) | Refusal::Locked(key) | Refusal::Pending(key)) = &fate {

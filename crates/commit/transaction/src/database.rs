@@ -257,6 +257,11 @@ impl Database {
         Transaction::new(self.clone(), isolation)
     }
 
+    /// As [`Self::begin`], for one that is shared. It is made in place.
+    pub fn begin_shared(&self, isolation: Isolation) -> Rc<Transaction> {
+        Rc::new_cyclic(|_| Transaction::new(self.clone(), isolation))
+    }
+
     /// Says that the connection with this `cadence` begins a transaction.
     pub fn note_begin(&self, cadence: &Cadence) {
         let parts = &mut *self.parts();

@@ -178,7 +178,7 @@ impl Transaction {
                 rarely(|| self.await_head_of_queue(&awaited, mode, wait)).await?;
                 continue;
             }
-            self.request_lock(&awaited, mode, wait).await?;
+            rarely(|| self.request_lock(&awaited, mode, wait)).await?;
             // To keep the row puts it out of order with others who lock these rows at once. But if it has lost the
             // same row before, a queue of rivals may be waiting to take it in turn, each to end in a deadlock.
             let is_in_vain = self.state().queue_entries.has_met_deadlock;
@@ -213,7 +213,7 @@ impl Transaction {
                     Waited::Divided => {}
                     Waited::GaveWay(awaited) => return Ok(Some(awaited)),
                     Waited::Changed(news) => {
-                        self.prepare_rerun(keys, mode, news).await?;
+                        rarely(|| self.prepare_rerun(keys, mode, news)).await?;
                         return Err(Error::Rerun);
                     }
                 }

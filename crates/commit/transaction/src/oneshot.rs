@@ -63,10 +63,15 @@ impl<T> Receiver<T> {
 
     /// Whether a value has arrived that passes `test`.
     pub fn holds(&self, test: impl FnOnce(&T) -> bool) -> bool {
+        self.peek(test) == Some(true)
+    }
+
+    /// What `look` makes of the value, if that has arrived.
+    pub fn peek<R>(&self, look: impl FnOnce(&T) -> R) -> Option<R> {
         let value = self.0.value.take();
-        let passes = value.as_ref().is_some_and(test);
+        let seen = value.as_ref().map(look);
         self.0.value.set(value);
-        passes
+        seen
     }
 }
 

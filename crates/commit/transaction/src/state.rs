@@ -57,7 +57,7 @@ use cache::{Budget, Found};
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
 use protocol::message::read::{Answer, Lookup, Page, Scan};
 use protocol::row::{Columns, Filter};
-use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Time, TransactionId, limits, rarely};
+use protocol::{AttemptId, Changes, Epoch, Key, KeyRange, Seldom, Time, TransactionId, limits, rarely};
 use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
@@ -151,7 +151,7 @@ pub(crate) struct State {
     pub intentions: Intentions,
     pub public_id: Option<u64>,
     pub statements: Statements,
-    pub notifications: crate::stream::notifications::Sent,
+    pub notifications: Seldom<crate::stream::notifications::Sent>,
     statement_reads: usize,
     statement_writes: usize,
     /// What the write set took when the last statement ended.
@@ -250,6 +250,7 @@ impl State {
 }
 
 impl Transaction {
+    #[inline]
     pub(crate) fn new(database: Database, isolation: Isolation) -> Transaction {
         Transaction { database, state: RefCell::new(State { isolation, ..State::default() }) }
     }

@@ -9,6 +9,7 @@
 //! them sooner (see `nesting`).
 
 use std::cell::{Cell, LazyCell, RefCell};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
@@ -19,7 +20,7 @@ use futures_util::future::LocalBoxFuture;
 use governor::pinned;
 use planner::expression::{Answers, Expr, Slot};
 use planner::plan::{JoinMethod, Node, Plan, Program, Scan};
-use protocol::{HashMap, HashSet, Key};
+use protocol::{HashMap, HashSet, Key, Seldom};
 use transaction::{Past, Transaction};
 use types::Value;
 
@@ -52,7 +53,7 @@ pub struct Execution<'a> {
     /// Computed once, since tools read them again for each row of another.
     pub(crate) system_rows: OnDemand<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
     /// For `pg_blocking_pids`, which is as a rule called for every session.
-    pub(crate) waits: std::cell::OnceCell<context::activity::Waits>,
+    pub(crate) waits: std::cell::OnceCell<Box<context::activity::Waits>>,
     /// By the oid of the function.
     pub(crate) unfinished_sets: OnDemand<HashMap<catalog::Oid, routine::UnfinishedSet>>,
     pub(crate) generations: Cell<i64>,
@@ -63,7 +64,7 @@ pub struct Execution<'a> {
     /// The keys of rows that the statement has changed, where it could meet one again.
     pub(crate) changed: OnDemand<HashSet<Key>>,
     /// How many rows some operators have locked at a time, since their consumers may stop early.
-    pub(crate) lock_steps: RefCell<HashMap<*const Plan, usize>>,
+    pub(crate) lock_steps: RefCell<Seldom<BTreeMap<*const Plan, usize>>>,
     /// A routine's loop fetches its rows.
     pub(crate) is_looped_over: bool,
     /// Present if it is a loop's query that looks again by itself after a wait.

@@ -58,12 +58,12 @@ const STATEMENTS: &[(&str, usize)] = &[
     ("BEGIN", 3),
     (
         "UPDATE seats SET buyer = 7 WHERE event = 1 AND place BETWEEN 2 * $1 AND 2 * $1 + 1 RETURNING place",
-        65,
+        45,
     ),
-    ("SELECT total FROM orders WHERE id = $1", 10),
-    ("SELECT total FROM orders WHERE id = $1 + 100 FOR UPDATE", 25),
-    ("UPDATE wallets SET balance = balance - 1 WHERE id = $1", 21),
-    ("INSERT INTO orders VALUES ($1 + 1000, -1, 1)", 35),
+    ("SELECT total FROM orders WHERE id = $1", 7),
+    ("SELECT total FROM orders WHERE id = $1 + 100 FOR UPDATE", 17),
+    ("UPDATE wallets SET balance = balance - 1 WHERE id = $1", 12),
+    ("INSERT INTO orders VALUES ($1 + 1000, -1, 1)", 29),
     ("COMMIT", 16),
 ];
 

@@ -85,19 +85,18 @@ impl<'a> Divider<'a> {
         let mut divided: SmallVec<[u8; 32]> =
             starts.filter(|start| start.len() > 1).map(Key::bucket).collect();
         divided.dedup();
-        let used = self.keys.len();
-        for table in tables {
-            let rank = |(key, access): &(Key, Access)| {
-                u32::from_be_bytes([
-                    (!access.changes()).into(),
-                    divided.contains(&key.bucket()).into(),
-                    (key.table() != Some(table)).into(),
-                    key.bucket(),
-                ])
-            };
-            if let Some(best) = self.keys[..used].iter().map(rank).min() {
-                self.keys.push((guard_key(best as u8, table), Access::reading(Columns::NONE)));
+        // The lowest rank for each table. A rank's last byte is the bucket.
+        let mut lowest = SmallVec::<[_; 8]>::from_iter(tables.map(|table| (table, u32::MAX)));
+        let lowest = &mut lowest[..];
+        for (key, access) in &self.keys {
+            let (own, is_divided) = (key.table(), divided.contains(&key.bucket()));
+            let rank = u32::from_be_bytes([(!access.changes()).into(), is_divided.into(), 0, key.bucket()]);
+            for (table, lowest) in lowest.iter_mut() {
+                *lowest = (rank | u32::from(own != Some(*table)) << 8).min(*lowest);
             }
+        }
+        for &(table, rank) in lowest.iter().filter(|(_, rank)| *rank != u32::MAX) {
+            self.keys.push((guard_key(rank as u8, table), Access::reading(Columns::NONE)));
         }
     }
 

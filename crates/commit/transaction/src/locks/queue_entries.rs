@@ -8,7 +8,7 @@ use crate::locks::request::PendingRequest;
 use crate::state::State;
 use crate::state::buffer::Write;
 use protocol::message::check::{LockLeaseId, LockRequest, News, Precedence, QueueMode};
-use protocol::{Epoch, Key, NodeId, TableId};
+use protocol::{Epoch, Key, NodeId, Seldom, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,7 +44,7 @@ pub struct QueueEntries {
     /// How many of those stay if the statement is undone.
     pub reliances_before_statement: usize,
     /// See [`Transaction::borrow_lock`].
-    borrowed: BTreeSet<Key>,
+    borrowed: Seldom<BTreeSet<Key>>,
     /// The keys that are held as [`QueueMode::Table`], each with an epoch after which nobody else has had its rows.
     pub tables: BTreeMap<Key, Epoch>,
     /// The users' tables in which it has ever had a lock.
@@ -52,7 +52,7 @@ pub struct QueueEntries {
     /// Whoever has had a lock that conflicts with one of its own has one of these among those.
     pub tables_of_rivals: SmallVec<[TableId; 4]>,
     /// The same for its [locks on new keys](Transaction::lock_new_keys).
-    pub tables_of_new_keys: Vec<TableId>,
+    pub tables_of_new_keys: Seldom<Vec<TableId>>,
     /// The epoch of its commit, once that is known.
     pub committed: Option<Epoch>,
     has_lease: bool,

@@ -123,7 +123,7 @@ impl Transaction {
         }
         let (since, mut tables) = (self.id().began, self.state().queue_entries.tables_of_rivals.to_vec());
         let tables_only_shared = tables.iter().copied().map(table_kept).collect();
-        tables.extend(&self.state().queue_entries.tables_of_new_keys);
+        tables.extend(self.state().queue_entries.tables_of_new_keys.iter());
         tables.sort_unstable();
         tables.dedup();
         Ok(Regained {

@@ -9,7 +9,7 @@ use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
-use protocol::message::check::{News, Question, QueueMode, ReadWriteSet, Reply};
+use protocol::message::check::{LockLeaseId, News, Question, QueueMode, ReadWriteSet, Reply};
 use protocol::{Epoch, Generation, Key, Node, NodeId, TransactionId, limits, timing};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -50,6 +50,11 @@ impl PendingRequest {
             Reply::Changed(news) => Some(news),
             _ => None,
         }
+    }
+
+    /// Present if the latest asking has been answered with a grant.
+    pub fn grant(&self) -> Option<LockLeaseId> {
+        self.replies.last()?.peek(|reply| if let Reply::Granted(id) = reply { Some(*id) } else { None })?
     }
 
     /// Prefers the reply to the latest asking.

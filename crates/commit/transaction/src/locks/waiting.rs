@@ -17,7 +17,7 @@ use futures_util::future::select;
 use protocol::message::check::{
     LockLeaseId, LockRequest, News, Precedence, Question, QueueMode, Reply, WaitLimit,
 };
-use protocol::{Key, Node, TableId, TransactionId, limits};
+use protocol::{Key, Node, TableId, TransactionId, limits, rarely};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -185,10 +185,12 @@ impl Transaction {
         let ahead = self.state().queue_entries.ahead.take().filter(|ahead| ahead.covers(keys, mode));
         let mut ahead = match ahead {
             Some(ahead) if wait == Wait::No || !ahead.is_only_for(keys) => ahead.pending,
+            Some(ahead) if let Some(lease_id) = ahead.pending.grant() => {
+                return Ok(Waited::Granted(lease_id));
+            }
             _ => {
-                return self
-                    .keep_waiting(keys, statement, mode, wait, ahead.map(|it| it.pending).unwrap_or_default())
-                    .await;
+                let pending = ahead.map(|it| it.pending).unwrap_or_default();
+                return rarely(|| self.keep_waiting(keys, statement, mode, wait, pending)).await;
             }
         };
         // Its reply may be held back, and trouble with a row that is not wanted is none of our business.
@@ -201,7 +203,7 @@ impl Transaction {
                 _ => pending().await,
             }
         };
-        let afresh = Box::pin(self.keep_waiting(keys, statement, mode, wait, PendingRequest::default()));
+        let afresh = rarely(|| self.keep_waiting(keys, statement, mode, wait, PendingRequest::default()));
         select(pin!(lock_grant), afresh).await.factor_first().0
     }
 

@@ -7,8 +7,7 @@ use super::precision::Selection;
 use bytes::Bytes;
 use protocol::message::check::{Access, Counter};
 use protocol::row::{self, Columns};
-use protocol::{Epoch, HashSet, Key, KeyRange, TableId};
-use smallvec::SmallVec;
+use protocol::{Epoch, HashSet, Key, KeyRange, Seldom, TableId};
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -128,7 +127,7 @@ pub struct Writes {
     /// Those that have been dropped are removed when the next is added.
     pasts: Vec<Weak<RefCell<Replaced>>>,
     pub change_list: Recording,
-    pub(crate) moves: Moves,
+    pub(crate) moves: Seldom<Moves>,
 }
 
 impl Writes {
@@ -170,8 +169,8 @@ impl Writes {
         let is_shared = matches!(write, Write::SharedTouch);
         let previous = self.replace(key.clone(), Some(write));
         let details = (is_shared || previous.is_some()).then(|| Box::new(Details { is_shared, previous }));
-        if self.undo.is_empty() {
-            self.undo.reserve(FEW_ENTRIES);
+        if self.undo.capacity() == 0 {
+            self.undo = Vec::with_capacity(FEW_ENTRIES);
         } else if self.undo.len() == self.undo.capacity() && self.undo.len() >= MANY_ENTRIES {
             self.undo.reserve_exact(self.undo.len() / 16);
         }
@@ -204,7 +203,7 @@ impl Writes {
 
     pub fn add(&mut self, key: Key, additions: &[Addition], snapshot: Epoch, row_bytes: usize) {
         let (mut counters, stamps, locked) = match self.rows.get(&key) {
-            None => (Vec::new(), None, false),
+            None => (Vec::with_capacity(additions.len()), None, false),
             Some(Write::Touch | Write::SharedTouch) => (Vec::new(), None, true),
             Some(Write::Add { counters, stamps, locked, .. }) => (counters.clone(), stamps.clone(), *locked),
             Some(Write::Delete) => panic!("a delta to {key:?}, which the transaction has deleted"),
@@ -295,7 +294,9 @@ impl Writes {
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         self.change_list.undo_to(mark);
-        self.moves.undo_to(mark);
+        if !self.moves.is_empty() {
+            self.moves.undo_to(mark);
+        }
         for past in self.pasts.iter().filter_map(Weak::upgrade) {
             let Replaced { until, until_by_table, .. } = &mut *past.borrow_mut();
             until_by_table.values_mut().chain([until]).for_each(|until| *until = mark.min(*until));
@@ -401,7 +402,7 @@ impl Read {
 
 #[derive(Default)]
 pub struct ReadSet {
-    reads: SmallVec<[Read; 1]>,
+    reads: Vec<Read>,
     /// Some reads were not kept, so the transaction can never be validated.
     incomplete: bool,
 }
@@ -412,8 +413,8 @@ impl ReadSet {
 
     pub fn push(&mut self, read: Read) {
         if read.required || self.reads.len() < Self::LIMIT {
-            if self.reads.len() == self.reads.inline_size() {
-                self.reads.reserve(FEW_ENTRIES - 1);
+            if self.reads.capacity() == 0 {
+                self.reads = Vec::with_capacity(FEW_ENTRIES);
             } else if self.reads.len() == self.reads.capacity() && self.reads.len() >= MANY_ENTRIES {
                 self.reads.reserve_exact(self.reads.len() / 16);
             }

@@ -102,7 +102,7 @@ impl Transaction {
 
     /// Keeps `found` for the next run of the statement, and returns what its last run has left.
     pub fn swap_found_rows(&self, found: Option<FoundRows>) -> Option<FoundRows> {
-        std::mem::replace(&mut self.state().statements.found, found)
+        std::mem::replace(&mut self.state().statements.found, found.map(Box::new)).map(|found| *found)
     }
 
     /// Whether the statement is to change a row that it meets on looking again.

@@ -55,7 +55,16 @@ pub(crate) struct Moves {
     told_before: Vec<(usize, usize)>,
 }
 
+impl protocol::Vacant for Moves {
+    const VACANT: &'static Moves =
+        &Moves { origins: BTreeMap::new(), undo: Vec::new(), told_bytes: 0, told_before: Vec::new() };
+}
+
 impl Moves {
+    pub fn is_empty(&self) -> bool {
+        self.undo.is_empty() && self.told_before.is_empty()
+    }
+
     fn set(&mut self, mark: usize, key: &Key, origin: Option<Key>) {
         let previous = self.origins.insert(key.clone(), origin);
         self.undo.push((mark, key.clone(), previous));
@@ -112,8 +121,11 @@ impl Transaction {
 
     /// Must come after all the writes of those rows.
     pub fn note_departures(&self, Departures { rows, bytes, marker }: Departures) {
+        if rows.is_empty() && bytes == 0 && marker.is_none() {
+            return;
+        }
         let writes = &mut self.state().writes;
-        let (mark, moves) = (writes.mark(), &mut writes.moves);
+        let (mark, moves) = (writes.mark(), &mut *writes.moves);
         rows.iter().for_each(|row| moves.set(mark, &row.from, None));
         for Departure { to, origin, .. } in rows {
             to.inspect(|to| moves.set(mark, to, origin));

@@ -19,7 +19,7 @@ use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::try_join;
 use protocol::message::check::{Access, QueueMode, ReadWriteSet};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, NodeId, Topology, limits};
+use protocol::{Epoch, Key, NodeId, Seldom, Topology, limits};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -52,14 +52,14 @@ pub(crate) struct Statements {
     pub(super) has_passed_unjudged_schema: bool,
     /// The snapshot up to which checkers were last asked to confirm all. It only says when to ask again.
     last_confirmed: Option<Epoch>,
-    pub(super) found: Option<FoundRows>,
+    pub(super) found: Option<Box<FoundRows>>,
     pub(super) first_run: Option<FirstRun>,
     /// What the running statement has read of storage's change log.
-    pub(super) log_excerpts: Vec<LogExcerpt>,
+    pub(super) log_excerpts: Seldom<Vec<LogExcerpt>>,
     /// A row that the running statement had found has been given another key.
     pub(crate) has_met_move: bool,
     /// See [`Transaction::note_awaited`].
-    awaited: BTreeSet<Key>,
+    awaited: Seldom<BTreeSet<Key>>,
     /// See [`Transaction::pass_others_with_deltas`].
     pub(super) deltas_found_at: Option<Epoch>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
@@ -108,10 +108,7 @@ impl Statements {
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
         (self.has_met_move, self.fresh_starts) = (false, 0);
-        if !self.awaited.is_empty() || !self.log_excerpts.is_empty() {
-            self.awaited.clear();
-            self.log_excerpts.clear();
-        }
+        (self.awaited, self.log_excerpts) = Default::default();
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.

@@ -223,7 +223,7 @@ impl<'a> Writer<'a> {
         let rows = self.find(scan, &mut keys).await?;
         if !rows.is_empty() {
             let keys = [keys];
-            boxed(|| lock_first(self.frame.context, self.transaction, lock, &keys, 1)).await?;
+            pinned(|| lock_first(self.frame.context, self.transaction, lock, &keys, 1)).await?;
         }
         for stored in rows.iter().flatten() {
             if has_several {
@@ -243,7 +243,7 @@ impl<'a> Writer<'a> {
         } else if has_several && rows.iter().flatten().any(|row| row.len() > LONGEST_ROW_BYTES) {
             return Err(self.sit_out());
         } else if !has_deltas {
-            boxed(|| self.lock_to_write(&keys)).await?;
+            pinned(|| self.lock_to_write(&keys)).await?;
         }
         let is_in_place = is_in_place && matches!(self.plan.foreign_keys, ForeignKeys::Nothing);
         let (mut in_place, mut changes) = (Vec::with_capacity(keys.len()), Vec::new());

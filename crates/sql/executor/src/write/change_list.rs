@@ -46,12 +46,12 @@ pub fn is_published(catalog: &Catalog, table: Oid) -> bool {
 /// A table that nobody watches may be published, or get a slot, before the commit. A slot may also come to ask for a
 /// publication that is made afterwards.
 fn decide(context: &Context, table: &Table) -> Following {
-    let catalog = context.catalog();
+    let (catalog, has_slot) = (context.catalog(), context.has_slot(|_, _| true));
     if catalog.is_temporary(table.schema) {
         Following::Never
-    } else if is_published(&catalog, table.oid) || context.has_slot(|_, it| it.wants_all_tables) {
+    } else if is_published(&catalog, table.oid) || has_slot && context.has_slot(|_, it| it.wants_all_tables) {
         Following::Always
-    } else if context.has_slot(|_, _| true) {
+    } else if has_slot {
         Following::WhileItFits
     } else {
         Following::IfCheap

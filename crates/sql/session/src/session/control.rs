@@ -43,7 +43,7 @@ impl Session {
             self.governor.start_clock(context.transaction_time.get());
             context.locks.have_changed.set(false);
             self.open = Some(Open {
-                transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),
+                transaction: context.services.database.begin_shared(Isolation::Snapshot),
                 is_fresh: true,
                 has_paused: false,
                 has_started_afresh: false,

@@ -168,7 +168,12 @@ impl Session {
             self.add_portal("", prepared.clone(), formats.clone(), progress, false);
         }
         self.conclude_at_pace(done.map(drop)).await?;
-        self.sync(client).await
+        if self.status == Status::Idle && self.open.is_some() {
+            return protocol::rarely(|| self.sync(client)).await;
+        }
+        // The Sync has nothing left to commit.
+        self.await_client();
+        Ok(())
     }
 
     /// `None` for anything that is amiss, too. The general way finds the right error.

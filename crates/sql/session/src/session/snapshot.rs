@@ -40,7 +40,7 @@ impl Session {
             && open.transaction.has_snapshot()
             && !open.transaction.has_locks()
         {
-            open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
+            open.transaction = self.context.services.database.begin_shared(Isolation::Snapshot);
             // Their marks were the old transaction's, which may have locked tables and given them back.
             open.savepoints.iter_mut().for_each(|savepoint| savepoint.1 = open.transaction.savepoint());
         }
@@ -85,7 +85,7 @@ impl Session {
             | Failure::LiteralsOutdated => false,
         };
         if may_be_stale {
-            open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
+            open.transaction = self.context.services.database.begin_shared(Isolation::Snapshot);
             open.has_started_afresh = true;
             self.context.has_snapshot.set(false);
         }

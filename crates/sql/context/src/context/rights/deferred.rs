@@ -10,6 +10,7 @@
 use std::rc::{Rc, Weak};
 
 use catalog::{Catalog, Privileges};
+use protocol::rarely;
 use transaction::{Isolation, Transaction};
 
 use crate::context::Context;
@@ -83,7 +84,7 @@ impl Context {
     pub async fn confirm_rights(&self) -> Outcome<()> {
         let transaction = self.rights.deferred.borrow().as_ref().and_then(|it| it.transaction.upgrade());
         let Some(transaction) = transaction else { return Ok(()) };
-        Box::pin(self.confirm_lease(&transaction)).await?;
+        rarely(|| self.confirm_lease(&transaction)).await?;
         self.rights.deferred.take();
         self.rights.may_be_behind.set(false);
         Ok(())
@@ -104,7 +105,7 @@ impl Context {
             return Ok(());
         }
         // Some change of schema was heard of too late. Most take no right away.
-        self.review_rights(transaction).await?;
+        rarely(|| self.review_rights(transaction)).await?;
         let is_comparable = Some(transaction.schema_version().await?) <= version;
         let Some(assumed) = at_snapshot.filter(|_| is_comparable) else {
             return Err(transaction::Error::SchemaChanged.into());
