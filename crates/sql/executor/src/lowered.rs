@@ -125,7 +125,7 @@ impl<'a, R: Rows> Query<'a, R> {
         parameters: &'a [Value],
         output: Output<'a>,
     ) -> Option<Self> {
-        let lowered = program.lowered.as_ref().filter(|it| context.settings().lowers && it.turns.take())?;
+        let lowered = program.lowered.as_ref().filter(|_| context.settings().lowers)?.for_this_run()?;
         let mut values = Vec::new();
         values.resize_with(program.slot_names.len() + program.outputs.len(), Value::default);
         let frame = Frame { values, parameters, context };

@@ -88,6 +88,18 @@ fn queries_give_the_same_rows_in_the_same_order_either_way() {
 }
 
 #[test]
+fn a_query_with_rival_paths_gives_the_same_rows_either_way() {
+    let statements = [
+        "SELECT id, note FROM orders WHERE buyer = $1 AND total = $2::int % 5 ORDER BY id",
+        "SELECT id FROM orders WHERE buyer = $1 AND total = $2::int % 5 ORDER BY note DESC LIMIT 1",
+        "SELECT count(*), sum(place) FROM lines WHERE parent = $1 AND item = $2 AND count > 1",
+        "SELECT place, name FROM lines JOIN users ON id = place WHERE parent = $1 AND item = $2 AND count > 1 ORDER BY 1",
+    ];
+    let indexes = "DROP INDEX orders_buyer_total_idx; CREATE INDEX ON orders (buyer); CREATE INDEX ON orders (total, note)";
+    assert_alike(indexes, &statements.repeat(3));
+}
+
+#[test]
 fn writes_and_locking_reads_do_the_same_either_way() {
     let statements = &[
         "SELECT * FROM users WHERE email IN ('u' || $1::int, 'u' || $2::int) ORDER BY email DESC FOR UPDATE",

@@ -33,8 +33,6 @@ const FILTERED_PAGE: usize = 2048;
 const FIRST_BUDGET: usize = 256 * LOOKUP;
 /// If no path finishes within this, all lead to many rows, and the rules' choice stands. It also bounds the memory.
 const LAST_BUDGET: usize = 64 * FIRST_BUDGET;
-/// A favourite that does well enough is still compared with its rivals in one run of this many.
-const REVIEW_EVERY: u32 = 64;
 
 /// One path, as far as it has been tried.
 struct Runner<'a> {
@@ -46,12 +44,6 @@ struct Runner<'a> {
     wanted: Option<usize>,
     passed: Vec<(Key, Bytes)>,
     is_finished: bool,
-}
-
-/// Counts a run, and says whether it is one to compare the paths in. A young plan does so more often.
-pub(super) fn is_due_for_review(rivals: &Rivals) -> bool {
-    let run = rivals.runs.replace(rivals.runs.get().wrapping_add(1));
-    run.is_multiple_of(REVIEW_EVERY) || run.is_power_of_two()
 }
 
 /// What a lookup join reads many keys by at once.
@@ -69,7 +61,7 @@ pub(super) fn favoured_access(scan: &Scan) -> &Access {
 impl Execution<'_> {
     /// A reader of the path that is best for the values in the frame.
     pub(crate) async fn contest(&self, scan: &Scan, rivals: &Rivals) -> Outcome<Reader> {
-        let (favourite, is_review) = (rivals.favourite.get(), is_due_for_review(rivals));
+        let (favourite, is_review) = (rivals.favourite.get(), rivals.count_run());
         let mut places = SmallVec::<[usize; 16]>::from_iter(0..rivals.paths.len());
         places.sort_by_key(|&place| (rivals.paths[place].asks_every_bucket(scan), place != favourite));
         let mut runners = SmallVec::<[(usize, Option<Runner>); 2]>::new();

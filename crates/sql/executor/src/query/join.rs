@@ -3,7 +3,7 @@
 use context::failure::Outcome;
 use planner::plan::{Join, JoinKind, Node, Plan};
 
-use super::contest::{favoured_access, is_due_for_review};
+use super::contest::favoured_access;
 use super::reader::{fetch, fetch_put_off};
 use crate::Execution;
 
@@ -88,9 +88,7 @@ impl Execution<'_> {
                 rows.restore(place);
                 // A key that leads to many rows puts its index in doubt, until that has won a contest.
                 let has_many = reader.waiting().len() > 4;
-                if let Some(paths) =
-                    rivals.filter(|it| reader.lookups() > 0 || has_many && is_due_for_review(it))
-                {
+                if let Some(paths) = rivals.filter(|it| reader.lookups() > 0 || has_many && it.count_run()) {
                     reader = Box::pin(self.contest(scan, paths)).await?;
                     let winner = &paths.paths[paths.favourite.get()];
                     rivals

@@ -9,8 +9,8 @@ use protocol::Reading;
 
 use super::expression::{Expr, Slot};
 use super::{
-    Access, AggregateCall, Join, JoinKind, JoinMethod, KeyBounds, KeyValues, Limit, Node, Plan, Program,
-    Pushed, Scan, SortKey,
+    Access, AggregateCall, Join, JoinKind, JoinMethod, KeyBounds, KeyValues, Limit, Node, Path, Plan,
+    Program, Pushed, Rivals, Scan, SortKey,
 };
 
 /// A plan with more stages is not short.
@@ -24,6 +24,8 @@ const RUNS_TO_SIT_OUT: u32 = 32;
 pub struct Lowered {
     pub stages: Vec<Stage>,
     pub turns: Turns,
+    /// Present if its first scan has rival paths, with the plan for each that is short. It then has no stages of its own.
+    rivals: Option<Box<(Rivals, Vec<Option<Lowered>>)>>,
 }
 
 /// Decides which runs of a plan are tried the lowered way.
@@ -90,7 +92,38 @@ impl Lowered {
         if *writes || !ctes.is_empty() || !are_calm(outputs) {
             return None;
         }
-        Some(Lowered { stages: stages_of(plan, 0)?, turns: Turns::default() })
+        let through = |access| {
+            Some(Lowered { stages: stages_of(plan, access, 0)?, turns: Turns::default(), rivals: None })
+        };
+        let first = std::iter::successors(Some(plan), |plan| plan.inputs.first()).last()?;
+        let Node::Scan(scan) = &first.node else { return None };
+        let Some(rivals) = &scan.rivals else { return through(None) };
+        let by_path =
+            Vec::from_iter(rivals.paths.iter().map(|Path { parts, unless, is_doubtful }| match &parts[..] {
+                [access]
+                    if unless.is_empty() && !is_doubtful && (access.ordered || rivals.order.is_empty()) =>
+                {
+                    through(Some(access))
+                }
+                _ => None,
+            }));
+        by_path.iter().any(Option::is_some).then(|| Lowered {
+            stages: Vec::new(),
+            turns: Turns::default(),
+            rivals: Some(Box::new((Rivals::clone(rivals), by_path))),
+        })
+    }
+
+    /// The stages for this run, unless it is to go the general way, as one does that compares paths. Ask once for each.
+    #[inline]
+    pub fn for_this_run(&self) -> Option<&Lowered> {
+        let Some((rivals, by_path)) = self.rivals.as_deref() else {
+            return self.turns.take().then_some(self);
+        };
+        let favourite = by_path[rivals.favourite.get()].as_ref();
+        favourite
+            .filter(|it| !rivals.is_due_for_review() && it.turns.take())
+            .inspect(|_| _ = rivals.count_run())
     }
 }
 
@@ -111,10 +144,11 @@ fn are_calm<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
     exprs.into_iter().all(|expr| !expr.waits() && !expr.is_volatile())
 }
 
-fn stages_of(plan: &Plan, depth: usize) -> Option<Vec<Stage>> {
+/// With `first_access`, the first scan goes by that one of its paths.
+fn stages_of(plan: &Plan, first_access: Option<&Access>, depth: usize) -> Option<Vec<Stage>> {
     let mut stages = match plan.inputs.first() {
         Some(_) if depth > 4 * MOST_STAGES => return None,
-        Some(input) => stages_of(input, depth + 1)?,
+        Some(input) => stages_of(input, first_access, depth + 1)?,
         None => Vec::new(),
     };
     let begin = |stages: &mut Vec<Stage>, source| {
@@ -135,6 +169,10 @@ fn stages_of(plan: &Plan, depth: usize) -> Option<Vec<Stage>> {
         _ => {}
     }
     match &plan.node {
+        Node::Scan(scan) if let Some(access) = first_access => {
+            let scan = Scan { access: access.clone(), rivals: None, ..Scan::clone(scan) };
+            begin(&mut stages, Source::Read(Read::of(&scan)?))
+        }
         Node::Scan(scan) => begin(&mut stages, Source::Read(Read::of(scan)?)),
         Node::Filter(conjuncts) if are_calm(conjuncts) => {
             stages.last_mut()?.steps.push(Step::Filter(conjuncts.clone()))

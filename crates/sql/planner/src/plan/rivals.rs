@@ -4,9 +4,13 @@
 //! one that might, and remembers only which was best last time.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use super::expression::Expr;
 use super::{Access, KeyBounds, Scan, SortKey};
+
+/// A favourite that does well enough is still compared with its rivals in one run of this many.
+const REVIEW_EVERY: u32 = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct Rivals {
@@ -14,11 +18,11 @@ pub struct Rivals {
     pub paths: Vec<Path>,
     /// That in which the scan gives its rows. Those of a path that has another are sorted.
     pub order: Vec<SortKey>,
-    /// The place of the path that won last.
-    pub favourite: Cell<usize>,
+    /// The place of the path that won last. A lowered plan shares this, and `runs`.
+    pub favourite: Rc<Cell<usize>>,
     /// What that cost when it was last compared with the others.
     pub winning_cost: Cell<usize>,
-    pub runs: Cell<u32>,
+    pub runs: Rc<Cell<u32>>,
 }
 
 /// Leads to every row that passes the scan's filter.
@@ -33,6 +37,18 @@ pub struct Path {
 }
 
 impl Rivals {
+    /// Whether the next run is one to compare the paths in. A young plan does so more often.
+    pub fn is_due_for_review(&self) -> bool {
+        self.runs.get().is_multiple_of(REVIEW_EVERY) || self.runs.get().is_power_of_two()
+    }
+
+    /// Returns whether it [was due for review](Self::is_due_for_review).
+    pub fn count_run(&self) -> bool {
+        let was_due = self.is_due_for_review();
+        self.runs.update(|runs| runs.wrapping_add(1));
+        was_due
+    }
+
     pub(crate) fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
         self.paths.iter_mut().flat_map(|Path { parts, unless, .. }| {
             parts.iter_mut().flat_map(|part| &mut part.ranges).flat_map(KeyBounds::expressions).chain(unless)
