@@ -42,7 +42,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The beat](the-beat.md): batches, cuts and snapshots that wait for company, a sequencer of sixty gateways, and nodes that doze
 - [Cold caches](cold-caches.md): why a statement costs what it does, and the three of twelve remedies that stayed
 - [The conveyor](the-conveyor.md): a thread's connections in batches, and why the size of a batch matters more than anything in it
-- [Short statements](short-statements.md): lowered queries, reads without a transaction, and why writes kept their operators
+- [Short statements](short-statements.md): lowered queries, and reads without a transaction
+- [Short writes](short-writes.md): lowered writes, locks and routines, cheaper predictions, and why a third was out of reach
 - [The price of the shorter path](the-price-of-the-shorter-path.md): 204 commits a second for each core on calm hosts, and why starved ones give less than before
 - [Too many packets](too-many-packets.md): why the shorter path gained nothing on real machines, until it sent less
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal

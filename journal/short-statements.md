@@ -53,7 +53,7 @@ Time was measured with two clusters of the last build side by side on three busy
 ## What is left
 
 The kernel has two fifths of the gateway's samples. Of a checkout's instructions, about 75,000 are the node's turns, 45,000 predictions and early checks, and 30,000 the commit. A third of a read's are the node's.
-A scan with [rival paths](../crates/sql/planner/src/optimize/rivals.rs) is not lowered, and a pipeline of several statements still uses portals.
+[Short writes](short-writes.md) goes on from here.
 
 ## Failed runs
 
