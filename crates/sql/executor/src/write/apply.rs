@@ -230,10 +230,9 @@ pub(crate) fn write_in_place(
     table: &Table,
     changes: Vec<(Key, InPlace)>,
 ) -> Outcome<()> {
-    let id = TableId(table.oid);
-    transaction.guard_schema(id);
+    guard_definition(transaction, table);
     if change_list::follows(context, transaction, table) {
-        changes.iter().for_each(|(key, _)| change_list::note_update(transaction, id, key));
+        changes.iter().for_each(|(key, _)| change_list::note_update(transaction, TableId(table.oid), key));
     }
     for (key, change) in changes {
         match change {
@@ -242,6 +241,11 @@ pub(crate) fn write_in_place(
         }
     }
     Ok(())
+}
+
+/// The rows that are written would lack their entries in an index that is made before they commit.
+fn guard_definition(transaction: &Transaction, table: &Table) {
+    transaction.guard_schema(TableId(table.oid));
 }
 
 /// A key that no row may have yet.
@@ -265,7 +269,7 @@ pub async fn write(
     if wait.is_some() && table_locks::is_due(context, layout.table.oid) {
         rarely(|| table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }
-    transaction.guard_schema(TableId(layout.table.oid));
+    guard_definition(transaction, &layout.table);
     change_list::note_changes(context, transaction, changes)?;
     let mut scratch = context.services.scratch.take();
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
