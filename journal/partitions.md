@@ -22,3 +22,8 @@ A materialized view is a table that remembers its query. A refresh is a rewrite,
 
 The first tests found two faults. `MERGE` did not route the rows that it inserted, and panicked. And a change of a column's type kept only the last partition's rewrite, which the
 invariant of `ddl/storage.rs` turned into an error and not into lost rows.
+
+`COPY` did not route its rows either, and panicked. That was on main for half an hour, until the import's tests met it.
+
+A review found a corrupt index. A row that moves passes the `BEFORE INSERT` trigger of its new partition, which may update the row where it still is. The move then deleted the entries of the
+row as it had been read. A policy's function could do the same to any update. Both came after the test that a row is unchanged, which is now made again after them.

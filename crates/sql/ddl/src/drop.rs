@@ -368,6 +368,13 @@ impl Editor<'_> {
         depends: impl Fn(&Column) -> bool,
         cascade: bool,
     ) -> Result<()> {
+        let has_such_key = |table: &&Rc<Table>| {
+            table.visible().any(|(place, it)| {
+                depends(it) && super::partition::require_outside_key(table, place).is_err()
+            })
+        };
+        let partitioned = self.catalog.tables().filter(has_such_key).map(|table| table.oid).collect();
+        self.drop_dependants(what, partitioned, cascade, &[])?;
         for oid in self.catalog.tables().map(|table| table.oid).collect::<Vec<_>>() {
             // One column may take another with it.
             while let Some(Object::Table(table)) = self.catalog.get(oid)

@@ -241,7 +241,9 @@ impl Renumbering<'_> {
                 .iter_mut()
                 .flat_map(|key| [&mut key.oid, &mut key.parent, &mut key.parent_index]),
         );
-        self.oids(table.triggers.iter_mut().flat_map(|trigger| [&mut trigger.oid, &mut trigger.function]));
+        let of_triggers =
+            table.triggers.iter_mut().flat_map(|trigger| [&mut trigger.oid, &mut trigger.function]);
+        self.oids(of_triggers.filter(|oid| **oid != catalog::Trigger::UPDATES_VECTOR));
         self.oids(&mut table.ancestors);
         self.oids(table.partitioning.iter_mut().flat_map(|it| &mut it.partitions).map(|it| &mut it.0));
         for (mut own, mut theirs) in std::mem::take(&mut table.inherited) {

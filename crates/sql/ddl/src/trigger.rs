@@ -28,13 +28,7 @@ impl Editor<'_> {
             (create.events & Event::Truncate as i32 != 0 && create.row, "a trigger on TRUNCATE for each row"),
         ])?;
         let mut table = self.own_table(required(&create.relation)?)?;
-        let function = ast::ObjectWithArgs { objname: create.funcname.clone(), ..Default::default() };
-        let function = self.find_routine(ast::ObjectType::ObjectFunction, &function)?;
-        self.require(Privileges::EXECUTE, function.oid)?;
-        if function.result != Type::TRIGGER {
-            let message = format!("function {} must return type trigger", function.name);
-            return Err(Error::new(code::INVALID_OBJECT_DEFINITION, message));
-        }
+        let function = self.trigger_function(create)?;
         let columns = strings(&create.columns)?.into_iter().map(|name| table.place_of(name));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         check_distinct(&table, &columns)?;
@@ -52,7 +46,7 @@ impl Editor<'_> {
             transition_tables: transition_tables(&table, create)?,
             oid: replaced.as_ref().map_or_else(|| self.catalog.allocate_oid(), |old| old.oid),
             name: create.trigname.clone(),
-            function: function.oid,
+            function,
             arguments: strings(&create.args)?.into_iter().map(String::from).collect(),
             timing: if create.timing & BEFORE == 0 { Timing::After } else { Timing::Before },
             for_each_row: create.row,
@@ -81,6 +75,25 @@ impl Editor<'_> {
         fire_truncate_triggers(self.context, self.transaction, &tables, Timing::Before).await?;
         self.publish().await?;
         fire_truncate_triggers(self.context, self.transaction, &tables, Timing::After).await.map(|()| TAG)
+    }
+
+    fn trigger_function(&self, create: &ast::CreateTrigStmt) -> Result<catalog::Oid> {
+        if let ["tsvector_update_trigger"] | ["pg_catalog", "tsvector_update_trigger"] =
+            strings(&create.funcname)?[..]
+        {
+            let has_new_row =
+                create.row && create.timing & BEFORE != 0 && create.events & Event::Delete as i32 == 0;
+            refuse([(!has_new_row || create.args.len() < 3, "this use of tsvector_update_trigger")])?;
+            return Ok(Trigger::UPDATES_VECTOR);
+        }
+        let function = ast::ObjectWithArgs { objname: create.funcname.clone(), ..Default::default() };
+        let function = self.find_routine(ast::ObjectType::ObjectFunction, &function)?;
+        self.require(Privileges::EXECUTE, function.oid)?;
+        if function.result != Type::TRIGGER {
+            let message = format!("function {} must return type trigger", function.name);
+            return Err(Error::new(code::INVALID_OBJECT_DEFINITION, message));
+        }
+        Ok(function.oid)
     }
 
     fn add_trigger(&mut self, mut table: Table, trigger: Trigger) -> Result<()> {

@@ -17,6 +17,7 @@ mod settings;
 mod suspend;
 mod transition;
 pub(crate) mod trigger;
+mod vector_trigger;
 
 use std::rc::Rc;
 
@@ -45,14 +46,8 @@ const MAX_CALL_DEPTH: usize = 1000;
 impl Execution<'_> {
     /// The values that a call gives: one, unless the routine returns a set.
     pub(super) async fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> Outcome<Vec<Value>> {
-        // The arguments of a CALL may call functions, which are no part of what is being resumed.
         let is_statement = callee.routine.is_procedure || callee.routine.oid == 0;
-        if !is_statement && !self.context.suspended.borrow().is_empty() {
-            let frames = self.context.suspended.take();
-            let values = Box::pin(self.call_routine(callee, arguments)).await;
-            self.context.suspended.replace(frames);
-            return values;
-        }
+
         let (Callee { routine, columns, collation }, resumed) =
             (callee, self.context.suspended.borrow_mut().pop_if(|_| is_statement));
         let routine =
@@ -93,7 +88,10 @@ impl Execution<'_> {
     pub(super) async fn call_trigger(&self, firing: Firing<'_>) -> Outcome<Option<Vec<Value>>> {
         let (catalog, trigger, table) =
             (self.context.catalog(), firing.trigger, &firing.operation.layout.table);
-        let routine = catalog.routine(trigger.function).expect("a trigger's function cannot be dropped");
+        if vector_trigger::is_needless(firing) {
+            return Ok(firing.new.map(|row| table.visible().map(|(place, _)| row[place].clone()).collect()));
+        }
+        let routine = &vector_trigger::function_of(trigger, &catalog);
         // Once the function has been replaced, no row may commit that has passed through the old one.
         self.transaction.guard_schema(TableId(routine.oid));
         let code = Code::of(routine, trigger.oid, &catalog)?;

@@ -358,6 +358,15 @@ impl Execution<'_> {
             // The statement's other parts may have written the table too.
             if !self.program.ctes.is_empty() {
                 let (written, gathered) = (self.interference.unchecked.borrow(), self.changes.borrow());
+                for (family, changes) in layout
+                    .family
+                    .iter()
+                    .flat_map(|it| written.iter().chain(&*gathered).map(move |changes| (it, changes)))
+                {
+                    for row in routing::new_rows(family, changes) {
+                        taken.extend(arbiter_keys(&row)?.into_iter().map(|(_, key)| key));
+                    }
+                }
                 let own =
                     written.iter().chain(&*gathered).filter(|it| it.layout.table.oid == layout.table.oid);
                 for change in own.flat_map(|changes| &changes.rows).skip(known_changes) {

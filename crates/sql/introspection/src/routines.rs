@@ -252,9 +252,12 @@ impl CatalogView<'_> {
     }
 
     fn trigger_action(&self, trigger: &Trigger) -> String {
-        let function = self.catalog.routine(trigger.function).map(|it| self.routine_name(it, false));
+        let function = self
+            .catalog
+            .routine(trigger.function)
+            .map_or("tsvector_update_trigger".into(), |it| self.routine_name(it, false));
         let arguments: Vec<_> = trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
-        format!("EXECUTE FUNCTION {}({})", function.unwrap_or_default(), arguments.join(", "))
+        format!("EXECUTE FUNCTION {function}({})", arguments.join(", "))
     }
 
     pub(super) fn trigger_definition(&self, oid: Oid, pretty: bool) -> Option<String> {

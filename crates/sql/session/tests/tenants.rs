@@ -79,3 +79,22 @@ fn a_policy_on_a_column_adds_no_lookup() {
     });
     assert_eq!(bound, free);
 }
+
+#[test]
+fn a_row_that_a_policy_or_its_new_partitions_trigger_changes_is_not_overwritten() {
+    tell(
+        &format!(
+            "{SETUP}; CREATE INDEX ON events (sold);
+            CREATE FUNCTION meddle() RETURNS bool SECURITY DEFINER LANGUAGE sql AS 'UPDATE events SET sold = sold + 1; SELECT true';
+            ALTER POLICY own ON events WITH CHECK (meddle());
+            CREATE TABLE tours (year int, n int) PARTITION BY LIST (year); CREATE INDEX ON tours (n);
+            CREATE TABLE first PARTITION OF tours FOR VALUES IN (1); CREATE TABLE later PARTITION OF tours DEFAULT;
+            INSERT INTO tours VALUES (1, 0);
+            CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'begin UPDATE tours SET n = n + 1; RETURN NEW; end';
+            CREATE TRIGGER bump BEFORE INSERT ON tours FOR EACH ROW EXECUTE FUNCTION bump()"
+        ),
+        "
+        ann UPDATE events SET title = 'new' => ERROR 27000
+        a UPDATE tours SET year = 2         => ERROR 27000",
+    );
+}

@@ -247,6 +247,8 @@ impl Timing {
 }
 
 impl Trigger {
+    /// The oid of `tsvector_update_trigger`, the one built-in function that a trigger may have.
+    pub const UPDATES_VECTOR: Oid = 3752;
     pub fn has_transition_tables(&self) -> bool {
         self.transition_tables.iter().any(Option::is_some)
     }

@@ -55,7 +55,10 @@ impl Execution<'_> {
                     function.rows(&arguments, self.context)?
                 }
                 Op::Routine(callee) => {
-                    self.evaluate_all(&call.arguments, &mut arguments).await?;
+                    // A procedure that is being resumed after its COMMIT has its variables already.
+                    if self.context.suspended.borrow().is_empty() {
+                        self.evaluate_all(&call.arguments, &mut arguments).await?;
+                    }
                     Box::new(Box::pin(self.call_routine(callee, &arguments)).await?.into_iter().map(Ok))
                 }
                 _ => Box::new(std::iter::once(Ok(self.evaluate(call).await?))),

@@ -20,12 +20,23 @@ impl Execution<'_> {
         new: Vec<Value>,
         is_in_domain: &dyn Fn(usize) -> bool,
     ) -> Outcome<Option<Change>> {
-        if let Some(family) = &write.layout.family {
-            return self.routed_change(write, family, old, new).await;
-        }
         let event = if old.is_some() { Event::Update } else { Event::Insert };
         let unwatched = Operation { layout: write.layout.clone(), event, assigned: write.assigned() };
-        self.before_row(operation.unwrap_or(&unwatched), old, Some(new), is_in_domain, Some(write)).await
+        let change = match &write.layout.family {
+            Some(family) => self.routed_change(write, family, old, new).await?,
+            None => {
+                self.before_row(operation.unwrap_or(&unwatched), old, Some(new), is_in_domain, Some(write))
+                    .await?
+            }
+        };
+        // A policy's function, or a trigger of the partition that the row moves to, may have changed it meanwhile.
+        if let Some(Change::Row { old: Some(old), .. }) = &change {
+            match write.layout.family.as_ref().map(|family| family.leaf_of(old)) {
+                Some(leaf) => self.require_unchanged(&leaf.layout, &leaf.own_row(old)).await?,
+                None => self.require_unchanged(&write.layout, old).await?,
+            }
+        }
+        Ok(change)
     }
 
     /// As [`complete_update`]. Policies come before constraints, which thus tell nothing of a row that is not allowed.

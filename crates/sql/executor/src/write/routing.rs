@@ -9,7 +9,7 @@ use planner::plan::{Family, Layout, Leaf, OnConflict, Write};
 use protocol::{Key, TableId};
 use types::{Result, Value};
 
-use super::apply::{Change, complete_update};
+use super::apply::{Change, Changes, complete_update};
 use crate::Execution;
 use crate::routine::trigger::Operation;
 
@@ -178,4 +178,19 @@ pub(super) fn decode_found(layout: &Layout, key: &Key, stored: &[u8]) -> Result<
     let Some(family) = &layout.family else { return layout.decode_all(stored) };
     let leaf = family.leaf_at(key);
     Ok(family.shared_row(leaf, &leaf.layout.decode_all(stored)?))
+}
+
+/// Those of `changes`, in the family's shape. There are none unless the changes are of one of its leaves.
+pub(super) fn new_rows(family: &Family, changes: &Changes) -> Vec<Vec<Value>> {
+    let Some(leaf) = family.leaves.iter().find(|it| it.layout.table.oid == changes.layout.table.oid) else {
+        return Vec::new();
+    };
+    let shared = |change: &Change| {
+        if let Change::Row { new: Some(row), .. } = change {
+            Some(family.shared_row(leaf, row))
+        } else {
+            None
+        }
+    };
+    governor::paced(&changes.rows).filter_map(shared).collect()
 }

@@ -238,6 +238,12 @@ impl Binder<'_> {
         if tables.is_empty() {
             return Ok(plan);
         }
+        if let Some((view, _)) = tables.iter().find(|it| it.0.table.materialized.is_some()) {
+            return Err(Error::new(
+                types::code::WRONG_OBJECT_TYPE,
+                format!("cannot lock rows in materialized view \"{}\"", view.table.name),
+            ));
+        }
         let locked: Slots = tables.iter().map(|table| table.1).collect();
         self.require_rows_to_lock(&mut plan, locked.clone(), limit.is_some())?;
         for Use { object, role, first } in uses {

@@ -182,3 +182,23 @@ SELECT facts FROM products ORDER BY 1;
 --> facts:jsonb
 --> {}
 --> {"a": null, "q\"": "\\", "b c": "NULL", "size": "L"}
+
+-- The built-in trigger for a search vector.
+CREATE TABLE articles (title text, body text, words tsvector);
+--> CREATE TABLE
+CREATE TRIGGER words BEFORE INSERT OR UPDATE ON articles FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', title, body);
+--> CREATE TRIGGER
+INSERT INTO articles VALUES ('Foxes of the', 'copper hills'), (NULL, 'dancing'), (NULL, NULL) RETURNING words;
+--> words:tsvector
+-->
+--> 'copper':4 'fox':1 'hill':5
+--> 'danc':1
+UPDATE articles SET words = 'kept' WHERE body = 'dancing' RETURNING words;
+--> words:tsvector
+--> 'kept'
+UPDATE articles SET title = 'Bears' WHERE body = 'dancing' RETURNING words;
+--> words:tsvector
+--> 'bear':1 'danc':2
+SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'words';
+--> pg_get_triggerdef:text
+--> CREATE TRIGGER words BEFORE INSERT OR UPDATE ON public.articles FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger('words', 'pg_catalog.english', 'title', 'body')

@@ -281,3 +281,24 @@ SELECT id FROM north;
 --> ERROR 42501
 RESET ROLE;
 --> RESET
+
+-- An upsert beside another write, and the type of a key.
+CREATE TYPE side AS ENUM ('left', 'right');
+--> CREATE TYPE
+CREATE TABLE movers (id int, side side, n int DEFAULT 0, PRIMARY KEY (id, side)) PARTITION BY LIST (side);
+--> CREATE TABLE
+CREATE TABLE movers_left PARTITION OF movers FOR VALUES IN ('left');
+--> CREATE TABLE
+CREATE TABLE movers_right PARTITION OF movers DEFAULT;
+--> CREATE TABLE
+WITH first AS (INSERT INTO movers VALUES (1, 'left') RETURNING id, side) INSERT INTO movers TABLE first ON CONFLICT DO NOTHING;
+--> INSERT 0 0
+DROP TYPE side;
+--> ERROR 2BP01
+SET client_min_messages = warning;
+--> SET
+DROP TYPE side CASCADE;
+--> DROP TYPE
+SELECT count(*) FROM pg_class WHERE relname ~ '^movers';
+--> count:int8
+--> 0

@@ -67,3 +67,14 @@ SELECT n FROM made ORDER BY n;
 --> n:int4
 --> 0
 --> 1
+
+-- Arguments are computed once.
+CREATE FUNCTION share() RETURNS int STABLE LANGUAGE sql AS 'SELECT 10 / count(*)::int FROM made';
+--> CREATE FUNCTION
+CREATE PROCEDURE renew(n int) LANGUAGE plpgsql AS $$ BEGIN DELETE FROM made; COMMIT; INSERT INTO made VALUES (n); END $$;
+--> CREATE PROCEDURE
+CALL renew(share());
+--> CALL
+TABLE made;
+--> n:int4
+--> 5
