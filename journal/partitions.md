@@ -27,3 +27,6 @@ invariant of `ddl/storage.rs` turned into an error and not into lost rows.
 
 A review found a corrupt index. A row that moves passes the `BEFORE INSERT` trigger of its new partition, which may update the row where it still is. The move then deleted the entries of the
 row as it had been read. A policy's function could do the same to any update. Both came after the test that a row is unchanged, which is now made again after them.
+
+The review also found lost rows. A foreign key knows its parent's columns by their places, so a partition that has them elsewhere is refused. That was tested only when the partition came, and not
+when the key came later, as it does in every dump. Cascades then deleted other rows. Both orders are refused now.

@@ -52,3 +52,16 @@ fn a_waiter_follows_a_row_to_its_new_partition() {
         b SELECT total FROM late                   => 7",
     );
 }
+
+#[test]
+fn no_foreign_key_refers_to_a_partition_with_its_columns_in_other_places() {
+    tell(
+        &format!("{SETUP}; CREATE TABLE next (total int, year int NOT NULL, id int NOT NULL)"),
+        "
+        a CREATE TABLE tickets (id int, year int, FOREIGN KEY (id, year) REFERENCES orders)
+        a ALTER TABLE orders ATTACH PARTITION next FOR VALUES FROM (20) TO (30) => ERROR 0A000
+        a ALTER TABLE tickets DROP CONSTRAINT tickets_id_year_fkey
+        a ALTER TABLE orders ATTACH PARTITION next FOR VALUES FROM (20) TO (30)
+        a ALTER TABLE tickets ADD FOREIGN KEY (id, year) REFERENCES orders       => ERROR 0A000",
+    );
+}

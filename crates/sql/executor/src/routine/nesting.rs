@@ -172,7 +172,7 @@ impl<'a> Execution<'a> {
 
     /// Fails if a routine has changed a row that this statement read and is about to change. One that it has rewritten with
     /// the same values passes: nothing is lost, and PostgreSQL, whose order of rows is not ours, may have come to it first.
-    pub(super) async fn require_unchanged(&self, layout: &Layout, old: &[Value]) -> Outcome<()> {
+    pub(crate) async fn require_unchanged(&self, layout: &Layout, old: &[Value]) -> Outcome<()> {
         if !self.is_disturbed(layout) {
             return Ok(());
         }
