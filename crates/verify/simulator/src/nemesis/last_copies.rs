@@ -5,6 +5,7 @@ use crate::cluster::metric;
 use crate::network::Effect;
 use crate::run::Run;
 use consensus::{Disk as _, FileId, MemoryDisk, Operation};
+use protocol::message::admin::Admin;
 use protocol::{Context, Epoch, Fatal, Key, Node, NodeId, Report, Role, Topology};
 use std::task::Waker;
 use std::time::Duration;
@@ -57,6 +58,14 @@ impl Run {
         }
         let (keys, mut range) = self.dice.pick(self.cluster.topology().ranges.pieces());
         self.dice.shuffle(&mut range.replicas);
+        if self.dice.percent(50) {
+            // The first gets ahead of the others with its flushes.
+            self.rush();
+            self.pass(Duration::from_millis(100));
+            let (operator, epoch) = (self.cluster.visitor_id(), self.cluster.oracle.borrow().newest_epoch());
+            self.cluster.world.inject(operator, range.replicas[0], &Admin::Flush.into());
+            self.await_flush_after(epoch, |id| id == range.replicas[0]);
+        }
         // The first two replicas get different damage, so between them they have every row.
         if let [_, _, .., laggard] = range.replicas[..]
             && self.dice.percent(40)
@@ -78,6 +87,12 @@ impl Run {
         let rows = first.copy().open().commit().and_then(|rows| rows.first_keys(&keys, 64));
         let mut rows = rows.expect("no disk is damaged");
         self.dice.shuffle(&mut rows);
+        // The second row is, if possible, one that the second replica has yet to flush.
+        let second = self.rows_of(range.replicas[1]).copy().open().commit().expect("it is in memory");
+        if let Some(place @ 1..) = rows.iter().rposition(|key| second.get(key).is_ok_and(|row| row.is_none()))
+        {
+            rows.swap(1, place);
+        }
         // With only two rows, the first replica has the last copy of the second.
         rows.truncate(self.dice.between(2..=3));
         if rows.len() < 2 {
@@ -106,7 +121,7 @@ impl Run {
         let mut verifiers = vec![verify(self)];
         if !unflushed.is_empty() {
             // The first may read these disks before they have the row, and they never will if it is deleted in time.
-            self.await_flush_after(epoch);
+            self.await_flush_after(epoch, |id| unflushed.contains(&id));
             unflushed.into_iter().for_each(|id| self.rows_of(id).spare_unwritten_keys());
             verifiers.push(verify(self));
         }
@@ -227,16 +242,16 @@ impl Run {
         self.pass(Duration::from_millis(25));
         self.recover();
         let epoch = self.cluster.oracle.borrow().newest_epoch();
-        self.await_flush_after(epoch);
+        self.await_flush_after(epoch, |_| true);
     }
 
-    fn await_flush_after(&mut self, epoch: Epoch) {
+    fn await_flush_after(&mut self, epoch: Epoch, is_awaited: impl Fn(NodeId) -> bool) {
         self.await_none("these never flush", |run| {
             let durable = |id| run.cluster.world.report(id).map(|it| metric(&it, "storage_durable_epoch"));
             run.cluster
                 .topology()
                 .nodes_in(Role::Storage)
-                .filter(|id| durable(*id) <= Some(epoch.0))
+                .filter(|id| is_awaited(*id) && durable(*id) <= Some(epoch.0))
                 .collect()
         });
     }
