@@ -9,8 +9,8 @@ use protocol::{Epoch, Time, limits};
 /// After so many batches that nobody needed, the strides grow. Going back costs as much as three batches.
 const MOST_UNNEEDED_BATCHES: u32 = 8;
 const UNNEEDED_STRIDE: Stride = Stride(64);
-/// Well within the lag at which a replica counts as behind.
-const DOZING_STRIDE: Stride = Stride(300);
+/// With the wait for an idle cluster's next cut, this is still within the lag at which a replica counts as behind.
+const DOZING_STRIDE: Stride = Stride(375);
 
 pub struct Doze {
     subscription: SubscriptionId,

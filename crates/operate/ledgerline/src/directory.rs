@@ -74,7 +74,7 @@ pub struct Tuning {
     /// The longest that a busy gateway lets a commit wait for others to share its syncs. A read waits half as long [default: 8 on one machine, 3 on several]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(..=16))]
     pub beat: Option<u32>,
-    /// The longest that a thread of a busy gateway sleeps through its clients' messages, to take them in together [default: 1500 on one machine, 0 on several]
+    /// The longest that a thread of a busy gateway sleeps through its clients' messages, to take them in together [default: 700 on one machine, 0 on several]
     // Naps save processor time at moderate load, and lengthen each step of a transaction. Between machines the network
     // has used up the time for that, so turn them on there only if latency is ample. See journal/the-beat.md.
     #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u32).range(..=4000))]

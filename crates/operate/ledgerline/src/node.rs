@@ -76,7 +76,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                     .ok()
             });
             // On one machine no time goes to a network, and all roles compete for the same processors.
-            let (beat_ms, nap_micros) = if switch.is_none() { (8, 1500) } else { (3, 0) };
+            let (beat_ms, nap_micros) = if switch.is_none() { (8, 700) } else { (3, 0) };
             let mut transactions = transaction::Config {
                 machine: switch.map(|it| it.host),
                 gateway: Some(me),
