@@ -68,7 +68,7 @@ A run needs 2 MiB to get its own file. That takes a whole cluster's load of some
 A narrow cluster gains far less: a million orders on three stores of 64 MB took 105 s of storage's time against 118, and 49 s of the clock against 81. So the aim of a third is not shown.
 A fifth of that compaction was the training of dictionaries, which now takes a quarter of the sample. With that, and on stores of 32 MB, it took **136 s against 228**, of which compaction was 80 against 171.
 
-Compaction now runs at a niceness of 10, and flushes at 5. **What that does for the p99 has not been measured,** since the machine was never quiet.
+Compaction now runs at a niceness of 10, and flushes at 5. What that does for the p99 was [measured later](the-cost-of-width.md#ten-times-the-memory-and-compaction).
 
 ## Reads from the disk
 
@@ -104,3 +104,5 @@ We have not found whose that wait is. The node's thread still joins the parts of
 
 The simulator caught 14 of the index's 15 mutants, 13 of them within 35 seeds and one at seed 1087. "A file is copied under a wipe that is yet to be flushed" gave no wrong answer in about 1,900 seeds, and has a unit test.
 Five older mutants, of copied files and saved snapshots, got only about a hundred seeds each, which they survived.
+Given more, four of saved snapshots and two of copied files were caught within 108 seeds. "A copied file outlives a crash that its bookkeeping did not" survived ten minutes more, so an ambush now cuts the power just after a file has been taken in. Seed 95 catches it.
+The mutant for wiped rows is two again, for an emptied table and for a dropped range, which seeds 7 and 0 catch.
