@@ -15,8 +15,17 @@ One that is stopped for 300 ms of every 305 keeps its locks, which lapse after 4
 A checker knows that a gateway is late from the gaps between its renewals, so nothing new is sent. If the checker itself stalls, all seem late, and nobody is passed.
 In the reproduction the sound gateway went from 62 commits a second to 111, and its longest gap was 0.49 s. That was a lightly optimized build on three cores.
 On 336cc653, beside the rest of the tests, it **failed** with a gap of 1.09 s. By reading, the row can be promised to a second slow waiter before the first late renewal has come.
-[A patch](patches/notice-a-slow-gateway-sooner.patch) looks at that waiter's own silence first. It is not kept, since it showed no gain: on starved processors the longest gaps were 1.14, 1.16, 1.26 and 1.56 s with it, at opt-level 1, and 0.94, 1.15 and 1.19 s on 8710be1a.
-There the slow gateway got turns throughout. We suspect that the sound one was starved enough to count as late too.
+It failed again on 8710be1a, with 1.48 s. On starved processors the slow gateway gets turns throughout. These runs were beside builds, and the last two rows at opt-level 1:
+
+| | longest gaps, s | gaps over 0.25 s in a run |
+|---|---|---|
+| 8d6fb8a7 | 1.21, 1.41 | 7 |
+| 8710be1a | 0.92, 0.94, 1.15, 1.19, 1.20 | 7 to 8 |
+| A waiter's own silence is looked at before it is promised the row | 1.14, 1.16, 1.26, 1.56 | 9 to 12 |
+| Each sweep also notes who is silent, since an evicted waiter sends no late renewal | 0.69, 0.92, 1.18, 1.80 | 3 to 6 |
+
+Both are kept. **The promise is still broken on starved processors.** We suspect that the sound gateway then counts as late too.
+The reproduction takes 20 s and judges a time, so it is now in the slow set, which runs it alone. Its limit is the same.
 
 ## A client that vanishes
 
