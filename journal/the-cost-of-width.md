@@ -105,3 +105,5 @@ The first runs of `width.py` ended because the generators had not connected in t
 
 `tests/promises/check --seconds 170 --slowness 6`, with 23 kills and freezes of switches and of the nodes beside them, ran on 8710be1a with seed 124389845. No answer was wrong in 42,643 operations.
 But six faults had gaps of over a second, up to 2.45 s, two reads took over two, 18 operations had no answer before their clients hung up, and one got a 40001 with no fault, after waiting too long for the catalog. It ran on three cores that builds kept full, where it asks for eight quiet ones, and we did not trace these.
+All 18 used an array, whose type asyncpg first looks up with a query that takes a quarter of a second of processor time. We guess that this long query starved.
+On eight cores the same build held every promise that 32 faults of switches and gateways exercised (seed 878180820), with no gap over 0.5 s.

@@ -36,4 +36,4 @@ With damage only to rows that were on the disk, all 500 passed, so that is the w
 **Fix.** A peer is asked to flush first, and then reads at an epoch after that flush. A repair takes about two seconds longer.
 
 **Tests.** The ambush waits for the flush in only two cases of five. Otherwise rows go bad as they are written, and a second verifier reads them once they are. In two cases of five the last replica is paused or off, up to 1.6 s behind.
-The mutant "a peer reads its rows before it has flushed them" takes the rule away.
+The mutant "a peer reads its rows before it has flushed them" takes the rule away. It survived three minutes, until the ambush was aimed at rows that a peer lacks. With the ambush in every storm, seed 12 catches it.
