@@ -65,3 +65,39 @@ fn no_foreign_key_refers_to_a_partition_with_its_columns_in_other_places() {
         a ALTER TABLE tickets ADD FOREIGN KEY (id, year) REFERENCES orders       => ERROR 0A000",
     );
 }
+
+/// The default partition has its columns in other places.
+const UNLIKE_LEAVES: &str = "
+    ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+    CREATE TABLE orders (id int, year int, total int, PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
+    CREATE TABLE early PARTITION OF orders FOR VALUES FROM (0) TO (10);
+    CREATE TABLE rest (total int, year int NOT NULL, id int NOT NULL);
+    ALTER TABLE orders ATTACH PARTITION rest DEFAULT;
+    INSERT INTO orders VALUES (1, 5, 0), (2, 15, 0)";
+
+#[test]
+fn a_waiter_that_is_run_again_finds_a_row_in_its_new_partition() {
+    tell_at(
+        "READ COMMITTED",
+        UNLIKE_LEAVES,
+        "
+        a BEGIN; UPDATE orders SET year = 15, total = 3 WHERE id = 1
+        b UPDATE orders SET total = total * 2 FROM (VALUES (1), (7)) v (n) WHERE id = n RETURNING total => …
+        a COMMIT
+        b …                                  => 6
+        b SELECT total FROM rest WHERE id = 1 => 6",
+    );
+}
+
+#[test]
+fn a_changed_row_of_any_partition_gets_no_new_partner() {
+    tell_at(
+        "READ COMMITTED",
+        UNLIKE_LEAVES,
+        "
+        a BEGIN; UPDATE orders SET total = 1
+        b UPDATE orders SET total = 9 FROM (VALUES (0), (1)) v (n) WHERE total = n => …
+        a COMMIT
+        b … => UPDATE 0",
+    );
+}

@@ -7,7 +7,7 @@
 
 use context::failure::Outcome;
 use planner::expression::{Expr, Slot};
-use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Update};
+use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Partitions, Plan, Scan, Update};
 use types::Value;
 
 use crate::Execution;
@@ -17,6 +17,7 @@ use crate::query::reader::Reader;
 #[derive(Default)]
 struct Origin<'p> {
     scans: Vec<&'p Scan>,
+    partitioned: Vec<&'p Partitions>,
     /// What has been computed from them since any join or sort, outermost first.
     computed: Vec<&'p [(Slot, Expr)]>,
 }
@@ -35,9 +36,7 @@ impl<'p> Origin<'p> {
             Node::Project(values) if is_direct => self.computed.push(values),
             Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) => {}
             Node::Join(_) | Node::Sort { .. } => is_direct = false,
-            // Then the row in the frame has a key that only its own leaf can have.
-            Node::Partitions(node)
-                if node.family.leaves.iter().all(|it| it.is_in_place && it.indexes[0] == Some(0)) => {}
+            Node::Partitions(node) => return self.partitioned.push(node),
             _ => return,
         }
         plan.inputs.iter().for_each(|input| self.add(input, is_direct));
@@ -76,7 +75,9 @@ impl Execution<'_> {
 
     /// Whether a rival has changed any row of `inputs` that is in the frame.
     pub(super) fn has_changed(&self, inputs: &[Plan]) -> bool {
-        Origin::of(inputs).scans.iter().any(|scan| self.row_as_found(scan).is_some())
+        let origin = Origin::of(inputs);
+        origin.scans.iter().any(|scan| self.row_as_found(scan).is_some())
+            || origin.partitioned.iter().any(|node| self.row_as_found_in_leaf(node).is_some())
     }
 
     /// PostgreSQL computes a row's new values before it locks it, and again if it has changed by then.
@@ -178,6 +179,13 @@ impl Execution<'_> {
             if let Some(stored) = self.row_as_found(scan) {
                 now.get_or_insert_with(|| self.frame.borrow().clone());
                 self.decode(scan, &stored)?;
+            }
+        }
+        for node in origin.partitioned {
+            if let Some(stored) = self.row_as_found_in_leaf(node) {
+                let frame = now.get_or_insert_with(|| self.frame.borrow().clone());
+                let leaf = node.family.leaf_of(&frame[node.first..]);
+                self.set_row(node.first, &node.family.shared_row(leaf, &leaf.layout.decode_all(&stored)?));
             }
         }
         let Some(now) = now else { return Ok(None) };

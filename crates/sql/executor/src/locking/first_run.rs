@@ -11,7 +11,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use context::failure::{Failure, Outcome};
-use planner::plan::Scan;
+use planner::expression::Slot;
+use planner::plan::{Partitions, Scan};
 use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
 
@@ -139,7 +140,7 @@ impl Execution<'_> {
             self.transaction.set_first_run(is_kept.then_some(first_run));
         }
         if let Some(&Some(found_at)) = statement.runs.first.get() {
-            let is_target = self.is_target(scan);
+            let is_target = self.is_target(scan.first);
             reader.reading = Reading::Earlier(found_at);
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();
@@ -171,10 +172,18 @@ impl Execution<'_> {
 
     /// The row of `scan` that is in the frame, if a rival has changed it since.
     pub(super) fn row_as_found(&self, scan: &Scan) -> Option<Bytes> {
-        let changed = self.runs.changed.get().filter(|_| self.is_target(scan))?.borrow();
+        let changed = self.runs.changed.get().filter(|_| self.is_target(scan.first))?.borrow();
         let row = &self.frame.borrow()[scan.first..];
         let is_present = !changed.is_empty() && !row[scan.layout.key[0]].is_null();
         changed.get(&is_present.then(|| scan.layout.row_key(row, &mut Vec::new()))?).cloned()
+    }
+
+    /// The same for a row of a partitioned table, which is stored as its leaf has it.
+    pub(super) fn row_as_found_in_leaf(&self, node: &Partitions) -> Option<Bytes> {
+        let changed = self.runs.changed.get().filter(|_| self.is_target(node.first))?.borrow();
+        let row = &self.frame.borrow()[node.first..];
+        let is_present = !changed.is_empty() && !row[node.family.oid_place].is_null();
+        changed.get(&is_present.then(|| node.layout.row_key(row, &mut Vec::new()))?).cloned()
     }
 
     /// Has [`Self::row_as_found`] know these rows, and returns those that it knew.
@@ -182,9 +191,9 @@ impl Execution<'_> {
         self.runs.changed.get_or_init(Changed::default).replace(rows)
     }
 
-    fn is_target(&self, scan: &Scan) -> bool {
+    fn is_target(&self, first: Slot) -> bool {
         // The leaves of a partitioned table have its slots.
-        self.program.nesting.targets.iter().any(|target| target.1 == scan.first)
+        self.program.nesting.targets.iter().any(|target| target.1 == first)
     }
 }
 
@@ -196,8 +205,14 @@ impl Renewal {
         past: Option<&Past>,
         batches: Vec<&mut Vec<(Key, Bytes)>>,
     ) -> Outcome<()> {
-        let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
-        let keys = transaction.follow_rows(&keys, self.found_at).await?;
+        let found = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
+        let keys = transaction.follow_rows(&found, self.found_at).await?;
+        // No scan can give a row of another partition, which the statement may even have passed over. A fresh start finds it there.
+        if found.iter().zip(&keys).any(|(key, now)| now.as_ref().is_some_and(|it| it.table() != key.table()))
+        {
+            transaction.set_first_run(None);
+            return Err(transaction.restart_statement().into());
+        }
         let lasting = Vec::from_iter(keys.iter().flatten().cloned());
         let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?;
         if self.shares_keys {

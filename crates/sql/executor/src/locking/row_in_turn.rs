@@ -200,12 +200,13 @@ impl Execution<'_> {
         Ok(first)
     }
 
-    /// What has become of `rows`, but for those that have been deleted since they were found.
+    /// What has become of `rows`, but for those that have been deleted, or moved to another partition, since they were found.
     async fn lasting_rows(&self, rows: &[Vec<Key>], found_at: Epoch) -> Outcome<PresentRows> {
         let (transaction, found) = (self.transaction, Vec::from_iter(BTreeSet::from_iter(rows.concat())));
         let followed = transaction.follow_rows(&found, found_at).await?;
         let lasting = found.into_iter().zip(followed).filter_map(|(found, now)| Some((found, now?)));
-        let (found, keys): (Vec<_>, Vec<_>) = lasting.unzip();
+        let (found, keys): (Vec<_>, Vec<_>) =
+            lasting.filter(|(found, now)| found.table() == now.table()).unzip();
         let stored = transaction.get_as_of(self.past.as_ref(), &keys, &[], Reading::Untracked).await?;
         let present = keys.into_iter().zip(stored);
         Ok(found
