@@ -105,10 +105,13 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
     // Parquet has no file without columns.
     let is_exported =
         |table: &&Rc<Table>| table.visible().next().is_some() && !schema.catalog.is_temporary(table.schema);
-    let mut tables = match names {
+    let tables = match names {
         [] => schema.catalog.tables().filter(is_exported).cloned().collect(),
         _ => names.iter().map(|name| schema.table(name)).collect::<Result<Vec<_>>>()?,
     };
+    // A partitioned table stores no rows itself.
+    let members = tables.iter().flat_map(|table| schema.catalog.family(table.oid));
+    let mut tables = Vec::from_iter(members.filter(|table| table.partitioning.is_none()).cloned());
     tables.sort_by_key(|table| table.oid);
     tables.dedup_by_key(|table| table.oid);
 

@@ -122,19 +122,30 @@ async fn send_rows(
     table: &Table,
     pieces: mpsc::Sender<Piece>,
 ) -> Result<()> {
-    let send = async |rows: Rows| {
-        let mut text = Vec::new();
-        for (_, row) in rows {
-            let mut separator = None;
-            decode(table, &row, |column, value| {
-                text.extend(separator.replace(b'\t'));
-                write_field(&value, column, schema, &mut text)
-            })?;
-            text.push(b'\n');
-        }
-        Ok(pieces.send(Some(text.into())).await?)
-    };
-    snapshot.scan(storage_of(table), None, send).await?;
+    for member in schema.catalog.family(table.oid).into_iter().filter(|it| it.partitioning.is_none()) {
+        // A partition may have its columns in another order.
+        let order = Vec::from_iter(table.visible().filter_map(|(_, column)| {
+            Some((member.visible().position(|it| it.1.name == column.name)?, column))
+        }));
+        let send = async |rows: Rows| {
+            let (mut text, mut values) = (Vec::new(), Vec::new());
+            for (_, row) in rows {
+                values.clear();
+                decode(member, &row, |_, value| {
+                    values.push(value);
+                    Ok(())
+                })?;
+                let mut separator = None;
+                for &(place, column) in &order {
+                    text.extend(separator.replace(b'\t'));
+                    write_field(&values[place], column, schema, &mut text)?;
+                }
+                text.push(b'\n');
+            }
+            Ok(pieces.send(Some(text.into())).await?)
+        };
+        snapshot.scan(storage_of(member), None, send).await?;
+    }
     Ok(pieces.send(None).await?)
 }
 

@@ -351,6 +351,7 @@ impl<'a> Editor<'a> {
             }
         }
         self.conform_partitions(&before)?;
+        self.require_whole_families_published()?;
         self.carry_rows_over(&before)?;
         self.settle_sql(&before)?;
         self.keep_temporary_objects_apart(&before)?;

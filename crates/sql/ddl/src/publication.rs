@@ -63,6 +63,21 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// Whether a partition is published, and under which name, is told from its own schema alone.
+    pub(super) fn require_whole_families_published(&self) -> Result<()> {
+        let is_divided = |publication: &Publication| {
+            let has = |table: &Table| publication.schemas.contains(&table.schema);
+            governor::paced(self.catalog.tables()).any(|table| {
+                table.ancestors.first().is_some_and(|&parent| has(self.catalog.table(parent)) != has(table))
+                    && (publication.is_via_root || !publication.includes(table))
+            })
+        };
+        refuse([(
+            self.catalog.publications().filter(|it| !it.schemas.is_empty()).any(is_divided),
+            "publishing only some of the schemas that a table and its partitions are in",
+        )])
+    }
+
     fn excerpt(&self, table: &Table, written: &ast::PublicationTable) -> Result<Excerpt> {
         let mut excerpt = Excerpt {
             columns: BTreeSet::new(),

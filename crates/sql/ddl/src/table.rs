@@ -260,7 +260,9 @@ pub async fn create_materialized_view(
     transaction: &Transaction,
     create: &ast::CreateTableAsStmt,
 ) -> Outcome<Completion> {
-    Editor::new(context, transaction).create_materialized_view(create).await
+    let completion = Editor::new(context, transaction).create_materialized_view(create).await?;
+    context.audit_change("CREATE MATERIALIZED VIEW", || Syntax::CreateTableAsStmt(Box::new(create.clone())));
+    Ok(completion)
 }
 
 pub async fn create_table_as(

@@ -869,3 +869,49 @@ fn a_load_that_is_rolled_back_to_a_savepoint_has_still_seen_that_its_keys_were_f
     world.ask(&mut other, "INSERT INTO t VALUES (3, -3)");
     assert!(world.ask(&mut loader, "INSERT INTO seen VALUES (1); COMMIT").ends_with("ERROR 40001"));
 }
+
+#[test]
+fn large_writes_heed_policies_and_the_checks_of_views() {
+    let (mut world, mut session, _) = start();
+    let secure = "CREATE ROLE clerk; GRANT ALL ON t TO clerk; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY even ON t USING (id % 2 = 0 AND sold < 5); SET ROLE clerk";
+    let steps = [
+        (LOAD, "INSERT 0 1000"),
+        ("CREATE VIEW few AS SELECT * FROM t WHERE sold < 1 WITH CHECK OPTION", "CREATE VIEW"),
+        ("UPDATE few SET sold = id / 1000", "ERROR 44000"),
+        ("INSERT INTO few SELECT n, -n, n / 2000 FROM generate_series(1001, 2000) n", "ERROR 44000"),
+        (secure, "SET"),
+        ("INSERT INTO t SELECT n * 2 + n / 2000 FROM generate_series(1001, 2000) n", "ERROR 42501"),
+        ("INSERT INTO t SELECT n * 2 FROM generate_series(1001, 2000) n", "INSERT 0 1000"),
+        ("UPDATE t SET sold = id / 800", "ERROR 42501"),
+        ("UPDATE t SET sold = 2", "UPDATE 1500"),
+        ("DELETE FROM t", "DELETE 1500"),
+        ("RESET ROLE; SELECT count(*) FROM t WHERE sold = 0", "500"),
+    ];
+    check(&mut world, &mut session, &steps);
+}
+
+#[test]
+fn large_writes_heed_the_bounds_of_partitions_and_deferred_constraints() {
+    let (mut world, mut session, _) = start();
+    let tables = "CREATE TABLE p (id int PRIMARY KEY, code int, sold int) PARTITION BY RANGE (id);
+        ALTER TABLE p ATTACH PARTITION t FOR VALUES FROM (1) TO (2000); CREATE TABLE rest PARTITION OF p DEFAULT;
+        CREATE TABLE c (id int REFERENCES p); CREATE TABLE d (id int PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED)";
+    let steps = [
+        (tables, "CREATE TABLE"),
+        (LOAD, "INSERT 0 1000"),
+        ("INSERT INTO t SELECT generate_series(1001, 2000)", "ERROR 23514"),
+        ("UPDATE t SET id = id + 1000", "ERROR 23514"),
+        ("INSERT INTO p SELECT generate_series(1001, 3000)", "INSERT 0 2000"),
+        ("SELECT count(*) FROM rest", "1001"),
+        ("INSERT INTO c VALUES (5)", "INSERT 0 1"),
+        ("DELETE FROM t", "ERROR 23503"),
+        ("DELETE FROM p WHERE id > 5", "DELETE 2995"),
+        ("INSERT INTO d SELECT n, n % 999 FROM generate_series(1, 1000) n", "ERROR 23505"),
+        ("INSERT INTO d SELECT n, n FROM generate_series(1, 1000) n", "INSERT 0 1000"),
+        ("INSERT INTO d SELECT n, n % 2999 FROM generate_series(1001, 3000) n", "ERROR 23505"),
+        ("UPDATE d SET n = n % 999", "ERROR 23505"),
+        ("BEGIN; INSERT INTO d VALUES (0, 1); UPDATE d SET id = id + 5000; COMMIT", "ERROR 23505"),
+    ];
+    check(&mut world, &mut session, &steps);
+}

@@ -101,3 +101,15 @@ fn a_changed_row_of_any_partition_gets_no_new_partner() {
         b … => UPDATE 0",
     );
 }
+
+#[test]
+fn a_publication_of_schemas_leaves_no_partition_out() {
+    tell(
+        &format!("{SETUP}; CREATE SCHEMA archive; ALTER TABLE early SET SCHEMA archive"),
+        "
+        a CREATE PUBLICATION feed FOR TABLES IN SCHEMA public                                    => ERROR 0A000
+        a CREATE PUBLICATION feed FOR TABLES IN SCHEMA archive WITH (publish_via_partition_root) => ERROR 0A000
+        a CREATE PUBLICATION feed FOR TABLES IN SCHEMA public, archive                           => CREATE PUBLICATION
+        a CREATE SCHEMA other; ALTER TABLE late SET SCHEMA other                                 => ERROR 0A000",
+    );
+}
