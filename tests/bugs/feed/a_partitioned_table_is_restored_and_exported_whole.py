@@ -11,7 +11,7 @@ with cluster() as c, scratch() as folder:
                  "INSERT INTO orders VALUES (1, 'a'), (11, 'b'), (12, NULL)")
     c.do("backup", "--to", folder / "b").check_returncode()
     c.do("restore", "--from", folder / "b", "--table", "orders").check_returncode()
-    expect(session("SELECT * FROM orders_restored ORDER BY id"), [(1, "a"), (11, "b"), (12, None)], what="the restored rows")
+    expect(session.rows("SELECT * FROM orders_restored ORDER BY id"), [(1, "a"), (11, "b"), (12, None)], what="the restored rows")
     c.do("export", "--to", folder / "e", "--table", "orders").check_returncode()
     counts = json.loads((folder / "e" / "export.json").read_text())["rows"]
     expect(counts, {"public/early": 1, "public/rest": 2}, what="the exported rows")

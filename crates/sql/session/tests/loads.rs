@@ -880,13 +880,13 @@ fn large_writes_heed_policies_and_the_checks_of_views() {
         ("CREATE VIEW few AS SELECT * FROM t WHERE sold < 1 WITH CHECK OPTION", "CREATE VIEW"),
         ("UPDATE few SET sold = id / 1000", "ERROR 44000"),
         ("INSERT INTO few SELECT n, -n, n / 2000 FROM generate_series(1001, 2000) n", "ERROR 44000"),
-        (secure, "SET"),
+        (secure, "CREATE ROLE; GRANT; ALTER TABLE; CREATE POLICY; SET"),
         ("INSERT INTO t SELECT n * 2 + n / 2000 FROM generate_series(1001, 2000) n", "ERROR 42501"),
         ("INSERT INTO t SELECT n * 2 FROM generate_series(1001, 2000) n", "INSERT 0 1000"),
         ("UPDATE t SET sold = id / 800", "ERROR 42501"),
         ("UPDATE t SET sold = 2", "UPDATE 1500"),
         ("DELETE FROM t", "DELETE 1500"),
-        ("RESET ROLE; SELECT count(*) FROM t WHERE sold = 0", "500"),
+        ("RESET ROLE; SELECT count(*) FROM t WHERE sold = 0", "RESET; count:int8; 500"),
     ];
     check(&mut world, &mut session, &steps);
 }
@@ -898,7 +898,7 @@ fn large_writes_heed_the_bounds_of_partitions_and_deferred_constraints() {
         ALTER TABLE p ATTACH PARTITION t FOR VALUES FROM (1) TO (2000); CREATE TABLE rest PARTITION OF p DEFAULT;
         CREATE TABLE c (id int REFERENCES p); CREATE TABLE d (id int PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED)";
     let steps = [
-        (tables, "CREATE TABLE"),
+        (tables, "CREATE TABLE; ALTER TABLE; CREATE TABLE; CREATE TABLE; CREATE TABLE"),
         (LOAD, "INSERT 0 1000"),
         ("INSERT INTO t SELECT generate_series(1001, 2000)", "ERROR 23514"),
         ("UPDATE t SET id = id + 1000", "ERROR 23514"),
