@@ -120,17 +120,7 @@ fn function_around(source: &str, text: Range<usize>) -> Option<Range<usize>> {
 /// A function that runs the body of the variant which is switched on, or else its own.
 fn with_variants(function: &str, variants: &[(&str, String)]) -> String {
     let (signature, own_body) = split_at_body(function);
-    // Two bodies that return an `impl Trait` have two types, unless both are boxed.
-    let boxed = signature.rsplit_once("-> impl ").map(|(_, bound)| match bound.split(" + ").next() {
-        Some(future) if future.starts_with("Future") => {
-            ("pin", format!("std::pin::Pin<Box<dyn {future} + '_>>"))
-        }
-        other => ("new", format!("Box<dyn {} + '_>", other.unwrap_or(bound))),
-    });
-    let arm = |body: &str| match &boxed {
-        Some((constructor, kind)) => format!("{{ Box::{constructor}({body}) as {kind} }}"),
-        None => body.to_owned(),
-    };
+    let arm = |body: &str| with_common_type(signature, body);
     let mut text = format!(
         "{signature}{{ #![allow(warnings)] static PLANTED: std::sync::LazyLock<String> = \
          std::sync::LazyLock::new(|| std::env::var({:?}).unwrap_or_default());\n",
@@ -140,6 +130,20 @@ fn with_variants(function: &str, variants: &[(&str, String)]) -> String {
         text += &format!("if *PLANTED == {name:?} {} else ", arm(split_at_body(variant).1));
     }
     text + &arm(own_body) + "}"
+}
+
+/// Two bodies that return an `impl Trait` have two types, so each is converted to a type that both can have.
+fn with_common_type(signature: &str, body: &str) -> String {
+    let Some((_, bounds)) = signature.rsplit_once("-> impl ") else { return body.to_owned() };
+    let (bound, others) = bounds.split_once(" + ").unwrap_or((bounds, ""));
+    if bound.starts_with("Future") {
+        format!("{{ Box::pin({body}) as std::pin::Pin<Box<dyn {bound} + '_>> }}")
+    } else if others.contains("Clone") {
+        // A boxed iterator cannot be cloned.
+        format!("{{ Vec::from_iter({body}).into_iter() }}")
+    } else {
+        format!("{{ Box::new({body}) as Box<dyn {bound} + '_> }}")
+    }
 }
 
 /// The body begins with the first brace that is not in a parameter's pattern.
