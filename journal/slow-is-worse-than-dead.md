@@ -24,7 +24,8 @@ It failed again on 8710be1a, with 1.48 s. On starved processors the slow gateway
 | A waiter's own silence is looked at before it is promised the row | 1.14, 1.16, 1.26, 1.56 | 9 to 12 |
 | Each sweep also notes who is silent, since an evicted waiter sends no late renewal | 0.69, 0.92, 1.18, 1.80 | 3 to 6 |
 
-Both are kept. **The promise is still broken on starved processors.** We suspect that the sound gateway then counts as late too.
+[Neither is kept](patches/notice-a-slow-gateway-sooner.patch). The longest gaps did not shrink, and on eb215e4f the second failed the story `the_waiters_of_a_gateway_that_was_late_are_passed`.
+**The promise is still broken on starved processors.** We suspect that the sound gateway then counts as late too.
 The reproduction takes 20 s and judges a time, so it is now in the slow set, which runs it alone. Its limit is the same.
 
 ## A client that vanishes

@@ -581,7 +581,7 @@ impl LockTable {
         preview: Box<Preview>,
         context: &mut Context,
     ) {
-        self.pass_if_slow(waiter, context.now);
+        self.pass_if_slow(waiter);
         let Some(requester) = self.requesters.get_mut(&waiter) else { return };
         let Some(waiting) = requester.waiting.take_if(|waiting| waiting.0 == id) else { return };
         let (_, request, wait) = &*waiting;
@@ -725,8 +725,6 @@ impl LockTable {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + self.lease / 4;
-            // Those who are evicted for their silence never send the late renewal that would tell of it.
-            self.requesters.iter().for_each(|(&id, it)| self.slow_gateways.hear(id, it.renewed, now));
             self.sweep(intents, now);
             self.slow_gateways.forgive(now);
         }

@@ -25,7 +25,7 @@ pub struct SlowGateways {
 }
 
 impl SlowGateways {
-    /// Nothing was heard of `transaction` between `last` and `now`.
+    /// `transaction` has been heard of, for the first time since `last`.
     pub fn hear(&mut self, transaction: TransactionId, last: Time, now: Time) {
         if now - last >= LATE {
             self.until.insert(transaction.gateway, now + timing::LINGER);
@@ -43,11 +43,7 @@ impl SlowGateways {
 
 impl LockTable {
     /// To be called before `waiter` is promised the row that it waits for.
-    pub(super) fn pass_if_slow(&mut self, waiter: TransactionId, now: Time) {
-        // After a pause, its holder's preview may come before any renewal.
-        if let Some(requester) = self.requesters.get(&waiter) {
-            self.slow_gateways.hear(waiter, requester.renewed, now);
-        }
+    pub(super) fn pass_if_slow(&mut self, waiter: TransactionId) {
         if self.slow_gateways.has(waiter)
             && let Some(slot) = self.requesters.get(&waiter).and_then(|it| it.slots.last().cloned())
         {
