@@ -16,6 +16,7 @@ SHOWN = 4
 ROLES = ("gateway", "storage", "checker", "router", "journal", "sequencer")
 LATENCIES = ("commit", "refusal", "read")
 MEASURES = {"busy": "busy %", "steal": "steal %", "lateness": "lateness, us", "packets": "packets/s", "gap": "switch's gap, us"}
+TRAFFIC = {"wire_mb": "network, MB/s", "written_mb": "written, MB/s", "disk_reads": "disk reads/s", "disk_read_ms": "their ms/s"}
 
 
 def read(directories, pattern):
@@ -76,7 +77,7 @@ def usage(samples, window, commits_per_s):
         cores = lines[0]["cores"]
         hosts[host] = {name: mean(line[name] for line in lines) / cores for name in ("busy", "steal")}
         hosts[host] |= {"packets": mean(line["packets"] for line in lines), "cores": cores}
-        hosts[host]["gap"] = mean(line.get("gap", 0) for line in lines)
+        hosts[host] |= {name: mean(line.get(name, 0) for line in lines) for name in ("gap", *TRAFFIC)}
         hosts[host]["lateness"] = mean([line["lateness"] for line in lines if "lateness" in line] or [0])
         hosts[host]["roles"] = sorted({role for line in lines for role in line["messages"]})
         for role in {role for line in lines for role in line["processes"]}:
@@ -143,6 +144,33 @@ def layout(samples, window):
     return dict(kinds)
 
 
+def describe_usage(used):
+    if hosts := used["hosts"]:
+        yield "role       count   cores us/commit messages/s | most: MiB messages/s cores"
+        for role, it in used["roles"].items():
+            total = f"{role:10}{it['processes']:6.0f}{it['cores']:8.1f}{it['us_per_commit']:10.0f}{it['messages']:11.0f}"
+            yield f"{total} |{it['most_mib']:10.0f}{it['most_messages']:11.0f}{it['most_cores']:6.2f} {it['busiest']}"
+        for name, label in (MEASURES | TRAFFIC).items():
+            worst = sorted(hosts, key=lambda host: -hosts[host][name])[:SHOWN]
+            worst = ", ".join(f"{host} {hosts[host][name]:.0f} ({'+'.join(hosts[host]['roles'])})" for host in worst)
+            yield f"{label}: median {median(host[name] for host in hosts.values()):.0f}; {worst}"
+    if used["echo_ms"]:
+        yield "a bare echo: p50 {p50:.1f} ms, p99 {p99:.1f} ms".format(**used["echo_ms"])
+    for stage, it in sorted(used["waits"].items(), key=lambda item: ("/" in item[0], item[0])):
+        yield f"wait for {stage:22}{it['per_s']:9.0f}/s {it['mean_ms']:6.2f} ms; at worst {it['worst_ms']:.2f} ms on {it['host']}"
+
+
+def describe_spell(directories, window):
+    """What the hosts did while no sale ran, as in a load or an audit."""
+    samples = read_samples(directories)
+    rates = counts(samples, window)
+    used = usage(samples, window, rates.get("gateway", {}).get("gateway_commits_total", 0))
+    yield f"{sum(host['cores'] * host['busy'] for host in used['hosts'].values()) / 100:.1f} cores busy"
+    yield from describe_usage(used | {"echo_ms": echo_ms(directories, window)})
+    for role, counters in rates.items():
+        yield f"{role}, each second: " + ", ".join(f"{name.removesuffix('_total')} {rate}" for name, rate in counters.items() if rate)
+
+
 def describe(run, figures, used, faults, pauses):
     hosts, commits = used["hosts"], figures["commits_per_s"]
     latencies = ", ".join(f"{kind} {p99(figures, kind):.1f}" for kind in LATENCIES if p99(figures, kind))
@@ -152,18 +180,7 @@ def describe(run, figures, used, faults, pauses):
         cores = sum(host["cores"] for host in hosts.values())
         busy = sum(host["cores"] * host["busy"] for host in hosts.values())
         yield f"{figures['seconds']:.0f} s on {len(hosts)} hosts: {busy / 100:.1f} of {cores} cores busy, {commits / cores:.0f} commits/s for each core"
-        yield "role       count   cores us/commit messages/s | most: MiB messages/s cores"
-        for role, it in used["roles"].items():
-            total = f"{role:10}{it['processes']:6.0f}{it['cores']:8.1f}{it['us_per_commit']:10.0f}{it['messages']:11.0f}"
-            yield f"{total} |{it['most_mib']:10.0f}{it['most_messages']:11.0f}{it['most_cores']:6.2f} {it['busiest']}"
-        for name, label in MEASURES.items():
-            worst = sorted(hosts, key=lambda host: -hosts[host][name])[:SHOWN]
-            worst = ", ".join(f"{host} {hosts[host][name]:.0f} ({'+'.join(hosts[host]['roles'])})" for host in worst)
-            yield f"{label}: median {median(host[name] for host in hosts.values()):.0f}; {worst}"
-    if used["echo_ms"]:
-        yield "a bare echo: p50 {p50:.1f} ms, p99 {p99:.1f} ms".format(**used["echo_ms"])
-    for stage, it in sorted(used["waits"].items(), key=lambda item: ("/" in item[0], item[0])):
-        yield f"wait for {stage:22}{it['per_s']:9.0f}/s {it['mean_ms']:6.2f} ms; at worst {it['worst_ms']:.2f} ms on {it['host']}"
+    yield from describe_usage(used)
     yield "a lookup, in ms: " + ", ".join(f"{part} {ms:.2f}" for part, ms in used["lookup_ms"].items())
     for kind, means in sorted(run.get("breakdown", {}).items()) if start_of(figures) == start_of(run) else []:
         stages = ", ".join(f"{stage} {means[f'{stage}_ms']}" for stage in ("queue", "begin", "first", "middle", "end", "retries"))
@@ -236,7 +253,12 @@ def main():
     parser.add_argument("--fault", nargs=2, action="append", default=[], metavar=("UNIX_TIME", "WHAT"), help="made from outside")
     parser.add_argument("--commit", help="what was measured, for the record")
     parser.add_argument("--out", metavar="STEM", help="write STEM.json, STEM.csv and STEM.svg")
+    parser.add_argument("--between", nargs=2, type=int, metavar="UNIX_TIME", help="sum up this spell, and no run")
     options = parser.parse_args()
+
+    if options.between:
+        print(*describe_spell(options.directories, range(*options.between)), sep="\n")
+        return
 
     runs = {start_of(run): run for runs in read(options.directories, "bench.gz").values() for run in runs}
     runs = [runs[start] for start in sorted(runs)]

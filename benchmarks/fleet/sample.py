@@ -10,9 +10,10 @@ import os
 import time
 from pathlib import Path
 
-from here import NAME, OUT, Metrics, nodes, started, stat
+from here import HOME, NAME, OUT, Metrics, nodes, started, stat
 
 PAGE_BYTES = os.sysconf("SC_PAGESIZE")
+SECTOR_BYTES = 512
 PERCENT_PER_TICK = 100 / os.sysconf("SC_CLK_TCK")
 # A page of metrics costs a TLS handshake, so only the gateway's and the switch's are read each second.
 PAGE_INTERVAL_S = 4
@@ -34,8 +35,18 @@ def machine():
     devices = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     # The busiest device, because a tunnel's packets are also those of the device beneath it.
     packets = max((int(device[2]) + int(device[10]) for device in devices if device[0] != "lo"), default=0)
+    wire_bytes = max((int(device[1]) + int(device[9]) for device in devices if device[0] != "lo"), default=0)
     busy = user + nice + system + irq + softirq
-    return {"busy": busy * PERCENT_PER_TICK, "steal": steal * PERCENT_PER_TICK, "packets": packets}
+    return {"busy": busy * PERCENT_PER_TICK, "steal": steal * PERCENT_PER_TICK, "packets": packets, "wire_mb": wire_bytes / 1e6}
+
+
+def disk():
+    """The counters of the device that holds the data, if it has any."""
+    with contextlib.suppress(OSError):
+        device = HOME.stat().st_dev
+        counts = list(map(int, Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()))
+        return {"disk_reads": counts[0], "disk_read_ms": counts[3], "written_mb": counts[6] * SECTOR_BYTES / 1e6}
+    return {}
 
 
 def run_queue(pid, role):
@@ -82,7 +93,7 @@ class Rates:
 
 def sample(metrics, rates):
     line = {"at": int(time.time()) - 1, "cores": os.cpu_count(), "processes": {}, "messages": {}, "waits": {}, "counts": {}}
-    line |= {name: rates.of(name, count) for name, count in machine().items()}
+    line |= {name: rates.of(name, count) for name, count in (machine() | disk()).items()}
     others = {pid: name for name in ("supervisor", "bench", "faults", "sampler") for pid in started(name)}
     for pid, role in (nodes() | others | dict.fromkeys(switches(), "switch")).items():
         if fields := stat(pid):
