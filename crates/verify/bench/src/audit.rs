@@ -32,11 +32,15 @@ const ROWS_PER_PIECE: i64 = 50_000;
 const WALLETS_PER_GROUP: i64 = 1000;
 /// How many orders there are, with those of past years, is estimated from one part in this many of their ids.
 const SAMPLED_SHARE: i64 = 1 << 14;
+/// Those are not sent, so this many count as one row of a piece.
+const PAST_ORDERS_PER_ROW: i64 = 16;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 const WALLETS: Statement =
     "SELECT account_id, balance FROM wallets WHERE account_id BETWEEN $1 AND $2 AND balance <> $3";
-const ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total, status FROM orders WHERE order_id BETWEEN $1 AND $2";
+/// Storage passes over the orders of past years, and only counts them.
+const PAID_ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total FROM orders \
+    WHERE order_id BETWEEN $1 AND $2 AND status = 'paid'";
 const COUNT_ORDERS: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2";
 const SEATS: Statement = "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id";
 
@@ -128,12 +132,11 @@ impl Books {
             Piece::Orders(ids) => {
                 let each = |row: Row| {
                     let [order, account, event, quantity, total] = integers(row);
-                    if row.text(5) == Some("paid") {
-                        books.money.book(group(account), weight(account), total);
-                        books.seats.book(event, weight(order), quantity);
-                    }
+                    books.money.book(group(account), weight(account), total);
+                    books.seats.book(event, weight(order), quantity);
                 };
-                books.findings.orders = connection.execute(ORDERS, &[*ids.start(), *ids.end()], each).await?;
+                connection.execute(PAID_ORDERS, &[*ids.start(), *ids.end()], each).await?;
+                books.findings.orders = count_orders(connection, ids).await? as u64;
             }
             Piece::Seats(event) => {
                 let each = |row: Row| {
@@ -170,6 +173,12 @@ impl Books {
         self.findings.events_whose_orders_disagree_with_seats = self.seats.unbalanced();
         self.findings
     }
+}
+
+async fn count_orders(connection: &mut Connection, ids: &RangeInclusive<i64>) -> client::Result<i64> {
+    let mut count = 0;
+    connection.execute(COUNT_ORDERS, &[*ids.start(), *ids.end()], |row| [count] = integers(row)).await?;
+    Ok(count)
 }
 
 fn integers<const N: usize>(row: Row) -> [i64; N] {
@@ -247,9 +256,8 @@ async fn read_share(
 ) -> client::Result<Books> {
     let (events, accounts) = (read_events(first).await?, count_accounts(first).await?);
     let orders = events.iter().map(|event| (event.capacity - event.remaining).max(0) / 2).sum::<i64>();
-    let mut sampled = 0;
-    first.execute(COUNT_ORDERS, &[0, ORDER_ID_MAX / SAMPLED_SHARE], |row| [sampled] = integers(row)).await?;
-    let orders = orders.max(sampled * SAMPLED_SHARE);
+    let sampled = count_orders(first, &(0..=ORDER_ID_MAX / SAMPLED_SHARE)).await?;
+    let orders = orders.max(sampled * SAMPLED_SHARE / PAST_ORDERS_PER_ROW);
     let pieces = (cover(accounts, accounts).map(Piece::Wallets))
         .chain(cover(ORDER_ID_MAX, orders).map(Piece::Orders))
         .chain(events.iter().map(Piece::Seats));

@@ -1,6 +1,7 @@
 //! Creates the rows of `benchmarks/onsale/load.sh`, through every gateway at once.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,9 @@ use crate::stock::SEATS_PER_EVENT;
 
 const SCHEMA: &str = include_str!("../../../../benchmarks/onsale/schema.sql");
 const COVERING_INDEX: &str = "orders_of_account";
+/// The sequence from which all parts draw the history's batches. So a slow part takes fewer, and the rows arrive nearly in order.
+const NEXT_BATCH: &str = "bench_next_batch";
+const LOOKUPS_PER_QUERY: usize = 500;
 const WALLETS_PER_BATCH: i64 = 50_000;
 pub const OPENING_BALANCE: i64 = 100_000_000;
 
@@ -60,42 +64,36 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     }
     meeting.announce(()).await?;
 
+    let (part, batches) = (load.company.part, Vec::from_iter(history.batches()));
+    let stock_rows = if load.resume { 0 } else { load.accounts + load.events * SEATS_PER_EVENT };
+    let loader = Loader { load, began, shown: Cell::new(began), total: stock_rows + load.history };
     let firsts = (0..load.accounts).step_by(WALLETS_PER_BATCH as usize);
     let stock = (firsts.map(|first| wallets(first, load.accounts)))
         .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)))
         .take_while(|_| !load.resume);
-    let part = load.company.part;
-    let mut unloaded: Vec<_> = part.of(history.batches()).collect();
-    if load.resume {
-        unloaded = without_loaded(&mut first, &history, unloaded).await?;
+    let mut rows = loader.insert_share(part.of(stock)).await?;
+
+    if first.finds(&format!("SELECT 1 WHERE to_regclass('{NEXT_BATCH}') IS NOT NULL")).await? {
+        let draw = async |session: &mut Session<'_>| {
+            let numbers = batches.get(draw_batch(session).await?);
+            numbers.inspect(|numbers| loader.show(stock_rows + numbers.start));
+            Ok(numbers.map(|numbers| past_orders(&history, numbers.clone())))
+        };
+        rows += loader.insert_all(draw).await?;
+        meeting.report((), 3 * began.elapsed()).await?;
+        meeting.ensure_nobody_is_absent().context("the load is incomplete")?;
+        meeting.announce(()).await?;
     }
-    let total = match load.resume {
-        true => unloaded.iter().map(|it| it.end - it.start).sum::<i64>() * i64::from(part.count),
-        false => load.accounts + load.events * SEATS_PER_EVENT + load.history,
-    };
-    let batches = part.of(stock).chain(unloaded.into_iter().map(|numbers| past_orders(&history, numbers)));
-    let (batches, done, shown) = (RefCell::new(batches), Cell::new(0), Cell::new(began));
-    let next = || batches.borrow_mut().next();
-    let work = async |number| {
-        let mut session = Session::open(&load.urls, number, &[]).await?;
-        while let Some(batch) = next() {
-            insert(&mut session, &batch).await?;
-            done.set(done.get() + batch.rows);
-            if part.index == 0 && shown.get().elapsed() > Duration::from_secs(2) {
-                shown.set(Instant::now());
-                // The other parts are taken to be as far.
-                let done = total.min(done.get() * i64::from(part.count));
-                eprintln!("{:>4} s  {done} of {total} rows", began.elapsed().as_secs());
-            }
-        }
-        anyhow::Ok(())
-    };
-    try_join_all((0..load.connections.get() * load.urls.len()).map(work)).await?;
-    meeting.report((), 3 * began.elapsed()).await?;
+    // A batch may have been drawn by a load that was interrupted, or by a query whose answer was lost.
+    let unloaded = without_loaded(&mut first, &history, part.of(history.batches()).collect()).await?;
+    rows += loader.insert_share(unloaded.into_iter().map(|numbers| past_orders(&history, numbers))).await?;
+
+    let total: i64 = meeting.report(rows, 3 * began.elapsed()).await?.into_iter().sum();
     meeting.ensure_nobody_is_absent().context("the load is incomplete")?;
     if !meeting.is_chair() {
         return Ok(());
     }
+    apply(&mut first, &format!("DROP SEQUENCE IF EXISTS {NEXT_BATCH}"), None).await?;
     apply(&mut first, "ANALYZE", None).await?;
 
     let seconds = began.elapsed().as_secs_f64();
@@ -103,20 +101,72 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     Ok(())
 }
 
+/// One part's connections, and its display of progress.
+struct Loader<'a> {
+    load: &'a Load,
+    began: Instant,
+    shown: Cell<Instant>,
+    total: i64,
+}
+
+impl Loader<'_> {
+    /// Inserts batches on every connection, until there is no `next`. Returns how many rows they had.
+    async fn insert_all(&self, next: impl AsyncFn(&mut Session<'_>) -> Result<Option<Batch>>) -> Result<i64> {
+        let work = async |number| {
+            let (mut session, mut rows) = (Session::open(&self.load.urls, number, &[]).await?, 0);
+            while let Some(batch) = next(&mut session).await? {
+                insert(&mut session, &batch).await?;
+                rows += batch.rows;
+            }
+            anyhow::Ok(rows)
+        };
+        let connections = self.load.connections.get() * self.load.urls.len();
+        Ok(try_join_all((0..connections).map(work)).await?.into_iter().sum())
+    }
+
+    /// The same for this part's own `batches`.
+    async fn insert_share(&self, batches: impl Iterator<Item = Batch>) -> Result<i64> {
+        let (batches, begun) = (RefCell::new(batches), Cell::new(0));
+        self.insert_all(async |_| {
+            // The other parts are taken to be as far.
+            self.show(begun.get() * i64::from(self.load.company.part.count));
+            Ok(batches.borrow_mut().next().inspect(|batch| begun.update(|rows| rows + batch.rows)))
+        })
+        .await
+    }
+
+    fn show(&self, rows: i64) {
+        let Loader { load, began, shown, total } = self;
+        if load.company.part.index == 0 && rows > 0 && shown.get().elapsed() > Duration::from_secs(2) {
+            shown.set(Instant::now());
+            eprintln!("{:>4} s  {} of {total} rows", began.elapsed().as_secs(), rows.min(*total));
+        }
+    }
+}
+
+/// The place of a batch of the history that nobody else has been given.
+async fn draw_batch(session: &mut Session<'_>) -> client::Result<usize> {
+    let (query, mut drawn) = (format!("SELECT nextval('{NEXT_BATCH}') - 1"), 0);
+    let mut keep = |row: client::Row| drawn = row.integer(0).unwrap_or(0) as usize;
+    session.persist(async |connection| connection.query(&query, &mut keep).await).await?;
+    Ok(drawn)
+}
+
 /// Those of `batches` that are not in the database. A batch is one transaction, so its first order stands for all.
 async fn without_loaded(
     session: &mut Session<'_>,
     history: &History,
-    batches: Vec<Range<i64>>,
+    mut batches: Vec<Range<i64>>,
 ) -> Result<Vec<Range<i64>>> {
-    let mut unloaded = Vec::new();
-    for numbers in batches {
-        let query = format!("SELECT 1 FROM orders WHERE order_id = {}", history.first_id(numbers.start));
-        let mut is_loaded = false;
-        session.persist(async |connection| connection.query(&query, |_| is_loaded = true).await).await?;
-        unloaded.extend((!is_loaded).then_some(numbers));
+    let mut loaded = HashSet::new();
+    for batches in batches.chunks(LOOKUPS_PER_QUERY) {
+        let ids = Vec::from_iter(batches.iter().map(|numbers| history.first_id(numbers.start).to_string()));
+        let query = format!("SELECT order_id FROM orders WHERE order_id IN ({})", ids.join(", "));
+        let mut keep = |row: client::Row| loaded.extend(row.integer(0));
+        session.persist(async |connection| connection.query(&query, &mut keep).await).await?;
     }
-    Ok(unloaded)
+    batches.retain(|numbers| !loaded.contains(&history.first_id(numbers.start)));
+    Ok(batches)
 }
 
 async fn create_tables(session: &mut Session<'_>, load: &Load) -> Result<()> {
@@ -125,6 +175,10 @@ async fn create_tables(session: &mut Session<'_>, load: &Load) -> Result<()> {
     }
     for statement in SCHEMA.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
         apply(session, statement, None).await.context("creating the tables (--replace drops old ones)")?;
+    }
+    apply(session, &format!("DROP SEQUENCE IF EXISTS {NEXT_BATCH}"), None).await?;
+    if load.history > 0 {
+        apply(session, &format!("CREATE SEQUENCE {NEXT_BATCH}"), None).await?;
     }
     if load.covering_index {
         let columns = "(account_id) INCLUDE (order_id, event_id, total, status)";
