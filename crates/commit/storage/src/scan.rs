@@ -189,6 +189,9 @@ impl Cursor {
             }
             Sink::Checksum(contents) => {
                 contents.add(Contents { rows: 1, checksum: xxh3_64_with_seed(row, xxh3_64(key)) });
+                self.seen_rows += 1;
+                self.seen_bytes += (key.len() + row.len()).div_ceil(FAILURES_PER_ROW);
+                return;
             }
         }
         self.seen_rows += 1;

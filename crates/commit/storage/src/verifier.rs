@@ -4,6 +4,7 @@
 //! outstanding at a time.
 
 use protocol::message::probe::{Contents, Finding, Probe, ProbeReply, Question};
+use protocol::message::read::Hold;
 use protocol::{
     Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Time, Topology, timing,
 };
@@ -19,6 +20,8 @@ const ASK_AGAIN_AFTER_REFUSAL: Duration = timing::STALL;
 /// A round ends when nobody has answered for this long. A replica that restarted or is still being
 /// copied may do better in the next round, at a newer epoch.
 const ROUND_TIMEOUT: Duration = timing::LEASE;
+/// A large store may take longer than the retention. So a round that has lasted this long holds its epoch, and renews that as often.
+const HOLD_INTERVAL: Duration = timing::IDLE_TIMEOUT;
 const MOST_ROUNDS: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
@@ -100,10 +103,11 @@ struct Interview {
 struct Round {
     verdict: Verdict,
     interviews: BTreeMap<NodeId, Interview>,
+    next_hold: Time,
 }
 
 impl Round {
-    fn new(topology: &Topology, epoch: Epoch) -> Round {
+    fn new(topology: &Topology, epoch: Epoch, now: Time) -> Round {
         let (mut ranges, mut interviews) = (Vec::new(), BTreeMap::<_, Interview>::new());
         for (place, (keys, spec)) in topology.ranges.pieces().iter().enumerate() {
             for node in &spec.replicas {
@@ -113,7 +117,7 @@ impl Round {
             let replicas = spec.replicas.iter().map(|node| (*node, None)).collect();
             ranges.push(RangeVerdict { id: spec.id, keys: keys.clone(), replicas });
         }
-        Round { verdict: Verdict { epoch, ranges }, interviews }
+        Round { verdict: Verdict { epoch, ranges }, interviews, next_hold: now + HOLD_INTERVAL }
     }
 
     /// Returns whether the reply told anything.
@@ -154,6 +158,12 @@ impl Round {
         let (era, timeline) = (subscriber.topology().era(), subscriber.seen().timeline());
         self.interviews.retain(|_, interview| !interview.questions.is_empty());
         let now = context.now;
+        if now >= self.next_hold {
+            self.next_hold = now + HOLD_INTERVAL;
+            self.interviews
+                .keys()
+                .for_each(|node| context.send(*node, Hold { snapshot: self.verdict.epoch }));
+        }
         for (node, interview) in self.interviews.iter_mut().filter(|(_, it)| now >= it.ask_at) {
             let id = *interview.id.get_or_insert_with(|| context.random.random());
             interview.ask_at = now + ASK_AGAIN_AFTER_SILENCE;
@@ -219,7 +229,7 @@ impl Node for Verifier {
         while let Some(event) = self.subscriber.poll() {
             match event {
                 Event::Batch { through, .. } if self.round.is_none() && through > self.topology().since => {
-                    self.round = Some(Round::new(self.subscriber.topology(), through));
+                    self.round = Some(Round::new(self.subscriber.topology(), through, context.now));
                     self.last_progress = None;
                 }
                 Event::Trimmed { .. } => _ = self.subscriber.subscribe(Vec::new(), None),

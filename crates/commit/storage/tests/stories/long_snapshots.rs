@@ -110,3 +110,13 @@ fn a_hold_ends_before_it_fills_the_disk() {
     assert_eq!(world.get(0, old, 1), "TooOld");
     assert_eq!(world.load(0, 0).room_bytes, Some(0));
 }
+
+#[test]
+fn a_verification_that_takes_longer_than_the_retention_holds_its_epoch() {
+    let (mut world, _) = stocked();
+    world.commit((0..u16::MAX / 2).map(|number| (number, Put(1))));
+    world.run_millis(5_000);
+    let verdict = world.verify();
+    let took = world.epoch.since(verdict.epoch);
+    assert!(verdict.agrees() && took > 2 * world.config.retention, "after {took:?}: {verdict}");
+}
