@@ -79,7 +79,9 @@ impl Batch {
             if let Some(history) = &mut history {
                 // The row log is only ever read as it is now.
                 let versions = if row_log.contains(last.key) { &[] } else { &*versions };
-                let versions = versions.iter().map(|write| (self.entry(write).stamp, self.row(write).1));
+                let versions = versions
+                    .iter()
+                    .map(|write| (self.entry(write).stamp, self.row(write).1, write.is_stored));
                 history.add(last.key, versions, rest.is_empty())?;
             }
         }

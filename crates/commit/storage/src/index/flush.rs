@@ -28,8 +28,8 @@ pub struct Flushes<S> {
     unflushed_bytes: usize,
     /// The flush that is under way, with its bytes.
     running: Option<(Receiver<Result<History>>, usize)>,
-    /// Oldest first: the writes of each flush, and the engine's snapshot from before it.
-    past: VecDeque<(Arc<History>, Arc<S>)>,
+    /// Oldest first: the writes of each flush, and the engine's snapshots from before it and after it.
+    past: VecDeque<(Arc<History>, [Arc<S>; 2])>,
     /// The file that takes the next history, and how many it has.
     scratch: Option<(Arc<dyn Scratch>, usize)>,
 }
@@ -104,10 +104,10 @@ impl<S> Index<S> {
         }
         let past = &self.flushes.past;
         let found = past.get(past.partition_point(|(history, _)| history.through <= stamp));
-        let Some((history, snapshot)) = found.filter(|(history, _)| history.after <= stamp) else {
+        let Some((history, [before, after])) = found.filter(|(history, _)| history.after <= stamp) else {
             panic!("{stamp:?} is read after its history was released");
         };
-        Stored { snapshot: snapshot.clone(), history: Some((history.clone(), stamp)) }
+        Stored { snapshot: before.clone(), history: Some((history.clone(), stamp, after.clone())) }
     }
 
     fn batch(&mut self) -> Batch {
@@ -164,8 +164,9 @@ impl<S: Send + Sync + 'static> Index<S> {
         let snapshot = engine.commit()?;
         self.flushes.unflushed_bytes -= bytes;
         (self.flushed, self.flushes.running) = (history.through, None);
-        self.flushes.past.push_back((Arc::new(history), self.base().clone()));
+        let before = self.base().clone();
         self.set_base(snapshot);
+        self.flushes.past.push_back((Arc::new(history), [before, self.base().clone()]));
         self.log.release(self.flushed);
         self.growth.note_flush_ended();
         Ok(true)

@@ -3,6 +3,9 @@
 //! A flush writes all its versions to a scratch file, in key order. With the engine's snapshot from before the flush, they give
 //! the rows at any stamp in between. The file is not synced, and does not outlast the process.
 //!
+//! Of a wide row that the engine is given too, the file has only the key and the stamp, and a reader takes the row from the snapshot
+//! after the flush. Otherwise the last five minutes of a load would take more disk, uncompressed, than the twenty before them.
+//!
 //! Entries are packed in pages. Pages are listed in directory pages, by their last keys, and only the list of those is in memory.
 
 use super::entry::{Entry, Link, Stamp, Value};
@@ -18,6 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The link of an entry whose value is not its row, but the [`Extent`] of that or of a page.
 const INDIRECT: Link = Link(2);
+/// A row is wide if a page would hold fewer than this many. A narrower one is not worth a lookup in the engine.
+const NARROW_ROWS_PER_PAGE: usize = 64;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Extent {
@@ -60,18 +65,21 @@ impl HistoryWriter {
         HistoryWriter { history, page_bytes, page, directory, unwritten }
     }
 
-    /// Adds all versions of the next key, oldest first. They stay in one page.
+    /// Adds all versions of the next key, oldest first, each with whether the engine gets it too. They stay in one page.
     pub fn add<'a>(
         &mut self,
         key: &[u8],
-        versions: impl Iterator<Item = (Stamp, Option<&'a [u8]>)>,
+        versions: impl Iterator<Item = (Stamp, Option<&'a [u8]>, bool)>,
         is_last: bool,
     ) -> Result<()> {
-        for (stamp, row) in versions {
+        for (stamp, row, is_stored) in versions {
             let entry = Entry { key, stamp, link: Link::NONE, value: row.map_or(Value::Deleted, Value::Row) };
-            match row.filter(|row| row.len() > self.page_bytes) {
-                Some(row) => refer(entry, self.store(row)?, &mut self.page),
-                None => entry.append_to(&mut self.page),
+            match row {
+                Some(row) if is_stored && row.len() * NARROW_ROWS_PER_PAGE > self.page_bytes => {
+                    Entry { value: Value::Apart, ..entry }.append_to(&mut self.page);
+                }
+                Some(row) if row.len() > self.page_bytes => refer(entry, self.store(row)?, &mut self.page),
+                _ => entry.append_to(&mut self.page),
             }
         }
         if self.page.len() >= self.page_bytes || is_last {
@@ -134,40 +142,66 @@ impl History {
         Ok(pages)
     }
 
-    /// What a page tells of `keys` at `stamp`, and for each whether that is only the extent of its row.
-    fn rows(&self, page: Extent, keys: &KeyRange, stamp: Stamp, effort: Effort) -> Result<Vec<(Row, bool)>> {
+    /// What a page tells of `keys` at `stamp`, by key.
+    fn rows(
+        &self,
+        page: Extent,
+        keys: &KeyRange,
+        stamp: Stamp,
+        effort: Effort,
+    ) -> Result<Vec<(Bytes, Place)>> {
         let (page, mut rows) = (self.read(page, effort)?, Vec::new());
         let wipes = Vec::from_iter(self.wipes.iter().filter(|wipe| wipe.keys.intersection(keys).is_some()));
         let entries = Entry::read_all(&page).map(|(_, entry)| entry).filter(|it| keys.contains(it.key));
         for versions in Vec::from_iter(entries).chunk_by(|one, next| one.key == next.key) {
             let version = versions.iter().rfind(|version| version.stamp <= stamp);
-            let found = match version {
-                Some(it) if wipes.iter().any(|wipe| wipe.hides(it.key, it.stamp, stamp)) => Found::Nothing,
-                Some(Entry { value: Value::Row(row), .. }) => Found::Shared(page.slice_ref(row)),
-                Some(_) => Found::Nothing,
-                None => Found::Unknown,
+            let place = match version {
+                Some(it) if wipes.iter().any(|wipe| wipe.hides(it.key, it.stamp, stamp)) => {
+                    Place::Page(Found::Nothing)
+                }
+                Some(Entry { value: Value::Row(extent), link: INDIRECT, .. }) => {
+                    Place::File(codec::decode(extent)?)
+                }
+                Some(Entry { value: Value::Row(row), .. }) => Place::Page(Found::Shared(page.slice_ref(row))),
+                Some(Entry { value: Value::Apart, .. }) => Place::Engine,
+                Some(Entry { value: Value::Deleted, .. }) => Place::Page(Found::Nothing),
+                None => Place::Page(Found::Unknown),
             };
-            rows.push((
-                (page.slice_ref(versions[0].key), found),
-                version.is_some_and(|it| it.link == INDIRECT),
-            ));
+            rows.push((page.slice_ref(versions[0].key), place));
         }
         Ok(rows)
     }
 
-    fn changes(&self, keys: &KeyRange, stamp: Stamp, walk: Walk) -> impl Iterator<Item = Result<Row>> {
+    /// The engine's snapshot `after` the flush has the wide rows.
+    fn changes(
+        &self,
+        keys: &KeyRange,
+        stamp: Stamp,
+        walk: Walk,
+        after: &impl Snapshot,
+    ) -> impl Iterator<Item = Result<Row>> {
         let first = self.directories.partition_point(|(last, _)| *last < keys.start);
         let count = self.directories[first..].partition_point(|(last, _)| *last < keys.end) + 1;
         in_order(self.directories[first..].iter().take(count), walk.reverse)
             .flat_map(move |(_, directory)| each(self.pages(*directory, keys, walk.effort), walk))
             .flat_map(move |page| each(page.and_then(|page| self.rows(page, keys, stamp, walk.effort)), walk))
             .map(move |row| match row? {
-                ((key, Found::Shared(extent)), true) => {
-                    Ok((key, Found::Shared(self.read(codec::decode(&extent)?, walk.effort)?)))
-                }
-                (row, _) => Ok(row),
+                (key, Place::Page(found)) => Ok((key, found)),
+                (key, _) if walk.keys_only => Ok((key, Found::Row(&[]))),
+                (key, Place::File(extent)) => Ok((key, Found::Shared(self.read(extent, walk.effort)?))),
+                (key, Place::Engine) => match after.get_with(&key, walk.effort)? {
+                    Some(row) => Ok((key, Found::Shared(row))),
+                    None => Err(Error::Failed(format!("a flush has lost {:?}", Key::from(&key[..])))),
+                },
             })
     }
+}
+
+/// Where a key's row is.
+enum Place {
+    Page(Found<'static>),
+    File(Extent),
+    Engine,
 }
 
 type Row = (Bytes, Found<'static>);
@@ -181,15 +215,18 @@ fn each<T>(items: Result<Vec<T>>, walk: Walk) -> impl Iterator<Item = Result<T>>
 /// The rows at a stamp that has been flushed. Any thread may read them.
 pub struct Stored<S> {
     pub snapshot: Arc<S>,
-    /// What came after the snapshot, and how much of that counts.
-    pub history: Option<(Arc<History>, Stamp)>,
+    /// What came after the snapshot, how much of that counts, and the snapshot that has all of it.
+    pub history: Option<(Arc<History>, Stamp, Arc<S>)>,
 }
 
 impl<S: Snapshot> Snapshot for Stored<S> {
     fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
-        let Some((history, stamp)) = &self.history else { return self.snapshot.get_with(key, effort) };
+        let Some((history, stamp, after)) = &self.history else { return self.snapshot.get_with(key, effort) };
         let keys = KeyRange::only(key.into());
-        let row = history.changes(&keys, *stamp, Walk { effort, ..Walk::default() }).next().transpose()?;
+        let row = history
+            .changes(&keys, *stamp, Walk { effort, ..Walk::default() }, &**after)
+            .next()
+            .transpose()?;
         row.map_or(Found::Unknown, |(_, found)| found).or_else(|| {
             let is_wiped = history.wipes.iter().any(|wipe| wipe.hides(key, history.after, *stamp));
             if is_wiped { Ok(None) } else { self.snapshot.get_with(key, effort) }
@@ -202,11 +239,13 @@ impl<S: Snapshot> Snapshot for Stored<S> {
         walk: Walk,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let Some((history, stamp)) = &self.history else { return self.snapshot.scan(keys, walk, visit) };
+        let Some((history, stamp, after)) = &self.history else {
+            return self.snapshot.scan(keys, walk, visit);
+        };
         let wiped = wipes::hidden(&history.wipes, keys, history.after, *stamp);
         overlay::scan(
             (&*self.snapshot, &wiped),
-            history.changes(keys, *stamp, walk),
+            history.changes(keys, *stamp, walk, &**after),
             (keys, walk),
             &mut visit,
         )

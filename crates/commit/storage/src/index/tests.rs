@@ -141,3 +141,22 @@ fn a_queue_and_a_load_leave_no_memory_behind() {
     }
     assert!(index.tree_bytes() + index.log_bytes() < 4096, "{} bytes", index.tree_bytes());
 }
+
+#[test]
+fn the_history_of_a_load_is_far_smaller_than_its_rows_and_still_has_them() {
+    let (mut index, mut engine) = open(&Config { cache_bytes: 0, ..Config::default() });
+    let stamps = Vec::from_iter((0..=u8::MAX).map(|number| {
+        let stamp = index.next_stamp();
+        index.put_uncached(&[number], vec![number; 1000]);
+        stamp
+    }));
+    index.next_stamp();
+    index.put_uncached(&[7], vec![0; 1000]);
+    index.start_flush(&mut engine, |_| {}).unwrap();
+    assert!(index.poll_flush(&mut engine).unwrap());
+    while index.sweep(16) {}
+    assert!(index.history_bytes() < 10_000, "{} bytes", index.history_bytes());
+    let model =
+        Model::from_iter((0..=100).map(|number| (Key::from(&[number][..]), vec![number; 1000].into())));
+    assert_scan(&index.at(stamps[100]), &model, &KeyRange::all(), false);
+}
