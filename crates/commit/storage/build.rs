@@ -4,7 +4,8 @@ fn main() {
     #[cfg(feature = "rocksdb")]
     {
         const SOURCE: &str = "src/engine/rocks/partitioner.cc";
-        let library = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys says where it is");
+        let library =
+            std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys says where it is");
         println!("cargo::rerun-if-changed={SOURCE}");
         let mut build = cc::Build::new();
         build.cpp(true).std("c++20").define("NDEBUG", "1").include(format!("{library}/rocksdb/include"));

@@ -8,6 +8,8 @@ use std::net::SocketAddrV4;
 pub struct Access {
     pub route: Route,
     pub security: Security,
+    /// Whether large messages to the nodes of other machines are compressed.
+    pub compresses: bool,
 }
 
 #[derive(Clone, Default)]

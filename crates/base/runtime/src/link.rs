@@ -11,7 +11,7 @@ use crate::connection::{Connection, Hello, Offer};
 use crate::ring::{Bell, RingStream, Urgency};
 use crate::tasks::Tasks;
 use crate::{Access, Route, frame, machine, silence};
-use protocol::{HashMap, Message, NodeId, Report, Role, Topology, limits, timing};
+use protocol::{HashMap, Message, NodeId, NodeSpec, Report, Role, Topology, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
@@ -62,6 +62,7 @@ struct Link {
     urgency: Option<Urgency>,
     largest_frame_bytes: usize,
     overflowed: bool,
+    compresses: bool,
     offer: Option<Offer>,
     task: Option<Waker>,
 }
@@ -88,6 +89,9 @@ impl Link {
             self.urgency =
                 self.urgency.max(Some(if message.may_be_deferred() { Urgency::Low } else { Urgency::High }));
             frame::put(message, &mut self.queue);
+            if self.compresses {
+                frame::compress(&mut self.queue, before);
+            }
             self.largest_frame_bytes = self.largest_frame_bytes.max(self.queue.len() - before);
         }
         self.wake();
@@ -161,7 +165,10 @@ impl Network {
     fn link(self: &Rc<Self>, peer: NodeId) -> Rc<RefCell<Link>> {
         let mut links = self.links.borrow_mut();
         let link = links.entry(peer).or_insert_with(|| {
-            let link = Rc::<RefCell<Link>>::default();
+            let is_far = |spec: &NodeSpec| !self.access.has_unix_socket(&spec.address);
+            let compresses =
+                self.access.compresses && self.topology.borrow().nodes.get(&peer).is_some_and(is_far);
+            let link = Rc::new(RefCell::new(Link { compresses, ..Link::default() }));
             self.spawn(Tender { network: self.clone(), peer, link: link.clone() }.run());
             link
         });

@@ -15,7 +15,8 @@ use storage::rocks::{Rocks, write_buffer_bytes};
 
 /// Readers keep a snapshot for each of the last so many batches.
 const SNAPSHOTS: usize = 70;
-const TICKET: &str = r#""event": 1204, "price": 8200, "currency": "EUR", "delivery": "mobile_wallet", "resold": false}"#;
+const TICKET: &str =
+    r#""event": 1204, "price": 8200, "currency": "EUR", "delivery": "mobile_wallet", "resold": false}"#;
 
 #[derive(Parser)]
 struct Arguments {
@@ -52,7 +53,8 @@ fn main() -> Result<()> {
             let id = place << 16 | number & 0xffff;
             let indexed = if arguments.random_index { random.random() } else { id };
             let mut row = String::new();
-            (0..arguments.tickets).for_each(|_| row += &format!(r#"{{"barcode": "{:x}", {TICKET}"#, random.random::<u64>()));
+            (0..arguments.tickets)
+                .for_each(|_| row += &format!(r#"{{"barcode": "{:x}", {TICKET}"#, random.random::<u64>()));
             for (table, id, row) in [(100, id, row.into_bytes()), (101, indexed, id.to_le_bytes().to_vec())] {
                 let bucket = random.random_range(0..arguments.buckets) as u8;
                 rows.push((Key::new(bucket, TableId(table), &id.to_be_bytes()), row));
@@ -71,7 +73,8 @@ fn main() -> Result<()> {
     }
     let written = std::fs::read_to_string("/proc/self/io")?;
     let written: u64 = written.split_whitespace().nth(3).and_then(|it| it.parse().ok()).unwrap_or(0);
-    let (stored, files) = (rocks.size_bytes(&KeyRange::all()), directory.path().join("rows").read_dir()?.count());
+    let (stored, files) =
+        (rocks.size_bytes(&KeyRange::all()), directory.path().join("rows").read_dir()?.count());
     println!("{} MB written, {} MB stored in {files} files", written >> 20, stored >> 20);
     Ok(())
 }

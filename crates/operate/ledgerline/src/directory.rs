@@ -65,6 +65,11 @@ pub struct Tuning {
     /// Keep the switch and each of a gateway's threads to a core. Only for a machine that runs little else
     #[arg(long)]
     pub pin: bool,
+    // It sends under half of a load's bytes, for about 1.5 ms a MB of the sender's thread. It is off because on a fast network
+    // that costs more than it saves. Turn it on where a machine carries less than about 5 Gbit/s: journal/three-terabytes.md.
+    /// Compress large messages to other machines, which makes loads quicker on a slow network
+    #[arg(long)]
+    pub compress: bool,
     /// The most memory that each gateway may use [default: they share half of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
     pub gateway_memory: Option<u32>,
@@ -111,6 +116,7 @@ impl Default for Tuning {
             slot_disk: (storage.row_log_bytes >> 20) as u32,
             packets: 21_000,
             pin: false,
+            compress: false,
             gateway_memory: None,
             gateway_cache: None,
             beat: None,
@@ -179,7 +185,7 @@ impl Site {
 
     pub fn access(&self) -> Result<Access> {
         let security = self.credentials.as_ref().map(Credentials::security).transpose()?.unwrap_or_default();
-        Ok(Access { route: self.route(), security })
+        Ok(Access { route: self.route(), security, compresses: self.tuning.compress })
     }
 }
 

@@ -255,7 +255,8 @@ impl Rocks {
             self.options = self.options.get_options_from_string(by_name)?;
             self.is_large = true;
             if knob("ALLZ", 0) == 1 {
-                self.database().set_options(&[("compression", "kZSTD"), ("compression_opts", COLD_COMPRESSION[1].1)])?;
+                self.database()
+                    .set_options(&[("compression", "kZSTD"), ("compression_opts", COLD_COMPRESSION[1].1)])?;
             }
             // Until something is known of the page cache, its reads are taken to need the disk.
             self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);

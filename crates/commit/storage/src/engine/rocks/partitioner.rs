@@ -33,5 +33,7 @@ pub fn option() -> &'static str {
 
 /// It holds for the whole process, which as a rule has one store.
 pub fn adapt_to(stored_bytes: u64) {
-    ledgerline_set_least_file_bytes(super::knob("LEAST", LEAST_FILE_BYTES).max(stored_bytes / SMALLEST_SHARE));
+    ledgerline_set_least_file_bytes(
+        super::knob("LEAST", LEAST_FILE_BYTES).max(stored_bytes / SMALLEST_SHARE),
+    );
 }
