@@ -87,6 +87,9 @@ pub struct Tuning {
     /// The memory that each storage process uses for caches and write buffers [default: they share a third of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(32..))]
     pub storage_memory: Option<u32>,
+    /// The memory for each router's buffers. A quarter holds the newest changes, which should last for two seconds of a load
+    #[arg(long, value_name = "MB", default_value_t = Tuning::default().router_memory, value_parser = clap::value_parser!(u32).range(256..))]
+    pub router_memory: u32,
     /// How fast each storage process may copy ranges from others, in MB a second
     #[arg(long, value_name = "MB", default_value_t = Tuning::default().copy_rate, value_parser = clap::value_parser!(u32).range(1..))]
     pub copy_rate: u32,
@@ -115,6 +118,7 @@ impl Default for Tuning {
             snapshot_lifetime: (storage.snapshot_lifetime.as_secs() / 60) as u32,
             slot_disk: (storage.row_log_bytes >> 20) as u32,
             packets: 21_000,
+            router_memory: (router::Config::default().memory_bytes >> 20) as u32,
             pin: false,
             compress: false,
             gateway_memory: None,

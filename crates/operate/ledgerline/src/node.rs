@@ -120,7 +120,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             std::thread::Builder::new().name("placement".into()).spawn(|| drive(placement, visitor))?;
             drive(sequencer::Sequencer::open(me, seed, disk, Default::default())?, endpoint)
         }
-        Role::Router => drive(router::Router::new(me, seed, Default::default()), endpoint),
+        Role::Router => {
+            let memory_bytes = u64::from(site.tuning.router_memory) << 20;
+            let config = router::Config { memory_bytes, ..Default::default() };
+            drive(router::Router::new(me, seed, config), endpoint)
+        }
         Role::Storage => {
             let tuning = &site.tuning;
             let memory_bytes = tuning
