@@ -4,7 +4,9 @@
   start [PLAN_ARGUMENT...]  Run this host's processes, sampler and echo, and wait for a healthy cluster. With
                             the arguments of `ledgerline plan`, init first. Without, also come back after a crash
   init PLAN_ARGUMENT...     Prepare the disk. Do this apart from start if hosts may begin seconds apart
+  scale PLAN_ARGUMENT...    Change the running cluster to another plan
   bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`. A bare --steer names them all
+  interrupt                 End this host's part of the benchmark. A load can go on with --resume
   disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, or kill the sequencer's leader
   calm                      End every disturbance
   record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
@@ -28,6 +30,7 @@ The leading host is the first that has a gateway. It prints the results, and the
 import hashlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -80,6 +83,14 @@ def start(*arguments):
     return ledgerline("status", "--wait=120") if is_new else 0
 
 
+def scale(*arguments):
+    cluster = re.search(r'cluster = "(\w+)"', PLAN.read_text())[1]
+    PLAN.write_bytes(subprocess.check_output([BINARY, "plan", "--cluster", cluster, *arguments]))
+    if is_leading():
+        keep("plan", PLAN.read_text())
+    return ledgerline("scale", "--file", PLAN)
+
+
 def bench(command, *arguments):
     gateways, summary = hosts("gateway"), HOME / "summary"
     if NAME not in gateways:
@@ -94,6 +105,10 @@ def bench(command, *arguments):
         keep("bench", json.dumps({"command": " ".join((command, *arguments))} | json.loads(summary.read_text())) + "\n")
         summary.unlink()
     return status
+
+
+def interrupt():
+    end(lambda: started("bench"), signal.SIGTERM)
 
 
 def disturb(*arguments):
@@ -171,7 +186,7 @@ def end(survivors, number):
 
 
 def main(command="", *arguments):
-    commands = {it.__name__: it for it in (start, init, bench, disturb, calm, record, ledgerline, watch, logs, stop)}
+    commands = {it.__name__: it for it in (start, init, scale, bench, interrupt, disturb, calm, record, ledgerline, watch, logs, stop)}
     if command not in commands:
         return __doc__
     OUT.mkdir(parents=True, exist_ok=True)

@@ -6,10 +6,10 @@
 mod batch;
 mod compaction;
 mod damage;
+mod extensions;
 mod file;
 mod long;
 mod manifest;
-mod partitioner;
 mod pool;
 mod saved;
 mod scratch;
@@ -56,13 +56,14 @@ const SCANNERS_NICENESS: i32 = 5;
 /// And this gives compaction a tenth.
 const COMPACTION_NICENESS: i32 = 10;
 /// Zstandard at its quickest. A block is too small to show what a table's rows have in common, so each file has a
-/// dictionary, which is trained on its beginning.
-const COLD_COMPRESSION: [(&str, &str); 2] = [
+/// dictionary, which is trained on its beginning. Blocks of twice the usual size compress better still, and halve the index.
+const COLD_COMPRESSION: [(&str, &str); 3] = [
     ("bottommost_compression", "kZSTD"),
     (
         "bottommost_compression_opts",
         "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=262144;max_dict_buffer_bytes=4194304}",
     ),
+    ("block_based_table_factory", "{block_size=8192}"),
 ];
 /// How many deleted rows and old versions a scan of limited effort may pass over to get to its next row.
 const MOST_SKIPPED_KEYS: u64 = 128;
@@ -247,17 +248,12 @@ impl Rocks {
     /// of it, is then worth a slower compression.
     fn adapt_to_size(&mut self) -> Result<()> {
         let stored_bytes = self.property(properties::LIVE_SST_FILES_SIZE)?;
-        partitioner::adapt_to(stored_bytes);
-        if !self.is_large && stored_bytes > knob("LARGE", 4) * self.memory_bytes {
+        if !self.is_large && stored_bytes > 4 * self.memory_bytes {
             tracing::info!("the store has outgrown its memory, so its oldest rows will be compressed harder");
             self.database().set_options(&COLD_COMPRESSION)?;
             let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
             self.options = self.options.get_options_from_string(by_name)?;
             self.is_large = true;
-            if knob("ALLZ", 0) == 1 {
-                self.database()
-                    .set_options(&[("compression", "kZSTD"), ("compression_opts", COLD_COMPRESSION[1].1)])?;
-            }
             // Until something is known of the page cache, its reads are taken to need the disk.
             self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);
         }
@@ -371,7 +367,7 @@ fn options(memory_bytes: usize) -> Options {
     let delay = Compaction::AT_FIRST.rewrite_delay.as_secs();
     let by_name =
         format!("{uncache};{REWRITE_DELAY}={delay};memtable_max_range_deletions={MOST_RANGE_DELETIONS}");
-    let options = Options::default().get_options_from_string(format!("{by_name};{}", partitioner::option()));
+    let options = Options::default().get_options_from_string(format!("{by_name};{}", extensions::options()));
     let mut options = options.expect("RocksDB has these options");
     options.create_if_missing(true);
     options.set_atomic_flush(true);
@@ -395,11 +391,7 @@ fn options(memory_bytes: usize) -> Options {
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    options.get_options_from_string(std::env::var("LL_ROCKS").unwrap_or_default()).unwrap()
-}
-
-fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(format!("LL_{name}")).map_or(default, |it| it.parse().unwrap())
+    options
 }
 
 impl Engine for Rocks {

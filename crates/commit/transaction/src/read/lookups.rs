@@ -403,7 +403,11 @@ impl Reads {
             let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
             let is_busy = is_bulk(&read.lookup) || now - heard < self.timeout(config);
             let times = if self.held.is_empty() { 1 } else { CROWDED_TIMEOUT };
-            if is_busy && now - ask.sent < times * config.ask_again_after {
+            // Pages queue for storage's threads for most of a second. To ask all replicas for each would treble that queue.
+            let is_queued = is_bulk(&read.lookup)
+                && now - heard < config.ask_again_after
+                && now - ask.sent < config.read_timeout / 3;
+            if is_queued || is_busy && now - ask.sent < times * config.ask_again_after {
                 return;
             }
         }

@@ -92,8 +92,7 @@ impl RocksWriter {
                     || long_family.as_ref().is_some_and(|family| database.key_may_exist_cf(family, key));
                 (end, last) = (end + 1, key);
             }
-            let is_long_run = survey.bytes - before >= super::knob("RUN", LEAST_RUN_BYTES as u64) as usize
-                && *last < *Key::end();
+            let is_long_run = survey.bytes - before >= LEAST_RUN_BYTES && *last < *Key::end();
             if may_divide && is_long_run && self.has_no_rows(first, last) {
                 survey.runs.push(start..end);
             }

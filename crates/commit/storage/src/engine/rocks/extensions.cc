@@ -1,0 +1,58 @@
+// See extensions.rs.
+
+#include "rocksdb/advanced_compression.h"
+#include "rocksdb/utilities/object_registry.h"
+
+namespace {
+
+using namespace rocksdb;
+
+// Each serves one file, and so one thread.
+struct KeptContextCompressor : CompressorWrapper {
+  using CompressorWrapper::CompressorWrapper;
+
+  static std::unique_ptr<Compressor> Around(std::unique_ptr<Compressor> inner) {
+    return inner ? std::make_unique<KeptContextCompressor>(std::move(inner)) : nullptr;
+  }
+
+  const char* Name() const override { return "KeptContext"; }
+
+  std::unique_ptr<Compressor> Clone() const override { return Around(wrapped_->Clone()); }
+
+  std::unique_ptr<Compressor> MaybeCloneSpecialized(CacheEntryRole role, DictConfigArgs&& samples) const override {
+    return Around(wrapped_->MaybeCloneSpecialized(role, std::move(samples)));
+  }
+
+  uint32_t GetRecommendedParallelThreads() const override { return 1; }
+
+  Status CompressBlock(Slice block, char* out, size_t* size, CompressionType* type, ManagedWorkingArea* given) override {
+    bool is_given = given && given->get();
+    if (!is_given && !kept.get()) kept = wrapped_->ObtainWorkingArea();
+    return wrapped_->CompressBlock(block, out, size, type, is_given ? given : &kept);
+  }
+
+  ManagedWorkingArea kept;
+};
+
+struct KeptContext : CompressionManagerWrapper {
+  KeptContext() : CompressionManagerWrapper(GetBuiltinV2CompressionManager()) {}
+
+  const char* Name() const override { return "KeptContext"; }
+
+  std::unique_ptr<Compressor> GetCompressorForSST(const FilterBuildingContext& context,
+                                                  const CompressionOptions& options, CompressionType type) override {
+    return KeptContextCompressor::Around(wrapped_->GetCompressorForSST(context, options, type));
+  }
+};
+
+template <typename Kind, typename Extension>
+void Register() {
+  ObjectLibrary::Default()->AddFactory<Kind>(Extension().Name(), [](auto&, std::unique_ptr<Kind>* owner, auto*) {
+    *owner = std::make_unique<Extension>();
+    return owner->get();
+  });
+}
+
+}  // namespace
+
+extern "C" void ledgerline_register_extensions() { Register<CompressionManager, KeptContext>(); }
