@@ -17,6 +17,9 @@ const FOLLOW_INTERVAL_PER_MACHINE: Duration = Duration::from_millis(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that leaves a question open for this long is silent.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// How many nodes are called for the first time at once. A handshake takes milliseconds of this thread, and all advance
+/// together, so of five hundred none would end within the timeout.
+const MOST_AWAITED: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Scope {
@@ -184,7 +187,13 @@ impl State {
                 nodes.extend(topology.nodes.keys().choose(&mut context.random));
             }
         }
+        let mut awaited = self.contacts.keys().filter(|node| !self.is_settled(**node)).count();
         for node in nodes {
+            let is_new = !self.contacts.contains_key(&node);
+            if is_new && awaited >= MOST_AWAITED {
+                continue;
+            }
+            awaited += usize::from(is_new);
             self.contacts.entry(node).or_default().asked.get_or_insert(context.now);
             context.send(node, Admin::Inspect);
         }
