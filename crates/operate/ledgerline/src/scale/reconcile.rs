@@ -178,6 +178,9 @@ impl<'a> Step<'a> {
         }
         // Routers are paired by placement, once they run.
         if self.role == Role::Journal {
+            // A gateway keeps to the journals that are led from its own machine, so any other would stay idle.
+            let gateways = staying(self.topology).filter(|(_, spec)| spec.role == Role::Gateway);
+            added.extend(gateways.map(|(node, spec)| (node, spec.clone())));
             for replicas in cluster_file::group(&added, self.role, size, count)? {
                 self.topology.found_journal(replicas);
             }
