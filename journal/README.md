@@ -82,6 +82,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load
 - [Copies must be earned](copies-must-be-earned.md): the other reason, and a bound on what heat may move
 - [Three hundred gigabytes](three-hundred-gigabytes.md): a tenth of the customer's data, on 74 cores
+- [Three terabytes, attempted](three-terabytes.md): what limits a load on 200 machines, and why it ended at 1.7
 - [Beyond memory](beyond-memory.md): copies as sorted files, reads that wait for the disk elsewhere, and Zstandard
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
 - [Placement](placement.md): one stateless planner, and slivers before replicas

@@ -196,7 +196,9 @@ impl Transaction {
         if let Fate::Refused(Refusal::Changed(key) | Refusal::Locked(key) | Refusal::Pending(key)) = &fate {
             self.database.note_contention(key);
         }
-        if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Locked(_) | Refusal::TooOld)) = (lane, &fate) {
+        if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Locked(_) | Refusal::TooOld)) =
+            (lane, &fate)
+        {
             // We may have to wait for the row, and whoever has it may be waiting for this lane. Or we have to read all rows
             // again, and if those behind us waited for that, their snapshots would grow too old in turn.
             self.leave_queue(lane);
