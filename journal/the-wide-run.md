@@ -123,3 +123,7 @@ Snapshots took 14.6 ms. We suspect the recorder's changes of schema and of right
 - Run 14, build B's ramp, missed at every rate. A gateway that lost half of its time kept a weight of 19 to 46, [because of the cap](two-weights.md#on-49-machines). Its six browsing gateways were full at 300,000 reads a second.
 - Two steered runs of 95166280 did not start, since its gateways have no `/weights`.
 - After runs 17 and 18 the median could not pass, so we ended the third in its first seconds, unaudited. The leading host's files of those two were not fetched, so they have only their printed lines.
+
+## The second wide run
+
+The question: have the changes to the checkers, the switch and the gateway moved the rate that holds within 100 ms, and what limits it now? The layout is as above, with larger machines for the checkers and the sequencer.
