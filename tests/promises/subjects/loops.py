@@ -51,6 +51,8 @@ async def change_under_a_loop(c):
                 if now() > op["t0"] + 3:
                     raise Rollback
                 await asyncio.sleep(0.03)
+            if changer.connection.is_closed():  # To wait for its gateway would hold the row for as long as that is down.
+                raise Rollback
             async with changer.operation("change-chores") as change:
                 await changer.simple("BEGIN; " + CHANGE.format(batch=batch))
                 await changer.commit()
@@ -69,6 +71,7 @@ async def change_under_a_loop(c):
         batch = listed["id"]
         await keeper.simple(f"INSERT INTO chores SELECT {batch}, n, n FROM generate_series(0, {CHORES - 1}) n", commits=True)
     if listed["outcome"] == "ok":
+        await changer.connect()
         await looper.connect()
         pid = looper.connection.get_server_pid()
         await asyncio.gather(keep(), loop())
