@@ -418,6 +418,22 @@ pub struct MemorySnapshot {
 }
 
 impl MemorySnapshot {
+    /// The first row of `keys` in the walk's direction. `keys_passed` counts it, and the deleted ones before it.
+    fn first_row(&self, keys: &KeyRange, walk: Walk, keys_passed: &mut u64) -> Result<Option<(Key, Bytes)>> {
+        let platter = self.disk.lock();
+        let mut rows = platter.keys.range::<Key, _>(&keys.start..&keys.end);
+        loop {
+            self.check_effort(walk.effort, *keys_passed)?;
+            let Some((key, values)) = (if walk.reverse { rows.next_back() } else { rows.next() }) else {
+                return Ok(None);
+            };
+            *keys_passed += 1;
+            if let Some(value) = platter.value(key, values, self.commit)? {
+                return Ok(Some((key.clone(), value)));
+            }
+        }
+    }
+
     /// Some reads are taken to be slow, so that every way of reading is used: of some snapshots all of
     /// them, and of others the scans that get beyond a few keys.
     fn check_effort(&self, effort: Effort, keys_passed: u64) -> Result<()> {
@@ -446,16 +462,12 @@ impl Snapshot for MemorySnapshot {
         walk: Walk,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let platter = self.disk.lock();
-        let mut rows = platter.keys.range::<Key, _>(&keys.start..&keys.end);
-        for keys_passed in 0.. {
-            self.check_effort(walk.effort, keys_passed)?;
-            let Some((key, values)) = (if walk.reverse { rows.next_back() } else { rows.next() }) else {
-                break;
-            };
-            if platter.value(key, values, self.commit)?.is_some_and(|value| visit(key, &value).is_break()) {
-                break;
-            }
+        let (mut rest, mut keys_passed) = (keys.clone(), 0);
+        // The disk is not locked during a visit, because the visitor may read another of its snapshots.
+        while let Some((key, value)) = self.first_row(&rest, walk, &mut keys_passed)?
+            && visit(&key, &value).is_continue()
+        {
+            if walk.reverse { rest.end = key } else { rest.start = key.successor() }
         }
         Ok(())
     }

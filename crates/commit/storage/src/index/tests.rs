@@ -160,3 +160,22 @@ fn the_history_of_a_load_is_far_smaller_than_its_rows_and_still_has_them() {
         Model::from_iter((0..=100).map(|number| (Key::from(&[number][..]), vec![number; 1000].into())));
     assert_scan(&index.at(stamps[100]), &model, &KeyRange::all(), false);
 }
+
+#[test]
+fn a_scan_of_the_past_takes_a_wide_row_from_the_engine_between_older_ones() {
+    let (mut index, mut engine) = open(&Config { cache_bytes: 0, ..Config::default() });
+    let mut stamps = Vec::new();
+    for numbers in [[0, 2], [1, 3]] {
+        for number in numbers {
+            stamps.push(index.next_stamp());
+            index.put_uncached(&[number], vec![number; 1000]);
+        }
+        index.start_flush(&mut engine, |_| {}).unwrap();
+        assert!(index.poll_flush(&mut engine).unwrap());
+    }
+    while index.sweep(16) {}
+    let model = Model::from_iter((0..=2).map(|number| (Key::from(&[number][..]), vec![number; 1000].into())));
+    for reverse in [false, true] {
+        assert_scan(&index.at(stamps[2]), &model, &KeyRange::all(), reverse);
+    }
+}
