@@ -27,3 +27,41 @@ These changes of tests still lack a second reader: storage's ported stories, the
 Not all mutants were run. "A single read joins a snapshot that has been requested" survived ten minutes, and five older ones of storage about 100 seeds each. The rules for zones, slow peers and the standby have none.
 
 Builds were the limit throughout. With nine trees on 24 cores, a release build took ten minutes, and several changes landed with only their nearest tests run.
+
+## The new mutants, run together
+
+`make mutants` did not build. The planted copy boxed every `impl Iterator`, and a delta's `amounts` had come to promise `Clone` too. Such a body is now collected.
+`make test` did not notice, because it checks that each mutant applies, and not that it compiles.
+
+Between 8d6fb8a7 and eb215e4f, 37 mutants were added or changed. **All 37 were caught** on eb215e4f with that fix, at opt-level 1. The older mutants were compiled, but not run.
+A script shared six cores among the searches, each from seed 0. Every seed below passes without its mutant.
+
+| mutant | caught by | as |
+|---|---|---|
+| an exclusion constraint does not validate what it has read | `venues` 2 | broken books |
+| a booking looks only at its later neighbour | `venues` 1 | broken books |
+| a booking looks only at its earlier neighbour | `venues` 2 | broken books |
+| a deferred unique constraint is never checked | `venues` 0 | broken books |
+| a deferred trigger never fires | `venues` 3 | broken books |
+| a row that moves stays in its old partition | `venues` 2 | broken books |
+| index: the cached rows of an emptied table come back | `storm` 0 | wrong answer |
+| index: the cached rows of a dropped range come back | `storm` 46 | wrong answer |
+| last copy: a peer reads its rows before it has flushed them | `storm` 265 | no progress |
+| an outlined row counts as known while it is being fetched | `storm` 241 | wrong answer |
+| what was written ahead of an outline is written again | `storm` 266 | an assertion of the index; seed 333 gives a wrong answer |
+| an early grant need not cover the keys | `storm` 0 | unchecked commit |
+| a delta ignores its CHECK and its guard | `on-sale` 49 | broken books |
+| an upsert depends on an index entry only for the table's columns | `on-sale` 10 | broken books |
+| a writer may miss a new index | `on-sale` 505 | broken books |
+| a member that has left its zone never returns | `zones` 0 | no progress |
+| a relief may join on a fellow's machine | `zones` 107 | misplaced |
+| a grant ahead of the stream ignores pending rivals | `storm` 34 | lost update |
+| a tentative read needs no grant | `storm` 2 | torn snapshot |
+| earlier statements are not confirmed at commit | `storm` 13 | stale read |
+| a transaction that has only locked commits unchecked | `storm` 3 | lost lock |
+| a single read joins a snapshot that has been requested | `scores` 46 | stale read |
+| a write that has moved its snapshot leaves out the rows that are new there | `gates` 5 | broken books |
+
+The other 14 are caught by a crate's own tests, which pass without them: the six of `backup.txt` and the sequencer's seal by `backup`, the three of retention by `sequencer`, and four of zones by `placement`.
+
+`simulator 1008 -s migrations` and `simulator 2011 -s on-sale`, which [once never ended](short-writes.md), pass on 9226c831, in 4.4 and 0.7 s.
