@@ -127,3 +127,28 @@ Snapshots took 14.6 ms. We suspect the recorder's changes of schema and of right
 ## The second wide run
 
 The question: have the changes to the checkers, the switch and the gateway moved the rate that holds within 100 ms, and what limits it now? The layout is as above, with larger machines for the checkers and the sequencer.
+
+**30,000 offered missed by half a millisecond:** the median p99 of three runs in a row was 100.5 ms. We had no time for a lower rate, so the rate that has held is still 18,764.
+
+It had 53 machines with 376 cores, as they came, and took 73 core-hours. The build was 1867891b with the commits 84291942 to 3f1d075d, at default settings, with 12 partitions, 12 routers and two spares for the sequencer.
+The generators had `--steer --buyers 9 --warm-up 12`. Journals paused and a subscriber was frozen throughout. All 13.9 million acknowledged commits were found, every audit was clean, and `verify` passed at the end.
+
+| | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 |
+|---|--:|--:|---|--:|--:|
+| [120 s](../benchmarks/results/53-30000-1.json) | 29,349 | 300,302 | 46 / 108.8 | 82 | 45 |
+| [120 s](../benchmarks/results/53-30000-2.json) | 29,289 | 300,279 | 48 / 100.5 | 78 | 46 |
+| [120 s](../benchmarks/results/53-30000-3.json) | 29,420 | 300,134 | 43 / 96.0 | 76 | 39 |
+| [8 s](../benchmarks/results/53-ramp.json) | 14,827 | 150,072 | 35 / 59.5 | 40 | 33 |
+| [8 s](../benchmarks/results/53-ramp.json) | 19,782 | 199,512 | 37 / 66.9 | 46 | 35 |
+| [8 s](../benchmarks/results/53-ramp.json) | 24,863 | 248,750 | 42 / 87.0 | 63 | 39 |
+| [8 s](../benchmarks/results/53-ramp.json) | 29,418 | 300,862 | 42 / 87.0 | 64 | 36 |
+| [8 s](../benchmarks/results/53-ramp.json) | 36,887 | 380,707 | 47 / 110.1 | 86 | 38 |
+| [8 s](../benchmarks/results/53-ramp.json) | 47,951 | 500,020 | 53 / 217.6 | 153 | 87 |
+| [8 s](../benchmarks/results/53-ramp.json) | 61,546 | 648,348 | 61 / 163.8 | 153 | 244 |
+
+**The checkers' threads are no longer the bottleneck.** At 50,000 offered a lock request took 10.6 ms in place of 30.8, and a check 0.9 in place of 12.4. The busiest checker had half a core, and its queue was 0.3 ms. Twice the partitions are part of that gain.
+
+**What is left is the round trip, on the slowest buyers' machines, times the queue for a seat.** In the third run, 59% of the commits near the p99 were for contested seats, and a wait for a row took 18 ms. A lookup still took 8.4 ms where an echo took 2.9, and a verdict 16.6.
+The three slowest gateways had p99s of 120 to 159 ms. The sequencer's busiest machine had 38,000 packets a second, and the busiest gateway's 35,000. A router on a host that withheld 29% of its time had 13 ms on the wire.
+
+Neither `--beat 0`, `--fixed-pools` nor other values of `--packets` were tried.

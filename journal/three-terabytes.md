@@ -73,7 +73,7 @@ At 5,981 the sequencer's busiest machine had 41,000 packets a second, and a verd
 | With 6 more gateways and 24 more journals | 1.1 | Storage was now 89% busy, so these gained nothing |
 | From 1.14 TB to 1.69 | 0.6 | Storage. Writes waited for ranges that had fallen behind. The samples of this spell are lost |
 
-At 1.29 TB the three copies took 1.27 TB of disk.
+The sizes are by the batches drawn, of which about a thousand were cut off by restarts and never made up. At 1.29 TB the three copies took 1.27 TB of disk.
 
 ### The convoy
 
@@ -97,6 +97,7 @@ A commit now leaves its lane before it reads again. **That did not end it:** fou
 - We began again with 64 journals on figures that were four minutes old. That threw away 530 GB, for a tenth more speed.
 - The gateways were restarted for the lane's fix with a binary whose build had not ended.
 - The cluster ran unattended for about 25 minutes in all. We had meant to stop loading at 1.3 TB, and to spend the rest on the sale, the healing and the audit.
+- `simulator 1000 -n 200` did not end within 200 s. The history's lookup within a scan deadlocked the simulator's engine, until 50539392.
 - The last samples and logs were too large to fetch at once, and were lost with the machines.
 
 **Next time** try the lagging store on three machines first. Then give storage four cores a machine, and run all the steps from one script, with a deadline for the load.
