@@ -2,7 +2,6 @@
 
 Whichever of the two comes second is refused with 0A000, but only if it can see the first.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, cluster, expect
 
 with cluster() as c:

@@ -402,6 +402,7 @@ impl<'a> Editor<'a> {
             .filter(is_table)
             .for_each(|&oid| self.require_reads_of(before.table(oid)));
         share::charge(self.context, before, &self.catalog)?;
+        self.order_publications_and_partitions(before);
         difference.write(self.transaction)
     }
 

@@ -78,6 +78,29 @@ impl Editor<'_> {
         )])
     }
 
+    /// A change of a publication of schemas, and one that puts a partition in another schema than its parent's, must each
+    /// see the other to be [refused](Self::require_whole_families_published). So if they overlap, only one commits.
+    pub(super) fn order_publications_and_partitions(&self, before: &catalog::Catalog) {
+        let strays = |catalog: &catalog::Catalog| {
+            let homes = governor::paced(catalog.tables())
+                .filter_map(|it| Some((it.oid, it.schema, catalog.table(*it.ancestors.first()?).schema)));
+            BTreeSet::from_iter(homes.filter(|(_, own, parents)| own != parents))
+        };
+        let divides = !strays(&self.catalog).is_subset(&strays(before));
+        let is_changed = |it: &Publication| before.get(it.oid) != self.catalog.get(it.oid);
+        let publishes = self.catalog.publications().any(|it| !it.schemas.is_empty() && is_changed(it));
+        let key = |name| context::catalog_store::name_key(self.context.database, name);
+        let (dividing, publishing) = ("\0divided partitions", "\0published schemas");
+        for (applies, ours, theirs) in [(divides, dividing, publishing), (publishes, publishing, dividing)] {
+            if applies {
+                let mut own_key = key(ours);
+                own_key.extend(&protocol::codec::encode(&self.transaction.id()));
+                self.transaction.touch(&own_key);
+                self.transaction.require_range(protocol::KeyRange::with_prefix(key(theirs)));
+            }
+        }
+    }
+
     fn excerpt(&self, table: &Table, written: &ast::PublicationTable) -> Result<Excerpt> {
         let mut excerpt = Excerpt {
             columns: BTreeSet::new(),
