@@ -64,4 +64,8 @@ A script shared six cores among the searches, each from seed 0. Every seed below
 
 The other 14 are caught by a crate's own tests, which pass without them: the six of `backup.txt` and the sequencer's seal by `backup`, the three of retention by `sequencer`, and four of zones by `placement`.
 
+On 50539392 the `mutants` program itself built the copy and caught the four that it was given: the deferred trigger, two of retention through `by`,
+and one that had been added meanwhile, "the history leaves to the engine a wide row that has been replaced" (storm 4, a wrong answer).
+It reruns a crate's tests without a mutant before each one, and those of `placement` took 174 s on busy cores.
+
 `simulator 1008 -s migrations` and `simulator 2011 -s on-sale`, which [once never ended](short-writes.md), pass on 9226c831, in 4.4 and 0.7 s.
