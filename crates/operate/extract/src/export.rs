@@ -109,9 +109,10 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
         [] => schema.catalog.tables().filter(is_exported).cloned().collect(),
         _ => names.iter().map(|name| schema.table(name)).collect::<Result<Vec<_>>>()?,
     };
-    // A partitioned table stores no rows itself.
+    // A partitioned table stores no rows itself, so it gets a file only if it has no partitions.
     let members = tables.iter().flat_map(|table| schema.catalog.family(table.oid));
-    let mut tables = Vec::from_iter(members.filter(|table| table.partitioning.is_none()).cloned());
+    let leaves = members.filter(|it| it.partitioning.is_none() || schema.catalog.family(it.oid).len() == 1);
+    let mut tables = Vec::from_iter(leaves.cloned());
     tables.sort_by_key(|table| table.oid);
     tables.dedup_by_key(|table| table.oid);
 
