@@ -26,7 +26,7 @@ pub fn compress(out: &mut Vec<u8>, start: usize) {
     // A reader watches a long answer arrive, for which it needs the id.
     if COMPRESSIBLE_BYTES.contains(&body.len())
         && Message::answered_read(body).is_none()
-        && let Ok(compressed) = lz4::block::compress(body, None, true)
+        && let compressed = lz4_flex::compress_prepend_size(body)
         && compressed.len() < body.len()
     {
         out.truncate(start + HEADER_BYTES);
@@ -40,7 +40,7 @@ fn decompress(body: &[u8]) -> io::Result<Vec<u8>> {
     if !COMPRESSIBLE_BYTES.contains(&length) {
         return Err(invalid(format!("a compressed message claims to have {length} bytes")));
     }
-    lz4::block::decompress(body, None).map_err(invalid)
+    lz4_flex::decompress_size_prepended(body).map_err(invalid)
 }
 
 fn fill_header(frame: &mut [u8], flags: u32) {
