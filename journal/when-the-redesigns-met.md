@@ -23,7 +23,7 @@ The second and third had test programs at opt-level 1, on 16 cores, and left out
 | `lost-region` 1, in two tests | [A far journal never seemed awake](bugs/a-far-journal-never-seemed-awake.md) | Fixed |
 | Rows that are locked after their keys have moved | A transaction that must fail got its 40001 from the lock, and not from the commit. Why it now comes sooner was not traced | The test accepts either, only where the rival held that lock. A first port was looser, and was dropped |
 
-These changes of tests still lack a second reader: storage's ported stories, the gateway's tests of weights (three new expectations were loosened), the switch's test of a fast network, and the bounds on allocations (four rose by one or two).
+These changes of tests then lacked a second reader: storage's ported stories, the gateway's tests of weights (three new expectations were loosened), the switch's test of a fast network, and the bounds on allocations (four rose by one or two).
 Not all mutants were run. "A single read joins a snapshot that has been requested" survived ten minutes, and five older ones of storage about 100 seeds each. The rules for zones, slow peers and the standby have none.
 
 Builds were the limit throughout. With nine trees on 24 cores, a release build took ten minutes, and several changes landed with only their nearest tests run.
@@ -69,3 +69,38 @@ and one that had been added meanwhile, "the history leaves to the engine a wide 
 It reruns a crate's tests without a mutant before each one, and those of `placement` took 174 s on busy cores.
 
 `simulator 1008 -s migrations` and `simulator 2011 -s on-sale`, which [once never ended](short-writes.md), pass on 9226c831, in 4.4 and 0.7 s.
+
+## A second reading, from 8d6fb8a7 to ebdf5501
+
+The reader wrote none of the product's code, and read each test, oracle, mutant, reproduction and file of the recorder that lost or changed a line. The mutants were read, and not run.
+
+| change | is it as strict? |
+|---|---|
+| 577fb240: `scripts/declarations.sql` | **No.** A new script took its name, and its 200 lines on domains and collations were gone. Restored unchanged as `declared_types.sql`, which passes |
+| Two reproductions of imported routines and triggers say `--no-roles` | **No.** Their assertions stayed, but they no longer tried the default. `what_an_import_now_carries_works_as_in_its_source` does, and holds |
+| `an_import_leaves_out_all…` and `an_import_names_every_other_order…` | Yes where one refused function took another's place. **No** where `SET CONSTRAINTS`, `COMMIT` and a user's collation just left the lists. The same new reproduction requires that they work |
+| The oracle accepts outlines | Yes. It requires exactly the outline, and only of a session that asked for one. Whole rows are still compared on the second subscription and in reads. It shares `outline()` with the router, so that function rests on its own test |
+| The backup's applier | Yes. The test moved, with every assertion |
+| Storage's stories | Stricter. A wait has its deadline again, and unflushed rows are checked |
+| The ambush on every replica | Stricter. Replicas may be behind or unflushed again. It gives up only if the range has moved, and takes damage back only from a row that never reached that disk |
+| The gateway's weights | Stricter in all four figures that changed |
+| The switch's pace and beat | Yes. The old cases keep their figures, but that a switch within its budget now widens only the gap of patient traffic, as designed |
+| `local`: a write to a peer that has gone | Yes. It reads, where it called a function that is gone, and must still see the end |
+| `each_machine_has_a_key_of_its_own…` | Stricter. A node now takes up a renewed key, so the test keeps that from it. It also shows that `verify` succeeds until the revocation arrives |
+| The import's report, `own_differences.sql`, four marks of known issues | Yes. Each follows a feature or a fix. The four reproductions lost only their marks |
+| Mutants | Yes. Those that were quoted anew plant the same bugs, one became two narrower ones, and two left with the packed history. The stale single read is now hunted under `scores` |
+| The simulator's beat and weather, the bounds on allocations, the sale's audit | Yes. The first two serve only the model of contention, five bounds fell, and the audit books the same orders |
+
+### Three doubts about the recorder
+
+- **B6 and the read of 20,000 rows: the rule stays.** The documents give a long scan 2 s for each exchange, but the promise has no such caveat, and the list of promises says that a caveat excuses nothing.
+  That read kept its limit in the default course, so its 8 s beside loads are not the cost of its size.
+- **`zones` and a gateway that is cut off: the rule stays.** No document limits a change of schema there, so the allowance of `outages` could be defended. But it would not be as strict, and the system can meet the rule:
+  other statements there fail with 40001, and a rewrite could give up too. Until it does, `zones` fails.
+- **One client of the recorder was wrong.** In `loops`, it held a row for 61 s while it waited to log in at a dead gateway, and the loop that rightly waited for that row was counted as hanging. It now rolls back instead. No rule or limit changed.
+
+### The calls of `nextval` at 70 ms
+
+They were slow, and did not hang. With no fault and only that subject (seed 338475867), a statement that draws 40 numbers took up to 39 s, and got them from 11 different restarts. So the guess that it is always too late was wrong.
+By reading, a sequence with `CACHE 32` takes blocks only after 16 brisk draws, each within 100 ms of the last or 500 ms of its thread's last. Between regions a draw is a commit behind two rivals, which takes about a second, so blocks never begin.
+Those two times should follow the round trip, or a statement that draws again should get a block at once. Neither was tried.
