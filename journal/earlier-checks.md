@@ -1,8 +1,22 @@
 # Earlier checks
 
-What the recorders, the simulator and the fuzzers found on commits up to e0bd83f0.
+What the recorders, the simulator and the fuzzers found on earlier commits.
 
 ## The promises
+
+### After the first redesigns of 0.4
+
+Somebody who wrote none of the code ran [a second recorder](../tests/promises) against 681fe0ad, 069d2e43 and b5ae17f0, on one machine and with every node as a process of its own: 6 runs, with 172 faults and 1,395,565 operations.
+**No acknowledged commit was lost, and no row was wrong. Three runs failed:** one by a wrong refusal, and two by delays on saturated processors.
+
+| course | verdict |
+|---|---|
+| The default one, on b5ae17f0 | **Broke B8 once.** At PostgreSQL's `READ COMMITTED`, a cascading `DELETE` at a gateway that kept pausing was refused with 23503. All else held |
+| On 681fe0ad, the default one, and two with gateways paused or cut off during a `REVOKE` | **Held.** The longest gap was 0.70 s, and the longest read 2.20 s |
+| Faults beside backups, imports and loads | **Broke B6, D6 and D9.** A replaced machine's storage did not catch up while the load lasted. Reads took up to 10.5 s, and a gap 1.43 s |
+| 18 gateways on eight cores | **Broke B6, D6, D9, D11, D27, D36 and D40,** each by a delay or a 40001. It was overloaded before the first fault |
+
+[The results](../tests/promises/RESULTS.md) name the courses that were not run, and wrong answers of those commits that the recorder missed.
 
 ### After the fixes of release 0.3
 
