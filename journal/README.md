@@ -69,6 +69,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [When the redesigns met](when-the-redesigns-met.md): the failed runs of the whole suite, and their causes
 - [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
 - [Earlier figures](earlier-figures.md): the headline figures of 0.2 and 0.3
+- [Audits and certificates](audits-and-certificates.md): when a change is logged, and how certificates are renewed
 - [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 
 ## Storage
