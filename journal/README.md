@@ -2,10 +2,13 @@
 
 One page for each key decision: the problem, the options with their measurements, and what we guessed wrong.
 A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand now.
+[`patches`](patches) has the code of the designs that lost, and [`figures`](figures) the plots.
 
 ## Versions
 
 - [Version 0.1](version-0.1.md): the textbook rules, beside PostgreSQL
+- [Earlier figures](earlier-figures.md): every published run of 0.2 and 0.3
+- [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
 - [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 
 ## The fixes since 0.3
@@ -66,10 +69,6 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Outlines](outlines.md): a row of 40 MB travels beside the stream, and holds up nobody
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
 - [Resting beside traffic](resting-beside-traffic.md): long work takes small steps and rests, for the sake of a sale's p99
-- [When the redesigns met](when-the-redesigns-met.md): the failed runs of the whole suite, and their causes
-- [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
-- [Earlier figures](earlier-figures.md): the headline figures of 0.2 and 0.3
-- [Audits and certificates](audits-and-certificates.md): when a change is logged, and how certificates are renewed
 - [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 
 ## Storage
@@ -156,6 +155,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Formats that last, and upgrades without a stop](upgrades.md): the encoding by name, the cluster version, and the tests that remember each release
+- [Audits and certificates](audits-and-certificates.md): when a change is logged, and how certificates are renewed
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long
 
 ## Testing and measuring
@@ -174,6 +174,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
 - [An ORM's statement](an-orms-statement.md): comments that defeated the plan cache, tables too quiet to be cached, and the snapshot that remains
 - [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed
+- [PostgreSQL's isolation specs](isolation-specs.md): which give the same output, and why the others do not
+- [When the redesigns met](when-the-redesigns-met.md): the failed runs of the whole suite, and their causes
 - [A quicker loop](a-quicker-loop.md): five crates for one, one program for SQL's tests, and the parts of `make test` side by side
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found
 

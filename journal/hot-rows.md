@@ -25,7 +25,7 @@ The application's SQL is unchanged. [docs/isolation.md](../docs/isolation.md) ha
 
 ## The figures
 
-Commit `cf7352a`, by `run.sh hot` on one machine with 32 cores. [docs/results.md](../docs/results.md) has the
+Commit `cf7352a`, by `run.sh hot` on one machine with 32 cores. [Earlier figures](earlier-figures.md#one-machine) has the
 conditions. Client counts shared one load, for 8 s each: 10 s at 4,096, and 4 s for PostgreSQL's single figures.
 Version 0.1 was measured earlier, on a machine of the same kind.
 

@@ -4,7 +4,7 @@
 **The decision.** Remove false conflicts and doomed work, then read from a cache at the gateway, and weaken no promise for the rest.
 **The number.** Four shops went from 0.50 of PostgreSQL's throughput to 0.89, and eleven workloads from 0.83 to 1.16.
 
-[The results](../docs/results.md#applications) have the table, from a later run. The mechanisms have pages of their own: [precision locks](precision-locks.md), [intention locks](intention-locks.md),
+[The results](earlier-figures.md#applications) have the table, from a later run. The mechanisms have pages of their own: [precision locks](precision-locks.md), [intention locks](intention-locks.md),
 [what an insert waits for](what-an-insert-waits-for.md), [reductions](reductions.md) and [the cache](a-cache-at-the-gateway.md). This page is about what is left.
 
 ## What bounds the worst

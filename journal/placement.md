@@ -98,7 +98,7 @@ to scale, outlasted its sale, and still had stalls of 46 ms. So greedy copies ar
   flushed 101, 125 and 186 times in a trial, and now 58, 55 and 50.
 
 With both changes the aim is met: in three quiet runs, reads were at 1.02 to 1.16 times the undisturbed p99, and commits at 0.77 to 1.25
-([all runs](../docs/placement.md#what-a-sale-notices)). That was another machine, whose host took under 3 s from each run, and I did not
+([all runs](earlier-figures.md#what-a-sale-notices-of-scaling)). That was another machine, whose host took under 3 s from each run, and I did not
 run the old code on it. So I cannot say how much is owed to the changes. Pages stay at 512 rows, and three other suspects were cleared:
 
 - **Starting 45 processes** shows as one second with a read p99 of 6 ms.

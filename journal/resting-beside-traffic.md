@@ -25,7 +25,7 @@ Each cell is the p99 of reads, and then of commits, over that of the same run's 
 | Also storage's background threads at idle priority | 0.8, 0.8 | 1.7, 1.5 | 1.0, 1.0 | 2.8, **32** |
 | Rests after batches too, as it is now; a noisy hour | 3.1, 2.2 | 1.6, 2.0 | 1.6, 1.8 | 2.8, 2.8 |
 | 32 cores, 6,000 commits/s: before | 1.1, 0.9 | 1.3, 1.0 | 1.1, 1.0 | 0.9, 0.8 |
-| As it is now, median of [three](../docs/bulk-results.md#beside-a-sale) | 1.2, 1.1 | 1.2, 1.1 | 1.2, 1.2 | 1.1, 1.2 |
+| As it is now, median of [three](earlier-figures.md#beside-a-sale) | 1.2, 1.1 | 1.2, 1.1 | 1.2, 1.2 | 1.1, 1.2 |
 
 All but the last row are single runs. The six cores shared a machine with builds, and the sale's own p99 ranged from 5 to 107 ms, so only the report's gain is clear.
 **The rests after batches have not shown a gain of their own**, and should be tried again on a small quiet machine, or come out.

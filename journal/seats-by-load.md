@@ -49,11 +49,11 @@ At first the last row made 104,000 commits a second, ten seconds late, and never
 | Bounds between buckets only (`15aa41f`) | Gives the event a checker to itself, which sheds only its sixteenth of everything else. Most of its load is the event's |
 | More checkers on even seats | The same |
 | Several threads in a checker | Needs locks in its hottest code, and does nothing for its machine's packets. Not built |
-| Slices of one counter's stock at several checkers | The only cure for a single key. Not built, since [one counter](../docs/capacity.md#one-counter) takes about twice what 300,000 commits a second bring it |
+| Slices of one counter's stock at several checkers | The only cure for a single key. Not built, since [one counter](earlier-figures.md#one-counter) takes about twice what 300,000 commits a second bring it |
 
 **A wrong guess.** We had [decided against splitting](the-hot-checker.md), and made the checker cheaper. That bought a factor of two, which early checks and previews then spent on more messages.
 
-**It is not enough.** With its sockets, the busiest checker is [nine tenths busy at the target](../docs/capacity.md).
+**It is not enough.** With its sockets, the busiest checker is [nine tenths busy at the target](earlier-figures.md#what-each-role-carries).
 
 ## Sooner
 

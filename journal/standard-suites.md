@@ -1,11 +1,11 @@
 # pgbench, sysbench and TPC-C beside PostgreSQL
 
-[The results](../docs/results.md#pgbench-sysbench-and-tpc-c) have a later run, with TPC-C.
+[The results](earlier-figures.md#pgbench-sysbench-and-tpc-c) have a later run, with TPC-C.
 
 ## On a quiet machine
 
 `benchmarks/standard-suites URL 5 32 pgbench sysbench`, at a5eb358, on 32 cores that ran nothing else. Both systems were set up
-as in [the results](../docs/results.md). **One run of 5 s each.** TPC-C was not repeated.
+as in [the results](earlier-figures.md#one-machine). **One run of 5 s each.** TPC-C was not repeated.
 
 | | Ledgerline | PostgreSQL | PostgreSQL's lead |
 |---|--:|--:|--:|

@@ -4,7 +4,7 @@
 **The decision.** Nothing that a waiter has to do may wait for its turn, a waiter who blocks others goes first, and losers of conflicts get a tenth of a thread.
 **The number.** With 2,560 clients, a checkout that reads and writes back a versioned row went from 155 a second to 1,385.
 
-[The results](../docs/results.md#applications) have every application's figures.
+[The results](earlier-figures.md#applications) have every application's figures.
 
 ## Half of it was the load generator
 

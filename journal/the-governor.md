@@ -55,7 +55,7 @@ By the clock, two runs of the same build differed more than the two builds did, 
   stops large statements too. A run of 90 s then reached 3.1 GB.
 - **An hour found what minutes had not**: 14 late statements in 19,077. `to_char` was quadratic in its pattern, `format` padded to any width without
   a checkpoint, a split compared a huge delimiter unpaced, and an error quoted its whole input. An error's message is now cut at 1 MB. The next hour had
-  [one late statement](../docs/limits.md#how-it-is-tested). The first hour's timeouts came while the machine's load was 780, but we did not prove that to be their cause.
+  [one late statement](earlier-figures.md#hostile-statements). The first hour's timeouts came while the machine's load was 780, but we did not prove that to be their cause.
 
 ## The longest stretch without a checkpoint
 
@@ -70,7 +70,7 @@ to a gateway of one thread beside one attacker, and counted the thread's process
 We had looked for loops without a checkpoint, and found one, which joined the members of a JSON object. Nearly all the rest was *freeing*, and much of that was the system's, unmapping pages.
 Now a statement's huge blocks ask for huge pages, a large parse tree is freed by a helper, and JSON is joined piece by piece. We measured the three together.
 
-The third hour failed all the same, with [six late statements](../docs/limits.md#how-it-is-tested). We had given it four cores at `nice -15`, but Linux shares processors among sessions first,
+The third hour failed all the same, with [six late statements](earlier-figures.md#hostile-statements). We had given it four cores at `nice -15`, but Linux shares processors among sessions first,
 and the gateway's threads waited 1.4 to 1.6 s for each second that they ran. Replayed one at a time, the 521 statements that the other attackers sent around the first failure had no stretch over 0.29 s of processor time, which took up to 1.5 s
 by the clock. So we believe that the machine was the cause, and have not shown it. Seven minutes from the same place on six other cores were worse still, with 8 of 1,656 late and 4,287 of the sale's requests timed out.
 There even the undisturbed sale had a p99 of 150 ms.

@@ -4,7 +4,7 @@
 **Decision.** Run it again on few small machines, so that most of the data is beyond memory, after mending [placement](copies-must-be-earned.md) and [reads from disk](beyond-memory.md).
 **The number.** 300 GB loaded in 36 minutes, the audit was clean, and a lost machine was healed in 4 minutes. The sale held 1,047 commits a second within 100 ms, against 1,328 without the history.
 
-[The results](../docs/bulk-results.md#300-gb-on-separate-machines) have the figures. This page has what they taught us.
+[The results](earlier-figures.md#300-gb-on-separate-machines) have the figures. This page has what they taught us.
 
 ## What the first run got wrong
 

@@ -11,7 +11,7 @@ This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de
 | 2 | With 300 subscribers, commits stop every ten seconds beside an old snapshot | **Fixed:** [all storage saved it at once](bugs/all-storage-saved-a-snapshot-at-once.md). Run 43, which still had such gaps, was before the fix. After it, `wide` passed in runs 57 and 68, with `--slowness 4`. The longest gap of run 68 was 0.34 s |
 | 3 | A gap of 4.4 s when the leader's machine lost power | **Not seen again, and not proved.** In that run the recorder itself stood still three times, for 2.7 to 5.9 s. It now [notes such stalls, and fails on a gap without one](bugs/the-fault-test-passed-with-gaps.md). The gaps of 4 s at the leader's switch were [a bug, and are fixed](bugs/a-switch-stopped-all-commits.md) |
 | 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md). A load after a `TRUNCATE` [still fails with another machine](bugs/a-load-failed-with-another-machine.md), and has a marked test. The share of rewrites has not been measured again |
-| 5 | Three hours of `scripts/hostile-statements` failed on time | **Fixed.** [Two loops had no checkpoint](bugs/two-loops-had-no-checkpoint.md). The script also [counted its own waits](bugs/hostile-statements-timed-its-own-threads.md). [An hour has passed since](../docs/limits.md#how-it-is-tested) |
+| 5 | Three hours of `scripts/hostile-statements` failed on time | **Fixed.** [Two loops had no checkpoint](bugs/two-loops-had-no-checkpoint.md). The script also [counted its own waits](bugs/hostile-statements-timed-its-own-threads.md). [An hour has passed since](earlier-figures.md#hostile-statements) |
 | 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. Later fixes mended [two forms of later syntax](bugs/later-syntax-was-accepted.md) and [doubtful names and locks](bugs/doubtful-names-and-locks-were-misjudged.md), but the scripts were not run again. [Forgotten options](bugs/the-catalogs-forget-options-without-effect.md) and [grouping by a cast](bugs/grouping-by-a-cast-grouped-its-column.md) are fixed too, but for rare cases that have marked tests. Most of the 61 errors for rare forms have none, and those where both sides fail with different codes were not sorted |
 | 7 | The lists of what differs, and what the journal calls unmended | **Gone through, and fixed in part.** [Seven admitted differences](bugs/small-differences-were-admitted.md) are fixed, and others went with the fixes of locks, stored SQL and replication. [Below](#lead-7-entry-by-entry) is what the documents still list. Some of it is no choice of design, and has no test |
 | 8 | Two reads of 3.05 and 3.69 s, in a flurry of faults around a `scale` | **Likely fixed, and not proved.** [Each lookup had two seconds](bugs/each-lookup-had-two-seconds.md), which gives just such times. No recorded run from 18 to 81 broke that limit. The record was not kept, and its seed now deals other faults |
@@ -31,7 +31,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | [Catalogs and roles](../docs/sql/catalogs.md) | Expressions are shown as written, and built-in functions are not listed. Creating a view takes the right to read its sources |
 | [Routines](../docs/routines.md#what-differs) | A handler catches no conflict, and two inserts of one key are a conflict. A set is made at once, notices come at the end, nothing is inlined, and a trigger takes ownership |
 | [Replication](../docs/replication.md#what-differs-from-postgresql) | A table without a key is published whole. Transaction ids repeat, a slot's position is saved every 10 s, and there are 64 slots |
-| [Isolation specs](../docs/read-committed.md#postgresqls-isolation-specs) | Stronger levels say 40001 at other times. Queries and upkeep take no lock, a change of a table keeps all writers out, queues are fair, and the youngest is a deadlock's victim |
+| [Isolation specs](isolation-specs.md) | Stronger levels say 40001 at other times. Queries and upkeep take no lock, a change of a table keeps all writers out, queues are fair, and the youngest is a deadlock's victim |
 | [Shortfalls](../docs/promises.md#known-shortfalls) | A new snapshot waits for a cut that may be committed |
 
 **With a marked test,** and so among the [known issues](../docs/known-issues.md). Those also list bugs that came from no lead.
