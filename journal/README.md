@@ -3,6 +3,7 @@
 One page for each key decision: the problem, the options with their measurements, and what we guessed wrong.
 A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand now.
 [`patches`](patches) has the code of the designs that lost, and [`figures`](figures) the plots.
+Every *review* on these pages was made by a language model, separately from the work that it examined.
 
 ## Versions
 

@@ -38,7 +38,7 @@ is used only if it covers the real footprint. What is learned is shared by all o
 - **A stale snapshot** (simulator seeds 3935 and 11585, two of 20,000; the first 1,500 had passed). The checker's news that a row had changed was on its way while the fresh snapshot
   arrived. The transaction moved forward to that, then took the old news, and "refreshed" *back* to it. Before tentative snapshots, nothing could move a snapshot while a
   claim was open. Such news is now asked for again, and a refresh asserts its direction. It was on the main branch for a quarter of an hour.
-- **Effects.** `setval` or `pg_terminate_backend` in a first statement ran under rights that might be stale, and running the statement again undoes neither. They now wait for the fresh snapshot. A reviewer found this by reading.
+- **Effects.** `setval` or `pg_terminate_backend` in a first statement ran under rights that might be stale, and running the statement again undoes neither. They now wait for the fresh snapshot. A review found this by reading.
 - **Intents that outlived their use.** A check that had queued got its deadline extended by its snapshot's age, with no bound. A dead gateway would have closed the row for as long as it had waited for it.
 - **Early checks in a crowd.** At a checker that is behind, they ran out before they could be used, and only added to its work. None is sent there now.
 - **A guess that has lost trust comes back slowly,** since one transaction in sixteen is learned from. After an overload on a busy machine we counted 6.5 for a checkout. A lost guess is now

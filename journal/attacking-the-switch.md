@@ -1,7 +1,7 @@
 # Attacking the switch
 
 **Problem.** A machine's switch carries all that its nodes say to other machines, and the simulator never runs it.
-So someone who had not written it read it, fuzzed it, and broke it under load. Everything here ran on one shared
+So an independent review read it, fuzzed it, and broke it under load. Everything here ran on one shared
 32-core machine at a load average of 120 to 180. Verdicts and counts do not depend on that, and times are rough.
 
 ## What was wrong

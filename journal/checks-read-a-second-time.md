@@ -1,7 +1,7 @@
 # Checks, read a second time
 
 **The problem.** A review of 95cb781 found eight checks that had been loosened, or were weaker than they looked. The fixes since have changed more.
-**The decision.** Somebody who wrote none of them either shows that each is as strict, or puts the strictness back.
+**The decision.** An independent review either shows that each is as strict, or puts the strictness back.
 **The number.** Five of the eight had lost something, and have it back. Three had not.
 
 ## The eight
@@ -30,7 +30,7 @@ It fails only on another *value*. For 5,982 calls just one side has an error, an
 | A grant that has run out, or one of an old generation, confirms a tentative read | `it_shows_a_row_unchanged_only_within_the_same`, for both |
 
 With the stricter oracle, 3,000 storms from seed 41000000 and 4,000 from 42000000 pass. In the first, a commit read everything again 2,646 times.
-Another reader looked, by reading alone, for a way in which the two stricter checks could accuse a sound system, and found none. A commit reads everything again only after a checker's refusal, which the oracle hears.
+Another review looked, by reading alone, for a way in which the two stricter checks could accuse a sound system, and found none. A commit reads everything again only after a checker's refusal, which the oracle hears.
 And every part of a split range begins after the last epoch on the disk of a node that has not heard of the split, so the node takes on each part as it does the first.
 
 ## Changed since 95cb781

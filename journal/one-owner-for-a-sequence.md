@@ -112,7 +112,7 @@ These runs took turns, with one lightly optimized build in which guessing was sw
 The change saves waits and no work, and wrong guesses add lookups, so busy cores on loopback may well gain nothing or lose a little. It remains to time it over a real network, and to count how often the shop's guesses hit.
 Three tries failed. The kernel had no `netem` for a run with delays. The five inserts were meant for two gateways, but the script had the second's port wrong, so they used one. And a new test's story had an empty line.
 
-A second reader ran one script, once each, on a build that guesses, on d930aa90, which does not, and on PostgreSQL 18. It used one gateway, and warmed the sequence with ten inserts.
+A second review ran one script, once each, on a build that guesses, on d930aa90, which does not, and on PostgreSQL 18. It used one gateway, and warmed the sequence with ten inserts.
 At three isolation levels it tried ids that exist, `setval` back, rivals for a unique value, an open `ALTER SEQUENCE`, failed constraints, savepoints, `EXCEPTION` blocks and a parent's counter.
 At the default level it tried a missing right, a new column and index between inserts, a dump and the feed. The two builds' 1,319 lines of output were the same.
 With 3 and then 16 clients, none of 2,365 transactions of three inserts failed. Triggers, `COPY`, changes of schema during an insert and faults were not tried.
@@ -124,7 +124,7 @@ And an insert that waits for a rival's unique value, and loses, skips one more n
 
 - **`last_value` went back.** A review found that it showed the end of a batch whose rest was then given back, and the stored mark while a supply was on its way. A job that takes the rows up to `last_value` missed 5 of 25.
   Now what has been shown is never handed out, and a recall that moves the mark back commits only in its own generation.
-- **A stall of 3.5 s failed an open transaction's `nextval`** with 40001. We had given that reproduction a `CACHE`, as a test of blocks, and a second reader saw that this hid a loss. Both kinds now wait ten seconds.
+- **A stall of 3.5 s failed an open transaction's `nextval`** with 40001. We had given that reproduction a `CACHE`, as a test of blocks, and a second review saw that this hid a loss. Both kinds now wait ten seconds.
 - **The mutant without the snapshot survived** two searches from seed 0, of 70 and 150 s. Simulated sessions never said that they had waited for their clients, so the snapshot was never asked for, and no storm noticed.
   Now they say so in this scenario, and an ambush cuts off the owner together with one gateway.
 - **A refused `setval` skipped 31 numbers,** having recalled them. `outcomes::a_replay_does_not_set_a_sequence_back…` caught it. It now stores the position that it recalled.

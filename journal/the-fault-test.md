@@ -2,7 +2,7 @@
 
 **Problem.** The simulator shares the authors' picture of the system, and has no real sockets, disks or
 supervisor. So [docs/promises.md](../docs/promises.md) was listed from the customer's brief and the design, and
-`ledgerline faults` was written from that list, by someone who wrote none of the database.
+`ledgerline faults` was written from that list, independently of the database.
 
 All runs had five network namespaces as machines, on one 32-core machine that was shared, at a load average of
 20 to 180 and once 440. Verdicts do not depend on that. Gaps do, and are upper bounds.
@@ -73,7 +73,7 @@ that the old rule forbade outright, are caught within ten seeds. The auditor now
 
 ## A third reading
 
-A third reader, who had written none of the database or of this test, read the second's checks and found that each can fail. Three were
+A third review, independent of the database and of this test, read the second's checks and found that each can fail. Three were
 looser than their promises. A session could commit under an advisory lock that had gone to another, if the two did not interleave.
 A drain was judged only by transactions that had reached their commit. And four tables were read at the end, and never compared. All are now tighter.
 
@@ -117,7 +117,7 @@ The last two need one link to be slower than another by a little, and are left t
 | 8055956 | 206, of all kinds, in three runs | 632,937 | peak at 200 commits/s in each: 228,709 acknowledged, all found | none |
 | 8055956 | 131, of all kinds, in two runs | 369,338 | adya | none |
 | 8055956 | 71 kills and freezes | 634,907 | peak at 2,000 commits/s: 663,334 acknowledged, all found | none |
-| 48200aa, with the third reader's faults from here on | 77, of all kinds | 446,326 | peak at 100 commits/s: 54,004 acknowledged, all found | none |
+| 48200aa, with the third review's faults from here on | 77, of all kinds | 446,326 | peak at 100 commits/s: 54,004 acknowledged, all found | none |
 | 7614e4e | 502, in six runs | 2,038,535 | peak at 200 commits/s in four, adya in two | **`Recovers`, in four runs** |
 | 7614e4e | 61 kills and freezes | 330,018 | peak at 3,000 commits/s: 904,260 acknowledged, all found | none |
 | 0a64f55 | 498, of all kinds, from the four seeds that had failed | 1,561,711 | peak at 200 commits/s in two: 280,268 acknowledged, all found. adya in two | none |

@@ -62,5 +62,5 @@ At e0bd83f0, on 26 cores of another machine, the writes had 162 and 171. Many ot
 - In the first 660 seeds of the scenario `rights`, no write ever overlooked a `REVOKE`. The guest still needed a lock, which a gateway that is cut off cannot get. It now takes the lock beforehand.
   That was not enough, and five mutants outlived about a hundred seeds each: the storm seldom cuts off one gateway for long while a `REVOKE` can commit. The scenario now does that on purpose, and aims its `REVOKE`s at gateways that are behind.
   All six mutants then fell within 200 seeds. A seventh, which lifts the limit on the deadline, survived the two seeds that we tried it on. A usual deadline is far inside the lease anyway, so a unit test guards that rule.
-- A second reader found that [a write could copy a row for the next statement to show](bugs/a-copy-showed-a-revoked-row.md).
+- A second review found that [a write could copy a row for the next statement to show](bugs/a-copy-showed-a-revoked-row.md).
 - A test of the benchmark failed with 42501 once fans had an ordinary role. Its trigger deletes orders, which that role may not do.

@@ -73,7 +73,7 @@ claimants, a huge transaction or an overload.
 
 ## Where the simulator was wrong
 
-Each correction was reviewed by somebody who had not written it.
+Each correction had an independent review.
 
 - It called it a lost update when a transaction added to a row, was refreshed past another's delta, read the row
   and replaced it. That is correct, so the rule now starts at the snapshot under which the row was locked or replaced.

@@ -15,7 +15,7 @@ The second and third had test programs at opt-level 1, on 16 cores, and left out
 |---|---|---|
 | A sale fails if an acknowledged order is gone | Its trigger deletes, which the sale's ordinary role may not | The trigger runs as its owner |
 | The alerts name only metrics that there are | Only a standby had its lag | Every console has it |
-| Two slow replicas hold back their range | It paused them, and absent replicas no longer throttle | Ported. A second reader restored the check of replicas that lag |
+| Two slow replicas hold back their range | It paused them, and absent replicas no longer throttle | Ported. A second review restored the check of replicas that lag |
 | Two of `sizes` | Unflushed rows were not counted | They are |
 | A checker's story | A gateway that is slow now loses its turn | Ported, and read by a second |
 | Every mutant still applies | Two quoted old lines | Quoted anew |
@@ -23,7 +23,7 @@ The second and third had test programs at opt-level 1, on 16 cores, and left out
 | `lost-region` 1, in two tests | [A far journal never seemed awake](bugs/a-far-journal-never-seemed-awake.md) | Fixed |
 | Rows that are locked after their keys have moved | A transaction that must fail got its 40001 from the lock, and not from the commit. Why it now comes sooner was not traced | The test accepts either, only where the rival held that lock. A first port was looser, and was dropped |
 
-These changes of tests then lacked a second reader: storage's ported stories, the gateway's tests of weights (three new expectations were loosened), the switch's test of a fast network, and the bounds on allocations (four rose by one or two).
+These changes of tests then lacked a second review: storage's ported stories, the gateway's tests of weights (three new expectations were loosened), the switch's test of a fast network, and the bounds on allocations (four rose by one or two).
 Not all mutants were run. "A single read joins a snapshot that has been requested" survived ten minutes, and five older ones of storage about 100 seeds each. The rules for zones, slow peers and the standby have none.
 
 Builds were the limit throughout. With nine trees on 24 cores, a release build took ten minutes, and several changes landed with only their nearest tests run.

@@ -26,7 +26,7 @@ A lock that the client has asked for is never regained. Those of PostgreSQL's RE
 
 ## Attempts to break it
 
-A second reader killed every checker under 18 open migrations, and had a rival lock a row of 16 of them: with `FOR UPDATE`, `FOR KEY SHARE`, `SKIP LOCKED`, a cursor, a routine, an update or an upsert that changed nothing,
+A second review killed every checker under 18 open migrations, and had a rival lock a row of 16 of them: with `FOR UPDATE`, `FOR KEY SHARE`, `SKIP LOCKED`, a cursor, a routine, an update or an upsert that changed nothing,
 or behind a savepoint that it rolled back. The rival was at either gateway, and committed before or after. All 16 failed with 40001, and the two without a rival committed. No gateway was killed.
 
 ## Cost

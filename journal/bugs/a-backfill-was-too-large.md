@@ -19,7 +19,7 @@ It also does if its new rows are, or its write set.
 
 ## Attempts to break it
 
-A second reader filled 120 MB into 3,000 rows: in a table that another refers to, while shifting a unique column, with a duplicate, and under a savepoint that was
+A second review filled 120 MB into 3,000 rows: in a table that another refers to, while shifting a unique column, with a duplicate, and under a savepoint that was
 then rolled back. Each gave the right rows or the right error.
 
 ## Cost

@@ -18,7 +18,7 @@ Whenever 16 MB of one epoch have come, the reading stops, and they are stored as
 
 ## Attempts to break it
 
-A second reader made four commits of 60 MB. As soon as the first piece of one was stored, they killed the backup, or two storage nodes, or all three.
+A second review made four commits of 60 MB. As soon as the first piece of one was stored, it killed the backup, or two storage nodes, or all three.
 The table that was restored to a time after each fault had the right rows, and so had a restore of everything.
 
 ## Cost

@@ -19,7 +19,7 @@ In `tests/bugs/access`: `a_write_that_reads_no_column_needs_no_select.py` and `a
 
 ## Attempts to break it
 
-A second reader compared some 120 more writes with PostgreSQL, as a role without `SELECT`: whole rows, `xmax`, joins, views of her own, `ON CONFLICT`, `MERGE`, routines, prepared statements and the details of errors.
+A second review compared some 120 more writes with PostgreSQL, as a role without `SELECT`: whole rows, `xmax`, joins, views of her own, `ON CONFLICT`, `MERGE`, routines, prepared statements and the details of errors.
 None read a column, and none was allowed that PostgreSQL refuses.
 
 ## Cost

@@ -18,7 +18,7 @@ The note is in [the transaction's own list](a-second-run-keeps-its-locks.md) of 
 
 ## Attempts to break it
 
-A second reader tried seven orders of a session's lock, a transaction's lock, savepoints, caught exceptions and unlocks, beside PostgreSQL. No lock was freed early or kept too long.
+A second review tried seven orders of a session's lock, a transaction's lock, savepoints, caught exceptions and unlocks, beside PostgreSQL. No lock was freed early or kept too long.
 One thing differed: a shared lock that a transaction took under its session's exclusive one kept other sharers out until the transaction ended, even if the session unlocked.
 [That is fixed](a-borrowed-shared-lock-was-exclusive.md).
 

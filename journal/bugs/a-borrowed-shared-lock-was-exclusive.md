@@ -19,7 +19,7 @@ If that one gives up, they still wait for the transaction.
 
 ## Attempts to break it
 
-A second reader compared 150 random orders of locks, unlocks, savepoints, caught exceptions and waiting rivals with PostgreSQL, and a deadlock. All came out alike.
+A second review compared 150 random orders of locks, unlocks, savepoints, caught exceptions and waiting rivals with PostgreSQL, and a deadlock. All came out alike.
 When all checkers were killed and a rival took the lock, the sharer could not commit, whether it had written or not.
 PostgreSQL does admit sharers once the exclusive waiter has given up. That was [mended later](a-waiter-was-neither-named-nor-passed.md).
 

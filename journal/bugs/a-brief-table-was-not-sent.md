@@ -18,7 +18,7 @@ A table's definition in a trail names its database.
 
 ## Attempts to break it
 
-A second reader compared brief tables with PostgreSQL's stream: in a published schema, truncated, made by `CREATE TABLE AS`, and temporary. None differed.
+A second review compared brief tables with PostgreSQL's stream: in a published schema, truncated, made by `CREATE TABLE AS`, and temporary. None differed.
 
 ## Cost
 

@@ -22,10 +22,10 @@ Keys act in the order of their oids, as in PostgreSQL. Ours need not follow the 
 
 ## Attempts to break it
 
-Its author compared 1,500 random cascades over up to five tables with PostgreSQL, by the order of the triggers and the rows that each saw.
+We compared 1,500 random cascades over up to five tables with PostgreSQL, by the order of the triggers and the rows that each saw.
 All agreed, but for 47 that PostgreSQL failed with 23503. It checks a row's other keys in the middle of a cascade, and we checked them at the end.
 
-A second reader ran 1,776 random cascades with `SET DEFAULT`, deferred keys, and `BEFORE` and `AFTER` triggers that write other children. None left an orphan, and where both succeeded the rows were PostgreSQL's.
+A second review ran 1,776 random cascades with `SET DEFAULT`, deferred keys, and `BEFORE` and `AFTER` triggers that write other children. None left an orphan, and where both succeeded the rows were PostgreSQL's.
 27 succeeded where PostgreSQL fails with 23503, and 5 where it fails with 27000. The former were [mended later](keys-were-checked-after-the-cascade.md), and the latter are open. In 34 both failed, with those two codes exchanged.
 Under PostgreSQL's READ COMMITTED, 64 cascades beside a rival that changed, moved, added or deleted a child all ended as in PostgreSQL.
 

@@ -23,7 +23,7 @@ A thread's versions of the catalog now share the objects that have not changed, 
 
 ## Attempts to break it
 
-A second reader filled a share with enums, views, routines, wide tables, defaults and comments on indexes and sequences, also from a routine. The gateway stayed under half of its limit.
+A second review filled a share with enums, views, routines, wide tables, defaults and comments on indexes and sequences, also from a routine. The gateway stayed under half of its limit.
 Twelve transactions on two gateways, all waiting for one row, had one share between them. But the role's turn [made a deadlock](a-roles-turn-made-a-deadlock.md), and the same attack showed that
 [temporary tables failed others' changes of schema](temporary-tables-failed-others-migrations.md).
 

@@ -19,7 +19,7 @@ Nothing within an object that the transaction has made is locked. And a statemen
 
 ## Attempts to break it
 
-A second reader made temporary tables, indexes, schemas and types in a routine that had run for a second, and in six old transactions at once at two gateways. All ended, and committed.
+A second review made temporary tables, indexes, schemas and types in a routine that had run for a second, and in six old transactions at once at two gateways. All ended, and committed.
 
 ## Cost
 

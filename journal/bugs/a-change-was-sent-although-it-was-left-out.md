@@ -21,7 +21,7 @@ before its publication changed, and a truncation that followed one which was lef
 
 ## Attempts to break it
 
-A second reader compared 2,400 random transactions with PostgreSQL's stream, under two publications that swap names or are replaced, and under one for all tables. None differed.
+A second review compared 2,400 random transactions with PostgreSQL's stream, under two publications that swap names or are replaced, and under one for all tables. None differed.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The earlier steps are sent by that record.
 
 A second engineer, who did not write the fix, compared some twenty migrations with PostgreSQL's stream: drops, renames, rewrites, savepoints and changes of publications.
 A row was still lost if its transaction then gave the publication's name to a new one. The earlier definition is now also looked for by name
-(`a_row_is_sent_although_its_publication_is_then_replaced`). Another reader tried that with twelve migrations, in which publications swapped names, were replaced twice, came back by a savepoint,
+(`a_row_is_sent_although_its_publication_is_then_replaced`). Another review tried that with twelve migrations, in which publications swapped names, were replaced twice, came back by a savepoint,
 or changed their actions, beside truncated, renamed and replaced tables. Each sent the same changes as PostgreSQL.
 Two more findings have pages of their own: [a change that was left out](a-change-was-sent-although-it-was-left-out.md) and [a brief table](a-brief-table-was-not-sent.md).
 

@@ -29,7 +29,7 @@ a locking query may return a row that a function among its outputs has changed.
 
 ## Attempts to break it
 
-A second reader compared 100 cases with PostgreSQL: inner, outer, lateral and self joins, cascades and loops. None had become worse, and ten better. No update was lost [under load](a-waiting-write-missed-a-moving-row.md#attempts-to-break-it).
+A second review compared 100 cases with PostgreSQL: inner, outer, lateral and self joins, cascades and loops. None had become worse, and ten better. No update was lost [under load](a-waiting-write-missed-a-moving-row.md#attempts-to-break-it).
 Transactions that move many keys side by side got no new conflict at any level. Where a primary key of the table has changed, the rows were still joined anew, until [a later fix](a-moved-row-could-not-be-told-from-a-new-one.md).
 
 ## Cost

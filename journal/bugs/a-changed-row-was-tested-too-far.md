@@ -32,11 +32,11 @@ and `a_query_sees_what_was_done_under_the_advisory_lock_that_it_waited_for.py`.
 
 ## Attempts to break it
 
-A second reader tried 20 shapes of `MERGE`, `FOR KEY SHARE`, `IN` and `NOT EXISTS` beside rivals that moved, deleted and inserted rows. All that are not refused went as in PostgreSQL. Nine clients at two gateways lost no update.
+A second review tried 20 shapes of `MERGE`, `FOR KEY SHARE`, `IN` and `NOT EXISTS` beside rivals that moved, deleted and inserted rows. All that are not refused went as in PostgreSQL. Nine clients at two gateways lost no update.
 The first version had a query with `FOR KEY SHARE` keep its old rows after a wait for an advisory lock too. That broke promise D29, and is undone.
 The case that had asked for it contradicted the promise. It now waits for a row and still wants PostgreSQL's old value, and the last test above wants the new one after an advisory lock.
 
-Another reader tried that undoing with 18 statements and routines, behind a transaction's lock and a session's, at three levels. Each that waited only for the advisory lock saw all that was done under it.
+Another review tried that undoing with 18 statements and routines, behind a transaction's lock and a session's, at three levels. Each that waited only for the advisory lock saw all that was done under it.
 Some that had waited for a row first did not, which is [a bug of its own](a-wait-for-a-row-hid-what-an-advisory-lock-guarded.md).
 
 ## Cost

@@ -18,12 +18,12 @@ If a statement has triggers or volatile routines and a parent seems to be missin
 
 ## Attempts to break it
 
-A second reader tried six sessions at two gateways that added such children while others deleted the parents, at each isolation level. No orphan was left, and no insert failed with 23503.
+A second review tried six sessions at two gateways that added such children while others deleted the parents, at each isolation level. No orphan was left, and no insert failed with 23503.
 
 But if a rival deleted the parent after the insert had begun, and the trigger put it back, the commit failed with 40001. So the snapshot is also renewed if a routine has written the parents' table.
 See `a_child_keeps_the_parent_that_its_trigger_has_put_back.py`.
 
-Another reader tried that with five writers at two gateways whose triggers inserted, upserted or updated parents, or undid their insert, while two rivals deleted them. The keys cascaded or set NULL, and referred
+Another review tried that with five writers at two gateways whose triggers inserted, upserted or updated parents, or undid their insert, while two rivals deleted them. The keys cascaded or set NULL, and referred
 to primary and to unique keys. No orphan showed, during the run or after it.
 
 ## Cost

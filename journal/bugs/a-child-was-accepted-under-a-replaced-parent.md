@@ -21,7 +21,7 @@ In `tests/bugs/locks`: `a_waiting_child_is_rejected_if_its_parent_was_inserted_a
 
 ## Attempts to break it
 
-A second reader tried parents that were locked, updated, moved, upserted and replaced, with deferred keys and unique columns, beside PostgreSQL and under load. The first version had these faults, which are mended:
+A second review tried parents that were locked, updated, moved, upserted and replaced, with deferred keys and unique columns, beside PostgreSQL and under load. The first version had these faults, which are mended:
 
 - It kept what other checkers had granted of a refused request, and so got into deadlocks that neither PostgreSQL nor earlier versions had.
 - It waited for the wrong parent first if the key was deferred or named a unique column, and so rejected a child that PostgreSQL accepts.
@@ -29,7 +29,7 @@ A second reader tried parents that were locked, updated, moved, upserted and rep
 
 The test that first showed the bug now waits until `pg_blocking_pids` names a holder. `pg_locks` also shows a request that is on its way, so the rival could commit too soon.
 
-Another reader tried the mended version with parents that the transaction had locked before: in earlier statements, in the same routine or `WITH`, and around savepoints. None of those locks was given back.
+Another review tried the mended version with parents that the transaction had locked before: in earlier statements, in the same routine or `WITH`, and around savepoints. None of those locks was given back.
 The answers were PostgreSQL's, and six clients that added children and locked or deleted parents met no deadlock and left no orphan. Both tests whose polling changed still fail without the fix.
 While a child waited, a rival could still take the parents of its earlier rows. That was [mended later](a-waiting-insert-held-no-earlier-parents.md).
 

@@ -19,10 +19,10 @@ A superuser is bound by no rights, which took [another fix](a-superuser-drew-num
 
 ## Attempts to break it
 
-A second reader closed and opened a source with rights of `PUBLIC`, rights that were passed on, and odd names. All came back as the cost below says. A member of `pg_write_all_data` still drew numbers, like a superuser.
+A second review closed and opened a source with rights of `PUBLIC`, rights that were passed on, and odd names. All came back as the cost below says. A member of `pg_write_all_data` still drew numbers, like a superuser.
 To stop those, a sequence's position, name or limit must change. That shows in every later dump of the source, and no limit stops the first number of a sequence that is unused.
 
-A third reader looked for any other way. For a superuser, `nextval` can fail or wait for four reasons only:
+A third review looked for any other way. For a superuser, `nextval` can fail or wait for four reasons only:
 
 | reason | its drawback |
 |---|---|

@@ -19,7 +19,7 @@ Such a commit now waits for storage for as long as its transaction has taken, an
 
 ## Attempts to break it
 
-A second reader killed the checkers under a migration, and froze all storage at its commit. After 4 s of that it committed whole. With 22 s it failed with 40001 after 10.2 s,
+A second review killed the checkers under a migration, and froze all storage at its commit. After 4 s of that it committed whole. With 22 s it failed with 40001 after 10.2 s,
 left neither its column nor its index, and held up no later change of the table.
 
 ## Cost

@@ -19,7 +19,7 @@ That storm is among the seeds that once failed. A change to any role may send it
 
 ## Attempts to break it
 
-A second reader tried to strand a copy on a source that had once been silent, while the other died or came back with an empty disk. It finished in both cases.
+A second review tried to strand a copy on a source that had once been silent, while the other died or came back with an empty disk. It finished in both cases.
 That is now `a_copy_returns_to_a_source_that_was_silent_when_the_other_dies_or_loses_its_disk` in `crates/commit/storage/tests/stories`.
 
 ## Cost

@@ -21,7 +21,7 @@ A turn of storage serves at most 1,024 reads, or 32 MB of long answers, and then
 
 ## Attempts to break it
 
-A second reader followed each way in which a held lookup can end, and found none that leaks a place in a window. Crowds of up to 300 connections that scan and hang up are now among the hostile statements.
+A second review followed each way in which a held lookup can end, and found none that leaks a place in a window. Crowds of up to 300 connections that scan and hang up are now among the hostile statements.
 
 ## Cost
 

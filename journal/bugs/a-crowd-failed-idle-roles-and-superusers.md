@@ -27,7 +27,7 @@ In `tests/bugs/limits`:
 
 ## Attempts to break it
 
-A second reader had 1,500 sessions of a role without grants fill a gateway of 256 MB with prepared statements, with open cursors and savepoints, and with settings.
+A second review had 1,500 sessions of a role without grants fill a gateway of 256 MB with prepared statements, with open cursors and savepoints, and with settings.
 The peak was 253 MB, each insert of another role succeeded, and both roles were served in full once the crowd had left. Two roles that work together were not tried.
 
 ## Cost

@@ -22,7 +22,7 @@ So a session of under 4 MB can still be refused, if its own role is crowding the
 
 ## Attempts to break it
 
-A second reader had 300 sessions hold settings, prepared statements, uncommitted writes, notifications and savepoints, in a gateway of 512 MB. Another role's small session was never refused.
+A second review had 300 sessions hold settings, prepared statements, uncommitted writes, notifications and savepoints, in a gateway of 512 MB. Another role's small session was never refused.
 But [savepoints](savepoints-filled-the-gateway.md) and [unread notifications](unread-notifications-filled-the-gateway.md) had no bound. With the first three, the process's resident memory passed the limit by 2 to 12%, which was left as it is.
 Unfinished messages were only read, and not tried.
 

@@ -19,10 +19,10 @@ to the rows that it had found. At the other levels it goes on only if the query 
 
 ## Attempts to break it
 
-Its author tried it with six clients on the same rows. No update was lost. But the rows were still claimed as they were read, so cursors held each other up for seconds.
+We tried it with six clients on the same rows. No update was lost. But the rows were still claimed as they were read, so cursors held each other up for seconds.
 That is mended: see `cursors_that_take_the_same_rows_in_one_order_pass_them_on_without_delay`.
 
-A second reader had a rival update, delete and insert rows ahead of a cursor, in nine ways. PostgreSQL's `REPEATABLE READ` gave 40001 in all of them, and we in two: when an earlier query of the transaction had read the changed column,
+A second review had a rival update, delete and insert rows ahead of a cursor, in nine ways. PostgreSQL's `REPEATABLE READ` gave 40001 in all of them, and we in two: when an earlier query of the transaction had read the changed column,
 and when a new row also came before one that had been fetched. Neither can be mended at this level. The rival must not wait for a row that is not locked, the cursor must not give a row as it no longer is,
 and no snapshot has both that row and what the client has already seen.
 

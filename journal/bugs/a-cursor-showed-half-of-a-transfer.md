@@ -19,11 +19,11 @@ At the other levels a cursor already compared the rows that it had given, and a 
 
 ## Attempts to break it
 
-A second reader killed the checkers between the two rows of a transfer, under 19 shapes of cursor, loop and statement, in both kinds of database.
+A second review killed the checkers between the two rows of a transfer, under 19 shapes of cursor, loop and statement, in both kinds of database.
 Among them were `FOR SHARE`, `NOWAIT`, a join, a `WITH` query, a row that was deleted, and another statement between the fetches. Each gave a whole total or 40001.
 
 Another took the loop's part of the fix out, and the test still passed: the confirmation that comes every half second had noticed first. The test now puts that off, and without the fix the loop's total is -9.
-A third reader read that change, and found the test stricter: it only takes a safeguard away.
+A third review read that change, and found the test stricter: it only takes a safeguard away.
 
 ## Cost
 

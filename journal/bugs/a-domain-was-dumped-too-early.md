@@ -19,7 +19,7 @@ It lists the types and the relations too, for tables as for domains.
 
 ## Attempts to break it
 
-A second reader dumped two tables whose checks name each other's row types, and a table whose check names one that was made again. Both restored.
+A second review dumped two tables whose checks name each other's row types, and a table whose check names one that was made again. Both restored.
 The check of dumps in tests/applications/run is new and loosens nothing: a failed restore or a differing line fails it.
 
 ## Cost

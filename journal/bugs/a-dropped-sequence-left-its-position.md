@@ -23,7 +23,7 @@ The rows of roles, databases, rights and sequences that are rolled back [came la
 
 ## Attempts to break it
 
-A second reader rolled a drop and an `ALTER SEQUENCE` back to a savepoint, and dropped a table after its sequence had been widened, renamed and disowned. Each sequence counted on as in PostgreSQL.
+A second review rolled a drop and an `ALTER SEQUENCE` back to a savepoint, and dropped a table after its sequence had been widened, renamed and disowned. Each sequence counted on as in PostgreSQL.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It locks the entry.
 
 ## Attempts to break it
 
-A second reader tried a partial index on an expression, both forms of `ON CONFLICT`, an `UPDATE` to the rival's key, and a move that is rolled back, whole or to a savepoint. All went as in PostgreSQL.
+A second review tried a partial index on an expression, both forms of `ON CONFLICT`, an `UPDATE` to the rival's key, and a move that is rolled back, whole or to a savepoint. All went as in PostgreSQL.
 
 ## Cost
 

@@ -37,7 +37,7 @@ In `crates/sql/session/tests/patience.rs`, `only_a_short_read_has_one_limit_for_
 
 One reader broke the second of the earlier fixes, and another the third.
 
-A second reader of the present fix ran joins, a self-join, five scans in one statement, lookups after a scan, a cursor and `pg_dump` over rows of 320 KB.
+A second review of the present fix ran joins, a self-join, five scans in one statement, lookups after a scan, a cursor and `pg_dump` over rows of 320 KB.
 All were answered: with no fault, with one replica frozen, with storage running for 10 ms in each 260, and at 40 Mbit/s, where three of them had failed before.
 The fix had also excused what it leaves, by a sentence in the promises. That was taken out again, since one scan of three rows is a short read, and still waits for 2.9 s.
 

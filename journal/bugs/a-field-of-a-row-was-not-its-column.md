@@ -21,7 +21,7 @@ Every query does, as in PostgreSQL. The table's own name for the column still wo
 
 ## Attempts to break it
 
-A second reader compared 33 statements with PostgreSQL: aliases, outer joins, grouping sets, subqueries, `excluded`, variables, views and checks. None gave another value.
+A second review compared 33 statements with PostgreSQL: aliases, outer joins, grouping sets, subqueries, `excluded`, variables, views and checks. None gave another value.
 A field whose name is ambiguous, or is hidden by an alias, was still taken where PostgreSQL rejects it.
 [Fixed since](doubtful-names-and-locks-were-misjudged.md).
 

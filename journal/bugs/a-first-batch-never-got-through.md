@@ -18,7 +18,7 @@ The first is too. So is a batch of any other build, once it has lost three times
 
 ## Attempts to break it
 
-A second reader ran two rewrites, an index build and a validation beside four writers, of which two kept to three rows. All four finished, and none of 5,598 updates was lost.
+A second review ran two rewrites, an index build and a validation beside four writers, of which two kept to three rows. All four finished, and none of 5,598 updates was lost.
 
 ## Cost
 

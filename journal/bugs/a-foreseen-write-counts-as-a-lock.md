@@ -19,7 +19,7 @@ unless its transaction has begun to commit.
 
 ## Attempts to break it
 
-A second reader taught a gateway to foresee an update, and then asked for the row from another 40 times, in four modes with `SKIP LOCKED` or `NOWAIT`. It was never skipped or refused. No faults were tried.
+A second review taught a gateway to foresee an update, and then asked for the row from another 40 times, in four modes with `SKIP LOCKED` or `NOWAIT`. It was never skipped or refused. No faults were tried.
 
 ## Cost
 

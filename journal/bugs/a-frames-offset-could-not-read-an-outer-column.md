@@ -18,7 +18,7 @@ It rejects only those of the window's own query, as it does for `LIMIT`. An offs
 
 ## Attempts to break it
 
-A second reader tried outer offsets of `ROWS`, `RANGE` and `GROUPS`, in subqueries and under `LATERAL`, and ranges over NULL, NaN, infinity and the largest integers. All agreed with PostgreSQL.
+A second review tried outer offsets of `ROWS`, `RANGE` and `GROUPS`, in subqueries and under `LATERAL`, and ranges over NULL, NaN, infinity and the largest integers. All agreed with PostgreSQL.
 
 ## Cost
 

@@ -20,7 +20,7 @@ What the disk refuses stays in memory. So a listener is failed early only if mem
 
 ## Attempts to break it
 
-A second reader had 24 listeners of two databases fall behind in a gateway of 256 MB, and `UNLISTEN`, `LISTEN` and roll back while they had notifications in files.
+A second review had 24 listeners of two databases fall behind in a gateway of 256 MB, and `UNLISTEN`, `LISTEN` and roll back while they had notifications in files.
 All 796,780 came once and in order. The files had no name and could be read only by their owner, and none stayed open afterwards.
 With a `TMPDIR` that did not exist, 18 listeners lost their connections, and none had gone past a gap. A slow disk was not tried.
 

@@ -22,7 +22,7 @@ Each function of PostgreSQL 15's catalog was once given a rival with its paramet
 
 ## Attempts to break it
 
-A second reader made some 70 rivals and compared some 140 calls with PostgreSQL, among them SQL's special forms such as `AT TIME ZONE`. No call that works without a rival was captured.
+A second review made some 70 rivals and compared some 140 calls with PostgreSQL, among them SQL's special forms such as `AT TIME ZONE`. No call that works without a rival was captured.
 A user's `"varchar"(text)` was no longer called for a `char`, and a view from an old backup no longer called a user's `width_bucket`. Both are mended.
 
 ## Cost

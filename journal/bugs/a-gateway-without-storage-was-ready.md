@@ -22,7 +22,7 @@ Those in `crates/sql/gateway/src/balancing/reach.rs`, and `tests/bugs/operate/a_
 
 ## Attempts to break it
 
-A second reader watched two gateways through a rolling restart, and froze in turn a machine's storage, the switches of all storage, the gateways' switches, all journals and all storage.
+A second review watched two gateways through a rolling restart, and froze in turn a machine's storage, the switches of all storage, the gateways' switches, all journals and all storage.
 Only the last took both out, after 2.5 s, and they were back as soon as it woke. With one gateway dead, the other stayed in when a machine's storage froze.
 It left when all journals froze too, although it could still read: it cannot tell that from being cut off itself.
 

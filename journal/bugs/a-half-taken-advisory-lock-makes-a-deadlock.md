@@ -18,7 +18,7 @@ The row is removed before the failure is reported. If that fails too, it is no l
 
 ## Attempts to break it
 
-A second reader had six sessions at three gateways share one lock for 35 s, while the checkers were killed ten times. They took it plainly, twice, by a try, under `lock_timeout`,
+A second review had six sessions at three gateways share one lock for 35 s, while the checkers were killed ten times. They took it plainly, twice, by a try, under `lock_timeout`,
 in a block that rolled back, and as a transaction's lock, shared or not. In 640 turns of a session there was no 40P01, no second holder, and no lock left behind.
 Two calls inside a block got 40001, and then held nothing. A removal that itself fails was not forced.
 

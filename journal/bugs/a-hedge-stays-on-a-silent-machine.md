@@ -18,7 +18,7 @@ Among the routers that have not been asked, a hedge prefers those on a machine t
 
 ## Attempts to break it
 
-A second reader ran 1,000 fresh seeds each of `cut-link`, `failover` and `lost-switch`. None missed its limit.
+A second review ran 1,000 fresh seeds each of `cut-link`, `failover` and `lost-switch`. None missed its limit.
 
 ## Cost
 

@@ -23,7 +23,7 @@ In crates/sql/session/tests/migrations.rs:
 
 ## Attempts to break it
 
-A second reader looked at the room for errands, by reading alone, and found no fault. The room is bounded, and only admission depends on the new field, so no lock's order changes. The change to lanes was not looked at.
+A second review looked at the room for errands, by reading alone, and found no fault. The room is bounded, and only admission depends on the new field, so no lock's order changes. The change to lanes was not looked at.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It only checks their syntax.
 
 ## Attempts to break it
 
-A second reader checked that ordinary numbers keep their spelling through `->>`, `#>>`, `json_each_text`, `json_to_record`, `json_populate_record` and `json_strip_nulls`. They do.
+A second review checked that ordinary numbers keep their spelling through `->>`, `#>>`, `json_each_text`, `json_to_record`, `json_populate_record` and `json_strip_nulls`. They do.
 
 ## Cost
 

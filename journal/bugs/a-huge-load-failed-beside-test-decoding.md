@@ -22,8 +22,8 @@ In the session's `replication`: `a_load_that_copies_old_rows_is_sent_to_test_dec
 
 ## Attempts to break it
 
-A second reader compared random transactions with PostgreSQL: several loads among updates, deletes, truncations, savepoints and changes of schema, also while processes were killed,
-with a slot of `pgoutput` beside them, and with a publication that was made later. They also tried slots that were made before, during and after a load, a consumer that confirmed during it,
+A second review compared random transactions with PostgreSQL: several loads among updates, deletes, truncations, savepoints and changes of schema, also while processes were killed,
+with a slot of `pgoutput` beside them, and with a publication that was made later. It also tried slots that were made before, during and after a load, a consumer that confirmed during it,
 a rival writer, a duplicate of an old row, moved ranges, a killed loader, and a restore. No row was missing or extra. The rows of one statement came in no particular order, which [has since been fixed](a-loads-rows-are-sent-out-of-order.md).
 
 ## Cost

@@ -19,7 +19,7 @@ Every page is noted.
 
 ## Attempts to break it
 
-A second reader only read the fix, and found nothing: both ends of a long scan note the page, the notes are bounded in number, and each lapses by itself.
+A second review only read the fix, and found nothing: both ends of a long scan note the page, the notes are bounded in number, and each lapses by itself.
 
 ## Cost
 

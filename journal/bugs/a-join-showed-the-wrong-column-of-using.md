@@ -18,12 +18,12 @@ So do we, for the types whose equal values can look different, and under groupin
 
 ## Attempts to break it
 
-A second reader compared 1,400 queries and plans with PostgreSQL 15 and 782cca0b, over 13 types and domains, with grouping, `DISTINCT`, windows and locks. None that both ran was rejected or got a worse answer.
+A second review compared 1,400 queries and plans with PostgreSQL 15 and 782cca0b, over 13 types and domains, with grouping, `DISTINCT`, windows and locks. None that both ran was rejected or got a worse answer.
 
 A view of 782cca0b failed if it took the joined column and the left one for the same. Stored SQL that is rejected for that is now bound again with the left side's column
 (`tests/bugs/stored/a_stored_view_may_group_by_the_left_column_of_using.py`).
 
-Another reader made 44 views with 782cca0b and read them after the upgrade, and again after renames. They had windows, grouping sets, correlated and lateral subqueries, recursion and locks. Rights, dependencies and a parameter were tried too.
+Another review made 44 views with 782cca0b and read them after the upgrade, and again after renames. They had windows, grouping sets, correlated and lateral subqueries, recursion and locks. Rights, dependencies and a parameter were tried too.
 One gave a wrong answer: a rejected subquery left its `WITH` in sight, and the second binding read that in place of an outer one of the same name. Those names are now forgotten first
 (`tests/bugs/stored/a_stored_view_that_is_bound_again_reads_the_same_with_query.py`). A further reader checked that mend (0cf942af) by reading only, and found nothing.
 

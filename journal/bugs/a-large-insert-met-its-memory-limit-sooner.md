@@ -19,7 +19,7 @@ The list is freed before the rows are written. The same statement now takes 130,
 
 ## Attempts to break it
 
-A second reader tried inserts of 40,000 rows with `RETURNING` whose last row repeats a primary or a unique key, one with `ON CONFLICT`, and five races of two gateways' inserts that share one unique value. Each duplicate was refused or passed over.
+A second review tried inserts of 40,000 rows with `RETURNING` whose last row repeats a primary or a unique key, one with `ON CONFLICT`, and five races of two gateways' inserts that share one unique value. Each duplicate was refused or passed over.
 
 ## Cost
 

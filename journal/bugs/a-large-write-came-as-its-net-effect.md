@@ -24,10 +24,10 @@ In tests/bugs/feed: the two named `test_decoding_…`, and `a_large_transaction_
 
 ## Attempts to break it
 
-A second reader made slots and publications at each point of a commit, and found [five faults](a-watcher-overtook-a-commit.md). One refusal was wider than it had to be.
+A second review made slots and publications at each point of a commit, and found [five faults](a-watcher-overtook-a-commit.md). One refusal was wider than it had to be.
 The limit beside `test_decoding` has since been [lifted for loads](a-huge-load-failed-beside-test-decoding.md), and [for other writes](a-huge-transaction-failed-beside-test-decoding.md).
 
-That reader also checked the two tests of the session's `replication` that had expected a `TRUNCATE`. They now count each kind of change, and expect what PostgreSQL sends.
+That review also checked the two tests of the session's `replication` that had expected a `TRUNCATE`. They now count each kind of change, and expect what PostgreSQL sends.
 But nothing tested the net effect of a load any more, so a test was added. It now expects that [the stream stops there](a-write-from-before-its-publication-came-as-its-net-effect.md).
 The two randomised tests gained statements and faults, and lost no comparison. `tests/backups/record` and the restore test put all four backups in the same order, and compare as much as before.
 

@@ -19,7 +19,7 @@ A question about such keys waits until their locks have come.
 
 ## Attempts to break it
 
-A second reader changed the number of checkers some 30 times under open transactions, with no gateway paused. Each that had only locked unchanged rows committed. None committed that had locked a row which was changed after its snapshot, even if another's lock on that row had been handed over.
+A second review changed the number of checkers some 30 times under open transactions, with no gateway paused. Each that had only locked unchanged rows committed. None committed that had locked a row which was changed after its snapshot, even if another's lock on that row had been handed over.
 One that also *writes* its locked row can still get "snapshot too old", as any writer may that is over a second old.
 
 ## Cost

@@ -22,7 +22,7 @@ Such a summary can only show that a key was left alone. If it does not, the answ
 
 ## Attempts to break it
 
-A second reader found no hole. A summary ends at its giver's position in the stream, and helps only if the receiver's own history goes on from there. So commits in flight, missed generations, and parts that are lost or repeated can only make it say less.
+A second review found no hole. A summary ends at its giver's position in the stream, and helps only if the receiver's own history goes on from there. So commits in flight, missed generations, and parts that are lost or repeated can only make it say less.
 
 Sixty clients raised wallets and drew on counters with a lower bound, most of them from snapshots 1.5 to 7 s old. Meanwhile the checkers were scaled 14 times, one was killed, and loads of 60,000 rows overran the 25,000.
 No update was lost, and the slow clients got 132 conflicts where they had got 295. 1,500 fresh storms, 300 on-sales and 300 runs of garbled messages passed.

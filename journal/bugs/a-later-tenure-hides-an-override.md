@@ -27,7 +27,7 @@ A first fix kept one position for each replica. A disk then passed if its succes
 
 ## Attempts to break it
 
-A second reader lost 50 rows by forcing an old image on three machines, and then restarted and forced each of the two survivors. An empty machine stood in for the third, and was destroyed.
+A second review lost 50 rows by forcing an old image on three machines, and then restarted and forced each of the two survivors. An empty machine stood in for the third, and was destroyed.
 The old disk then came back twice. It stopped each time, no gateway showed its rows, and the others went on committing. That was one run, and `up` was not tried.
 
 ## Cost

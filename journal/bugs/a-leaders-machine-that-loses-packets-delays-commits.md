@@ -43,10 +43,10 @@ Both seeds are in `seeds_that_once_failed_keep_every_promise`.
 
 ## Attempts to break it
 
-A second reader compared the old and the new binary on six machines. Under 40 busy processes on four cores neither lost a lock, and in a minute the new one moved seats once, the old one never.
+A second review compared the old and the new binary on six machines. Under 40 busy processes on four cores neither lost a lock, and in a minute the new one moved seats once, the old one never.
 Beside large entries on links of 100 Mbit/s both moved seats and lost locks about equally often. Loss on every link has a cost, which is below.
 
-A third reader traced the rule for a checker that cannot hear. Its successor then does just what it does after a death, so a lock that was not handed over fails its holder's commit, and two holders cannot both commit.
+A third review traced the rule for a checker that cannot hear. Its successor then does just what it does after a death, so a lock that was not handed over fails its holder's commit, and two holders cannot both commit.
 A checker that wakes in those last 100 ms loses locks that it might have handed over. It has by then answered nothing for 400 ms, which is a fault.
 
 ## Cost

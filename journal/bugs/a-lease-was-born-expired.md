@@ -19,7 +19,7 @@ Such a lease is committed without a date. Its time begins when its holder renews
 
 ## Attempts to break it
 
-A second reader made the first temporary table in four transactions of 320 s: plainly, and again after a rollback, a rollback to a savepoint and a caught exception. All had their rows 80 s after the commit.
+A second review made the first temporary table in four transactions of 320 s: plainly, and again after a rollback, a rollback to a savepoint and a caught exception. All had their rows 80 s after the commit.
 
 ## Cost
 

@@ -23,8 +23,8 @@ Such a list is stored as one comparison for each item, and a `BETWEEN` as one fo
 
 ## Attempts to break it
 
-A second reader tried nested and negated lists, escapes and a renamed label, which held. `BETWEEN`, and a row's `IN` list, were still refused, and are now spread out too.
-Another reader compared 101 such views with PostgreSQL, after a rename and under another `DateStyle`: negated and symmetric forms, bounds with `CASE` or subqueries, nesting, comments and nulls.
+A second review tried nested and negated lists, escapes and a renamed label, which held. `BETWEEN`, and a row's `IN` list, were still refused, and are now spread out too.
+Another review compared 101 such views with PostgreSQL, after a rename and under another `DateStyle`: negated and symmetric forms, bounds with `CASE` or subqueries, nesting, comments and nulls.
 None gave a wrong answer, though we accept one list with a subquery that PostgreSQL refuses. A `BETWEEN` of rows was still refused, and is now spread out too.
 A third compared 272 views with PostgreSQL, after a rename and under another `DateStyle`: negated and symmetric forms, subqueries, volatile calls and nesting. All agreed, and those that 60753cf3 had stored answered as before.
 

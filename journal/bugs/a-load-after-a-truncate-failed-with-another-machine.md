@@ -18,7 +18,7 @@ Once the lock was held again, that log was searched for the table's keys. The lo
 
 ## Attempts to break it
 
-A second reader had a rival take each kind of conflicting lock while the holder's was lost, commit, and lose its gateway. In 23 of 42 cases the holder committed too, which D26 and D113 forbid:
+A second review had a rival take each kind of conflicting lock while the holder's was lost, commit, and lose its gateway. In 23 of 42 cases the holder committed too, which D26 and D113 forbid:
 
 - `FOR UPDATE` and `FOR NO KEY UPDATE`, by a rival that wrote nothing
 - `FOR SHARE`, `FOR KEY SHARE` and the weak modes of `LOCK TABLE`, also by one that wrote elsewhere

@@ -21,7 +21,7 @@ A load that is alive still keeps a drained node, with or without a slot, as any 
 
 ## Attempts to break it
 
-A second reader scaled from six storage nodes to three, back, and down again, beside a writer and a slot that was never read. They killed or paused storage processes during each step, and killed all of them after it.
+A second review scaled from six storage nodes to three, back, and down again, beside a writer and a slot that was never read. It killed or paused storage processes during each step, and killed all of them after it.
 In four runs the slot then had every change, with one of the three nodes paused.
 
 ## Cost

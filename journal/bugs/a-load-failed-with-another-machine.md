@@ -26,7 +26,7 @@ Any other transaction that has locked rows or keeps writers out still needs ever
 
 ## Attempts to break it
 
-A second reader ran other kinds of load through the same faults. `CREATE TABLE AS` and a staged `INSERT … SELECT` committed. Two that had committed on 95cb781 did not:
+A second review ran other kinds of load through the same faults. `CREATE TABLE AS` and a staged `INSERT … SELECT` committed. Two that had committed on 95cb781 did not:
 
 - An ordinary `INSERT … SELECT` locks its new keys. For those of a large one it now passes over a dead gateway too, since a rival who takes one conflicts with it as with a `COPY`:
   `a_load_by_insert_at_read_committed_outlasts_another_machine.py`.
@@ -34,7 +34,7 @@ A second reader ran other kinds of load through the same faults. `CREATE TABLE A
 
 `LOCK TABLE` worked in read-only transactions at every level, and so did `pg_dump`. 32 sessions took one table in `SHARE` mode 3,064 times in five seconds, with no error.
 
-Another reader set rivals at the dead gateway against such an `INSERT … SELECT`. They took its primary or unique key by an insert, an upsert or an update, truncated, altered or locked the table,
+Another review set rivals at the dead gateway against such an `INSERT … SELECT`. They took its primary or unique key by an insert, an upsert or an update, truncated, altered or locked the table,
 or locked a row that the transaction had changed before the load, after it, in a trigger or in a function. The load got 40001 each time, and committed beside a rival with another key.
 
 ## Cost

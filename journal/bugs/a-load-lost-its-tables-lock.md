@@ -22,10 +22,10 @@ A large transaction, or a change of schema, goes on when the checkers have forgo
 
 ## Attempts to break it
 
-A second reader killed the checkers before and after a rival's deed, in 78 pairs. The first transaction was a load, a `TRUNCATE` and load, a new check, a unique index, or a parent's deletion.
+A second review killed the checkers before and after a rival's deed, in 78 pairs. The first transaction was a load, a `TRUNCATE` and load, a new check, a unique index, or a parent's deletion.
 The rival locked the table in three modes, emptied it, changed a type, added a check, wrote a conflicting row or deleted a parent. None committed past a rival that it conflicted with.
 
-That reader also checked the changed test in `crates/sql/session/tests/loads.rs`, `one_at_read_committed_outlives_their_failure_unless_it_is_small_or_has_asked_for_a_lock`.
+That review also checked the changed test in `crates/sql/session/tests/loads.rs`, `one_at_read_committed_outlives_their_failure_unless_it_is_small_or_has_asked_for_a_lock`.
 It had expected 40001 for two loads without a rival, which was this bug. It has the same eight cases, each with one exact answer, so it is as strict. It now also counts the rows afterwards.
 
 ## Cost

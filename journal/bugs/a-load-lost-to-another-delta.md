@@ -19,7 +19,7 @@ It first tries with its reads validated, as an ordinary commit does.
 
 ## Attempts to break it
 
-A second reader had a rival add to the counter, use it up, set it, delete it and truncate its table, at two levels of isolation, and tried a write skew beside the delta.
+A second review had a rival add to the counter, use it up, set it, delete it and truncate its table, at two levels of isolation, and tried a write skew beside the delta.
 Only the first let the load commit, and its sum was right.
 
 ## Cost

@@ -25,7 +25,7 @@ for a published table or beside a logical slot, and for `INSERT … SELECT` unde
 
 ## Attempts to break it
 
-A second reader had a rival take a load's primary or unique key, and then made the load move its snapshot, delete a row or roll a second load back.
+A second review had a rival take a load's primary or unique key, and then made the load move its snapshot, delete a row or roll a second load back.
 In 48 such cases, at all three levels, the two never both committed.
 
 ## Cost

@@ -22,8 +22,8 @@ In the session's `replication`: `the_rows_of_a_load_are_sent_in_their_order_what
 
 ## Attempts to break it
 
-A second reader streamed three million narrow rows, which came in order and took the gateway to 88 MB, and loads that eaac8eb4 had logged.
-With no place for temporary files, a load waited in memory, and ended the stream if it did not fit. A third reader made the stream read the log again for each part that fits.
+A second review streamed three million narrow rows, which came in order and took the gateway to 88 MB, and loads that eaac8eb4 had logged.
+With no place for temporary files, a load waited in memory, and ended the stream if it did not fit. A third review made the stream read the log again for each part that fits.
 The stored order would not do there: a consumer that resumes by the LSNs of changes would miss rows if two streams gave them different ones.
 A fourth checked that each reading ranks the rows alike, and ended such a stream halfway. The next sent every row once, in order, with the same LSNs.
 

@@ -19,7 +19,7 @@ It gives those up too. Their transactions have lost their locks, as after a chec
 
 ## Attempts to break it
 
-A second reader only read the fix, and found nothing. A late transfer matches nothing that is awaited, so none of its queues is adopted. Nor is one that came early, since nothing is awaited after a missed generation.
+A second review only read the fix, and found nothing. A late transfer matches nothing that is awaited, so none of its queues is adopted. Nor is one that came early, since nothing is awaited after a missed generation.
 
 A third tried it by reading too, and ran only the existing stories. A hand-over that comes early, late or twice is adopted only if its sender and generation are still awaited, so none gives a lock a second holder.
 The fix acts only where the checker already dropped all of its locks, so it adds no occasion for a loss.

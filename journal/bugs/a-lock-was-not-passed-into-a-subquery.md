@@ -20,7 +20,7 @@ In `tests/bugs/locks`: `a_condition_above_a_locking_subquery_locks_postgresqls_r
 
 ## Attempts to break it
 
-A second reader tried views with a `LIMIT` or an order beside a rival: in joins, cursors, loops, writes and a queue of jobs under load. The answers were PostgreSQL's. `SKIP LOCKED` above a view with a `LIMIT` is refused, as before.
+A second review tried views with a `LIMIT` or an order beside a rival: in joins, cursors, loops, writes and a queue of jobs under load. The answers were PostgreSQL's. `SKIP LOCKED` above a view with a `LIMIT` is refused, as before.
 
 ## Cost
 

@@ -20,12 +20,12 @@ A cursor that its `LIMIT` has filled is as before: it gives the next rows that t
 
 ## Attempts to break it
 
-A second reader compared 40 cases with PostgreSQL: moves, swaps and chains of keys, a transfer, `LIMIT`, `OFFSET`, and the cursor's own transaction moving a row. No row came twice, and none showed half of a transfer.
+A second review compared 40 cases with PostgreSQL: moves, swaps and chains of keys, a transfer, `LIMIT`, `OFFSET`, and the cursor's own transaction moving a row. No row came twice, and none showed half of a transfer.
 Rows that traded keys came in another order, and a cursor that its `LIMIT` had filled could give another row. Both needed each moved row's former key, which [a commit now tells](a-moved-row-could-not-be-told-from-a-new-one.md).
 The rule above remains for the moves that a cursor cannot follow.
 
 An earlier attempt to mend that (6e13ecba) was undone. A move touched a marker for its pair of keys, and the cursor had a checker confirm its guess at the new key. That followed single moves.
-A second reader compared it with PostgreSQL on chains of moves, joins, keys of 8,100 bytes and two rivals that move different rows, and found that it broke three things:
+A second review compared it with PostgreSQL on chains of moves, joins, keys of 8,100 bytes and two rivals that move different rows, and found that it broke three things:
 
 - A marker names keys, not rows. If the moved row was then deleted or moved on, and another took the key, the cursor gave that one in its place. `a_locking_cursor_takes_no_other_row_for_one_that_has_moved.py` guards against this.
 - The search ran the query without its `LIMIT`, so a fetch failed on a division by zero in a row far beyond it.

@@ -20,7 +20,7 @@ A row that was deleted and inserted again has no claim to its place. A row whose
 
 ## Attempts to break it
 
-A second reader compared 201 cursors with PostgreSQL 15: with limits, offsets, joins and a stable routine, beside updates, deletes, inserts, key moves and migrations. 60 differed before the fix and 29 after it, and none that had agreed.
+A second review compared 201 cursors with PostgreSQL 15: with limits, offsets, joins and a stable routine, beside updates, deletes, inserts, key moves and migrations. 60 differed before the fix and 29 after it, and none that had agreed.
 All 29 followed a key's move. The moved row was left out, or a row that was deleted and inserted again was given after the others. [A later fix](a-locking-cursor-lost-a-moved-row.md) follows moved rows. Portals were not tried.
 
 ## Cost

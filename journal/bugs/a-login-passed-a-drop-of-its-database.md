@@ -18,8 +18,8 @@ The login takes its turn at the door, and fails if it cannot.
 
 ## Attempts to break it
 
-A second reader took the fix out, and the test still passed: the login reached its checker in spite of the lost packets. The test now sends more logins than the checker has room for, and fails without the fix.
-A third reader read the new test, and found it stricter: a login must be turned away, with 40001.
+A second review took the fix out, and the test still passed: the login reached its checker in spite of the lost packets. The test now sends more logins than the checker has room for, and fails without the fix.
+A third review read the new test, and found it stricter: a login must be turned away, with 40001.
 
 ## Cost
 

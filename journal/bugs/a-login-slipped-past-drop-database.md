@@ -19,7 +19,7 @@ is listed before it lets go. Its thread then remembers that the database is open
 
 ## Attempts to break it
 
-A second reader raced 40 logins with as many drops, at two gateways, half of them to a database that had been used before. No session lost its database.
+A second review raced 40 logins with as many drops, at two gateways, half of them to a database that had been used before. No session lost its database.
 
 ## Cost
 

@@ -19,7 +19,7 @@ It is run again in this case too, up to four times.
 
 ## Attempts to break it
 
-A second reader ran 1,300 such updates, alone, with parameters and in scripts, beside a rival that moved and held their rows, through 18 changes of checkers. None failed, and each was applied once.
+A second review ran 1,300 such updates, alone, with parameters and in scripts, beside a rival that moved and held their rows, through 18 changes of checkers. None failed, and each was applied once.
 The error comes only from an attempt that was refused, never from one whose outcome is unknown.
 
 ## Cost

@@ -20,7 +20,7 @@ Some 1,300 functions in both languages were compared once with PostgreSQL 15. Al
 
 ## Attempts to break it
 
-A second reader compared some 2,000 calls of functions that return a table's, a view's or a composite row with PostgreSQL 15. None that both had run fails.
+A second review compared some 2,000 calls of functions that return a table's, a view's or a composite row with PostgreSQL 15. None that both had run fails.
 Such functions that 4f9b8974 had stored or dumped, and views over them, give the same rows.
 
 ## Cost

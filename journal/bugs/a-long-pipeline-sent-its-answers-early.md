@@ -19,7 +19,7 @@ In `tests/bugs/outcomes`: `a_long_pipeline_that_is_sent_whole_needs_no_retry.py`
 
 ## Attempts to break it
 
-A second reader ran the programs of psycopg, asyncpg, JDBC, pgx and node, and compared 5,000 random messages with PostgreSQL.
+A second review ran the programs of psycopg, asyncpg, JDBC, pgx and node, and compared 5,000 random messages with PostgreSQL.
 Pipelines of 1,200 statements with notices, notifications and flushes ran over TLS and a Unix socket. Nothing hung, and nothing was lost.
 
 On 95d1de0c, 4,000 and 6,000 sessions each left 60 KB of answers in an unfinished pipeline. A gateway of 256 MB took 243 and 253 MB, and another role's inserts all succeeded.

@@ -19,7 +19,7 @@ The decoder waits for no more than one byte past the bound, so a row is always t
 
 ## Attempts to break it
 
-A second reader went through the change, by reading only. A row that is cut short is still tried a logarithmic number of times, and one over the limit is refused at the next piece.
+A second review went through the change, by reading only. A row that is cut short is still tried a logarithmic number of times, and one over the limit is refused at the next piece.
 
 Another made 18 loads in the three formats: rows of up to 100 KB under the bound, several long rows in a run, 3,000 short followers, pieces of 8 KB to 30 MB, each kind of line ending, and a last line with none.
 Every row arrived with the right checksum, but for one of 66 MiB, which was refused and left nothing.

@@ -21,13 +21,13 @@ RocksDB's blob files would have been less code. But they are not counted in the 
 
 ## Attempts to break it
 
-A second reader went through the writes, range deletions, flushes, ingestion, forks and salvage of both families. Then a cluster with a slot took 1,063 random transactions that overwrote rows of
+A second review went through the writes, range deletions, flushes, ingestion, forks and salvage of both families. Then a cluster with a slot took 1,063 random transactions that overwrote rows of
 5 bytes to 700 KB with each other, added to them, deleted them and truncated. Its storage processes were killed, singly and all at once, three disks were emptied, and it was scaled out. Scans in both
 directions matched a model, at the present, at old snapshots and after a restore, and `verify` passed. A directory of 0.3 is refused, so there is no old store to convert.
 
 A crash between the ingestion of a copy's two files leaves long values without stand-ins. Nothing reads them, but they take room until their keys are written or dropped. That was left as it is.
 
-A third reader went through crashes between flushes and ingestions, range deletions from before the second family was made, forks and salvage, and found nothing. They ran nothing.
+A third review went through crashes between flushes and ingestions, range deletions from before the second family was made, forks and salvage, and found nothing. It ran nothing.
 
 ## Cost
 

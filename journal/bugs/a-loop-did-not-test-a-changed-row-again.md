@@ -23,7 +23,7 @@ In `tests/bugs/locks`: `a_loop_with_skip_locked_takes_each_row_in_its_turn.py`, 
 
 ## Attempts to break it
 
-A second reader ran 14 shapes of loop (joins, nested and lateral locks, `WITH`) with four bodies, some with handlers, beside job queues, transfers and counters at two gateways.
+A second review ran 14 shapes of loop (joins, nested and lateral locks, `WITH`) with four bodies, some with handlers, beside job queues, transfers and counters at two gateways.
 That was done in calm, beside changes of schema, and while checkers were killed and scaled. No update was lost, no job was taken twice, and no loop saw half a transfer.
 [Two more shapes](a-changed-row-got-new-partners.md) were mended.
 

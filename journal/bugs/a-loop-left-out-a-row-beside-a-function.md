@@ -18,7 +18,7 @@ In `tests/bugs/locks`: `a_loop_that_calls_a_function_in_from_for_each_row_takes_
 
 ## Attempts to break it
 
-A second reader read the change, and saw its test fail without it. No further shapes were tried.
+A second review read the change, and saw its test fail without it. No further shapes were tried.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Under PostgreSQL's READ COMMITTED each lock rests on the loop's old snapshot, an
 
 ## Attempts to break it
 
-A second reader compared some 70 loops with PostgreSQL, each of which waited in its midst: with joins, `WITH`, `OFFSET`, inner loops, and bodies that changed, deleted or moved later rows.
+A second review compared some 70 loops with PostgreSQL, each of which waited in its midst: with joins, `WITH`, `OFFSET`, inner loops, and bodies that changed, deleted or moved later rows.
 They agreed, but for [the numbers that `nextval` drew](a-loop-did-not-test-a-changed-row-again.md) for rows that were then left out, and for [`SKIP LOCKED`, which the fix had broken](a-loop-passed-over-free-rows.md). Four clients that ran loops and updates of the same rows lost no update, at either level.
 
 ## Cost

@@ -18,7 +18,7 @@ A loop with `SKIP LOCKED` that cannot end early takes its rows at once again. Un
 
 ## Attempts to break it
 
-A second reader ran eight shapes of loop at either level, with `FOR SHARE`, subqueries, `WITH`, `LIMIT`, a join and `EXECUTE`. None missed a row.
+A second review ran eight shapes of loop at either level, with `FOR SHARE`, subqueries, `WITH`, `LIMIT`, a join and `EXECUTE`. None missed a row.
 In seven a rival's update of a later row waited, as it does not in PostgreSQL: that is the cost below. Four workers did each of 300 jobs once, with and without `LIMIT`.
 
 ## Cost

@@ -27,16 +27,16 @@ Those in `crates/commit/transaction/tests/losses.rs`, and `tests/bugs/cluster/co
 
 ## Attempts to break it
 
-A second reader traced a repeated check beside the first, an early check and a recall, and found no way for two rivals to commit: only the latest revision is relied on, and an entry's deadline only shrinks.
+A second review traced a repeated check beside the first, an early check and a recall, and found no way for two rivals to commit: only the latest revision is relied on, and an entry's deadline only shrinks.
 Rival increments lost nothing under 40 busy processes on four cores, 2 to 15% loss on every link, or large entries on links of 100 Mbit/s.
 
 It found one regression. When every sync suddenly took 500 ms, the attempts that were cut short used up a commit's five seconds, and plain updates got 40001 that had not before.
 Hence the rule about half of the patience. With syncs of 500 and 650 ms, 8 of 43 updates failed without it, 1 of 44 with it, and none of 52 before the fix.
 
-A third reader removed the rest, by having the patience begin anew. Under the same syncs none of 205 updates failed then, against 7 of 165 before the fix, all seven at 650 ms.
+A third review removed the rest, by having the patience begin anew. Under the same syncs none of 205 updates failed then, against 7 of 165 before the fix, all seven at 650 ms.
 It also checked that each rule's test fails without that rule. The test of slow checks had been given 10 s of patience, so it added one with the usual settings.
 
-A fourth reader tried the renewed patience with eight clients at two gateways, while all journals, sequencers, routers or checkers were frozen in pulses of 0.3 and 0.7 s, and for 16 s. Journals also had pulses of 1.2 and 2.5 s.
+A fourth review tried the renewed patience with eight clients at two gateways, while all journals, sequencers, routers or checkers were frozen in pulses of 0.3 and 0.7 s, and for 16 s. Journals also had pulses of 1.2 and 2.5 s.
 Of some 17,000 transactions none was lost, doubled, or stored after a 40001, and none took over 8 s. Pulses of up to 1.2 s failed none. Patience begins anew at most eight times, since no later attempt is hurried.
 
 ## Cost

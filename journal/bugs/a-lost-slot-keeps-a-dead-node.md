@@ -18,7 +18,7 @@ Storage tells placement how far it has trimmed past a slot, and remembers that a
 
 ## Attempts to break it
 
-A second reader followed the rule by reading. The furthest trim of any node counts, so a slot that only one node has trimmed past is no longer waited for. That is the rule by which its readers give up. Nothing was found.
+A second review followed the rule by reading. The furthest trim of any node counts, so a slot that only one node has trimmed past is no longer waited for. That is the rule by which its readers give up. Nothing was found.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A replica calls a snapshot too old if it is from before what its disk had at the
 
 ## Attempts to break it
 
-A second reader looked for a read that now fails and used to succeed. By reading: saved snapshots are loaded before any read is served, an emptied disk calls nothing lost, and "snapshot too old" still takes the word of every replica.
+A second review looked for a read that now fails and used to succeed. By reading: saved snapshots are loaded before any read is served, an emptied disk calls nothing lost, and "snapshot too old" still takes the word of every replica.
 But one such word lets a gateway give up on replicas that seem silent, and [a query did so too soon](a-query-gave-up-on-a-replica-that-was-back.md). That was shown in the simulator.
 
 ## Cost

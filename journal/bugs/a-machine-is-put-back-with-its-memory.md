@@ -25,10 +25,10 @@ None of them resumes a real virtual machine. They put back the disk and the witn
 
 ## Attempts to break it
 
-Its author tried first. One storm in 3,000 (seed 1495) found that a peer which had lost its power could repeat a stale pulse, and so let it rise again. Only Raft's own messages count now,
+We tried first. One storm in 3,000 (seed 1495) found that a peer which had lost its power could repeat a stale pulse, and so let it rise again. Only Raft's own messages count now,
 and such a peer learns the pulses again while it rejoins.
 
-A second reader found that [snapshots could starve](two-replies-outdated-each-other.md), and that [a sound replica could stop](two-lives-counted-the-same-pulses.md).
+A second review found that [snapshots could starve](two-replies-outdated-each-other.md), and that [a sound replica could stop](two-lives-counted-the-same-pulses.md).
 Every storm without images now asserts that none stops for its pulse.
 The proof holds for a peer that has heard nothing. It does not cover the margin of a few heartbeats, in which a peer has heard and still does not notice.
 

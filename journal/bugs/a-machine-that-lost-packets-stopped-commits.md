@@ -27,7 +27,7 @@ Those in `crates/commit/sequencer/src/paths.rs`, `a_leader_steps_down_if_all_its
 
 ## Attempts to break it
 
-A second reader compared it with 5f342bb5, side by side. With transactions of 5,000 to 250,000 rows beside holders of locks, neither changed a seat or a leader in 70 s.
+A second review compared it with 5f342bb5, side by side. With transactions of 5,000 to 250,000 rows beside holders of locks, neither changed a seat or a leader in 70 s.
 With 50 busy loops for each on two shared cores, both lost one lock and one large transaction in a minute. The older had six generations and two elections, and this one two and none.
 Six pauses of 90 ms, four of 130 ms, or one of 180 ms cost no lock, whether they struck the checker, all followers or everything.
 Two of 180 ms made leaders step down, and [cost a live checker its locks](a-slow-checker-lost-its-locks.md), which is mended.

@@ -19,7 +19,7 @@ An extension depends on its schema, and what uses it goes with it. A missing ext
 
 ## Attempts to break it
 
-A second reader dropped a schema whose extension was used by a check and an index, rolled that back, and dropped a missing and a present extension together. All went as in PostgreSQL.
+A second review dropped a schema whose extension was used by a check and an index, rolled that back, and dropped a missing and a present extension together. All went as in PostgreSQL.
 
 ## Cost
 

@@ -22,10 +22,10 @@ The parent that the error names counts as read. No other does, so a transaction 
 
 ## Attempts to break it
 
-A second reader caught 23503 on either side of a key, and 23505, at PostgreSQL's READ COMMITTED, at REPEATABLE READ and at SERIALIZABLE. A rival then removed the error's reason.
+A second review caught 23503 on either side of a key, and 23505, at PostgreSQL's READ COMMITTED, at REPEATABLE READ and at SERIALIZABLE. A rival then removed the error's reason.
 In some 190 such cases, no snapshot moved past that, and no 40001 was new where PostgreSQL has none.
 
-Its author ran the pairs of reads and changes again, and random interleavings of three transactions against a serial model on PostgreSQL.
+We ran the pairs of reads and changes again, and random interleavings of three transactions against a serial model on PostgreSQL.
 
 ## Cost
 

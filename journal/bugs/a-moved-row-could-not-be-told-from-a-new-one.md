@@ -47,7 +47,7 @@ To start afresh gives what PostgreSQL would, had the statement arrived just afte
 
 ## Attempts to break it
 
-A second reader compared about 1,100 seeded scenes with PostgreSQL: 23 statements and cursors, on eight shapes of table, beside rivals that moved rows through upserts, `MERGE`, cascades, triggers and savepoints.
+A second review compared about 1,100 seeded scenes with PostgreSQL: 23 statements and cursors, on eight shapes of table, beside rivals that moved rows through upserts, `MERGE`, cascades, triggers and savepoints.
 It also tried spills, changes of schema and a subscriber. In loads at two gateways, about 12,000 writes of 12 shapes ran beside 50,000 statements that moved rows, with checkers killed, paused and scaled, and with moves that went untold.
 No write missed a row or changed one twice. Beside 875,000 moves in a minute, no checker took more than 75 MB. These faults came to light, and were mended:
 
@@ -58,7 +58,7 @@ No write missed a row or changed one twice. Beside 875,000 moves in a minute, no
 - A checker knows only a key's last deletion. One after the asker's snapshot could hide an untold move before it, so the checker now says that the row only seems to stay, and the asker looks at the marker.
   This was found by reading, and has a test in `crates/commit/checker/src/history.rs`.
 
-Another reader read those changes, ran [further scenes](a-respelled-parent-seemed-deleted.md#attempts-to-break-it), and found no fault in them.
+Another review read those changes, ran [further scenes](a-respelled-parent-seemed-deleted.md#attempts-to-break-it), and found no fault in them.
 
 ## Cost
 

@@ -25,7 +25,7 @@ In `tests/bugs/cluster`: `a_name_that_strays_to_a_neighbour_stops_no_machine.py`
 
 ## Attempts to break it
 
-A second reader tried to make a sound machine without a log stop. They cut it off from all its neighbours and from two, for eight seconds each, and killed its processes eight times. It ran on.
+A second review tried to make a sound machine without a log stop. It cut it off from all its neighbours and from two, for eight seconds each, and killed its processes eight times. It ran on.
 That is now `a_sound_machine_without_a_log_is_not_stopped_by_its_neighbours.py`. By reading, a neighbour that does not know the node gives no answer.
 
 ## Cost

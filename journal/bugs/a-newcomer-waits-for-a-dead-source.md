@@ -18,7 +18,7 @@ The lowest answers remain the goal. The source is any peer whose latest answer i
 
 ## Attempts to break it
 
-A second reader ran 1,000 fresh seeds of each kind of storm in `crates/base/consensus/tests/group`, whose newcomers lose their sources to crashes, pauses and cuts. The group recovered from each.
+A second review ran 1,000 fresh seeds of each kind of storm in `crates/base/consensus/tests/group`, whose newcomers lose their sources to crashes, pauses and cuts. The group recovered from each.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A plan that is made under one zone and run under another uses no index that depe
 
 ## Attempts to break it
 
-A second reader tried a prepared `UPDATE`, a partial index, a driver's prepared statement, a view, functions in both languages, and a change of zone within a routine, to the other zone and back. Each found the right rows.
+A second review tried a prepared `UPDATE`, a partial index, a driver's prepared statement, a view, functions in both languages, and a change of zone within a routine, to the other zone and back. Each found the right rows.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The count ends with a life of 30 s, or with a planned restart. Placement already
 
 ## Attempts to break it
 
-A second reader killed all four storage processes nine times, 2.5 s apart. `status` named each, reads went on between the crashes, and 30 s after the last the cluster was healthy by itself.
+A second review killed all four storage processes nine times, 2.5 s apart. `status` named each, reads went on between the crashes, and 30 s after the last the cluster was healthy by itself.
 
 ## Cost
 

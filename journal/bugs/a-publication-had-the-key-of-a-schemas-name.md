@@ -19,9 +19,9 @@ The key of a publication's name has a prefix that no schema's name can have (`ke
 
 ## Attempts to break it
 
-Its author checked that two publications still cannot take one name.
+We checked that two publications still cannot take one name.
 
-A second reader raced creations, renames, drops and new members of publications with each other and with drops of their schemas and owners, in both orders. No name was taken twice and no member dangled.
+A second review raced creations, renames, drops and new members of publications with each other and with drops of their schemas and owners, in both orders. No name was taken twice and no member dangled.
 No schema can be given the prefix. A backup of 4f9b8974 with publications named `p` and `pg_publication p` beside a schema `p` restored, and `p` could be renamed and dropped.
 
 ## Cost

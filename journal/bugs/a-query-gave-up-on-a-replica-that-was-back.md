@@ -19,7 +19,7 @@ Only a statement that writes, or a transaction that has locks, gives up early. A
 
 ## Attempts to break it
 
-A second reader followed each caller of the read and the merging of equal reads, and ran nothing. The change decides only when a read fails, and each wait still ends with its patience. They found nothing beyond the cost below.
+A second review followed each caller of the read and the merging of equal reads, and ran nothing. The change decides only when a read fails, and each wait still ends with its patience. It found nothing beyond the cost below.
 
 ## Cost
 

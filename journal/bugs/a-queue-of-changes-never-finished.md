@@ -22,7 +22,7 @@ without. `LOCK TABLE` takes the turn and also locks the name itself, which holds
 ## Attempts to break it
 
 The author saw the seed fail with the old key and pass with the new.
-A second reader ran one script in eight sessions, with and without killing every checker: all committed, after one 40001 in all.
+A second review ran one script in eight sessions, with and without killing every checker: all committed, after one 40001 in all.
 Of four pairs of conflicting changes whose turns were lost in that way, only one of each pair committed. A change that had lost its turn waited for a later `LOCK TABLE`
 in the weakest mode, and got 40001 beside the strongest.
 

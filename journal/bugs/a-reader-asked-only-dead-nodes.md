@@ -20,7 +20,7 @@ The seed is in `seeds.rs`, and in `a_stream_goes_on_after_a_machine_with_much_st
 
 ## Attempts to break it
 
-A second reader found no fault, by reading alone. Only the order of asking has changed. The nodes that may be asked are the same, and a tie still goes to a replica.
+A second review found no fault, by reading alone. Only the order of asking has changed. The nodes that may be asked are the same, and a tie still goes to a replica.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Both follow C's (`real` and `is_blank` in `ddl/options.rs`).
 ## Attempts to break it
 
 Its 39 spellings hold on PostgreSQL 15, as do the 27 of the test of integers.
-A second reader compared over 400 spellings, most of them random, for a real and for an integer. Only `0x1p-1074`, which is too small but exact, is rejected here and not there.
+A second review compared over 400 spellings, most of them random, for a real and for an integer. Only `0x1p-1074`, which is too small but exact, is rejected here and not there.
 `tests/bugs/queries/the_rarest_whole_rows_and_reals_are_judged_as_in_postgresql.py` shows that, and is expected to fail.
 
 ## Cost

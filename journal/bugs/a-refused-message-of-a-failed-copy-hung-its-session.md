@@ -20,9 +20,9 @@ Data that comes after its `COPY` is dropped in silence, whether or not there was
 
 ## Attempts to break it
 
-Its author repeated the load that had hung. Of 3,183 such transactions of a crowd's role, 921 were refused and left no row, and the others left all of theirs.
+We repeated the load that had hung. Of 3,183 such transactions of a crowd's role, 921 were refused and left no row, and the others left all of theirs.
 
-A second reader sent refused data and refused `CopyFail`s in ten exchanges: simple and extended, in a block, alone, under a savepoint, after a bad row, in the second `COPY` of a query, and with no `COPY`.
+A second review sent refused data and refused `CopyFail`s in ten exchanges: simple and extended, in a block, alone, under a savepoint, after a bad row, in the second `COPY` of a query, and with no `COPY`.
 Each failed `COPY` gave one error and left no row, and each session went on.
 
 ## Cost

@@ -19,7 +19,7 @@ PostgreSQL computes it from some row of the group. That could differ under group
 
 ## Attempts to break it
 
-A second reader tried 13 queries with nested, cast, volatile and similar subqueries. None gave another answer than PostgreSQL's. One under grouping sets is refused, as before.
+A second review tried 13 queries with nested, cast, volatile and similar subqueries. None gave another answer than PostgreSQL's. One under grouping sets is refused, as before.
 
 ## Cost
 

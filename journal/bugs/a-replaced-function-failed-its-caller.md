@@ -19,7 +19,7 @@ The functions of triggers, and those with `SECURITY DEFINER`, are guarded as bef
 
 ## Attempts to break it
 
-A second reader replaced, dropped and renamed volatile, immutable and `SECURITY DEFINER` functions under a waiting statement and a waiting block. No write was lost or made twice.
+A second review replaced, dropped and renamed volatile, immutable and `SECURITY DEFINER` functions under a waiting statement and a waiting block. No write was lost or made twice.
 A statement that is run again may call the new function, or fail with 42883, as if it had begun after its wait. PostgreSQL goes on with the old one.
 
 ## Cost

@@ -28,7 +28,7 @@ five seconds apart, so that a rival which is stopping does not take it along. A 
 
 ## Attempts to break it
 
-A second reader found [two bugs](a-name-was-judged-from-one-side.md): a name that strayed to a neighbour stopped a sound machine, and one that led each rival to itself stopped neither.
+A second review found [two bugs](a-name-was-judged-from-one-side.md): a name that strayed to a neighbour stopped a sound machine, and one that led each rival to itself stopped neither.
 By reading, a name that resolves slowly or not at all stops nobody, unless a replica has also heard of a successor.
 
 The cleanup in `_namespaces.py` now passes over a machine that has already ended. That is as strict: it runs after the verdict, and each reproduction checks for itself which machines run.

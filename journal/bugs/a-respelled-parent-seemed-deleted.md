@@ -18,7 +18,7 @@ If the new key equals the old, the key beside the row is only touched. That conf
 
 ## Attempts to break it
 
-A second reader compared 405 scenes with PostgreSQL, on keys of `numeric`, floats, intervals, padded characters, `jsonb`, arrays and ranges, also through a unique column, a cascade and a table's reference to itself.
+A second review compared 405 scenes with PostgreSQL, on keys of `numeric`, floats, intervals, padded characters, `jsonb`, arrays and ranges, also through a unique column, a cascade and a table's reference to itself.
 In 500 seeded scenes, rivals respelled, moved and deleted rows through upserts, `MERGE`, triggers and savepoints, beside waiting statements and locking cursors. None differed, whereas eaac8eb4 differs in 233 of the 500.
 In 1,296 races of a new child with a respelling or a removal of its parent, at every isolation level, no orphan was left.
 

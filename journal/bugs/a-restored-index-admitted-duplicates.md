@@ -20,7 +20,7 @@ Deletes, and updates of other columns, need no zone.
 
 ## Attempts to break it
 
-A second reader tried `MERGE`, `COPY`, an upsert, a view, a caught exception, a moved key, a rewrite, `LIKE`, an emptied table, a first write that is rolled back, and two first writers at once in different zones. No duplicate got in.
+A second review tried `MERGE`, `COPY`, an upsert, a view, a caught exception, a moved key, a rewrite, `LIKE`, an emptied table, a first write that is rolled back, and two first writers at once in different zones. No duplicate got in.
 
 ## Cost
 

@@ -21,7 +21,7 @@ only if the row that it leads to still has that key. A range of times is read by
 
 ## Attempts to break it
 
-A second reader found that writers in two zones [stored duplicates](a-restored-index-admitted-duplicates.md). The two mutants of the write path that this fix moved still make the same changes.
+A second review found that writers in two zones [stored duplicates](a-restored-index-admitted-duplicates.md). The two mutants of the write path that this fix moved still make the same changes.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The binder reads it by the catalog that is being converted.
 
 ## Attempts to break it
 
-A second reader moved the type to another schema, and tried to drop it. The view followed, and the drop was refused.
+A second review moved the type to another schema, and tried to drop it. The view followed, and the drop was refused.
 
 ## Cost
 

@@ -22,7 +22,7 @@ None that both run fails or leaves other rows. Of the 2,500 whose rows were inse
 
 ## Attempts to break it
 
-A second reader raced 2,700 such deletions with a rival that added or moved a child, at each isolation level and under both kinds of READ COMMITTED. None left an orphan.
+A second review raced 2,700 such deletions with a rival that added or moved a child, at each isolation level and under both kinds of READ COMMITTED. None left an orphan.
 Of 700 random statements on schemas with both keys, 69 now run as in PostgreSQL, and none leaves other rows. Three now pass that it fails in each order of rows that was tried.
 All three also have a `NO ACTION` key, which we have always checked after the cascades: `a_key_is_checked_before_a_later_rows_cascade.py` is marked for that.
 

@@ -18,7 +18,7 @@ A revision takes the room of the check that it replaces.
 
 ## Attempts to break it
 
-A second reader saw the test fail without the fix, and checked the bound by reading. A huge revision waits beside the check that it replaces, and counts against the next one, so the limit is passed by one at most.
+A second review saw the test fail without the fix, and checked the bound by reading. A huge revision waits beside the check that it replaces, and counts against the next one, so the limit is passed by one at most.
 
 ## Cost
 

@@ -20,7 +20,7 @@ However a `COPY FROM` ends, the transaction's next statement asks for the presen
 
 ## Attempts to break it
 
-A second reader tried eleven variants, 20 times each, with the gateway paused while a privilege or a membership was revoked: three isolation levels, autocommit,
+A second review tried eleven variants, 20 times each, with the gateway paused while a privilege or a membership was revoked: three isolation levels, autocommit,
 a COPY that was aborted or had bad data, the extended protocol, a prepared statement, a `SET` or `COMMIT AND CHAIN` in between, and both statements in one message.
 Every read was denied. The variants were not run without the fix.
 

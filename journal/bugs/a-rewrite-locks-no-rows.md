@@ -19,7 +19,7 @@ Once a table has been copied, by a rewrite, a load or a large transaction, a row
 
 ## Attempts to break it
 
-A second reader made [the attempts on escalation](millions-of-locks-unseat-a-checker.md) with such a rewrite, and none broke it. On 95cb781 every one of those rivals passed it.
+A second review made [the attempts on escalation](millions-of-locks-unseat-a-checker.md) with such a rewrite, and none broke it. On 95cb781 every one of those rivals passed it.
 A rewrite that follows a query in its transaction fails with "snapshot too old" if the checkers change before it ends, as it did then.
 
 ## Cost

@@ -19,7 +19,7 @@ A commit gives the turn up before it waits for a row. Once it has the row, it ta
 
 ## Attempts to break it
 
-A second reader tried the two transactions at two gateways, with the row held by `FOR UPDATE`, `FOR SHARE` or an update. The holder committed or rolled back, or the waiting commit was cancelled. In all nine cases nobody hung, and the counter and the tables agreed with the answers. A share that fills between two turns was not tried.
+A second review tried the two transactions at two gateways, with the row held by `FOR UPDATE`, `FOR SHARE` or an update. The holder committed or rolled back, or the waiting commit was cancelled. In all nine cases nobody hung, and the counter and the tables agreed with the answers. A share that fills between two turns was not tried.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A statement that is about to use such a table has the client's statement run aga
 
 ## Attempts to break it
 
-A second reader added a column and a check, and truncated a table, while a routine waited. Those went as in PostgreSQL. [A replaced function](a-replaced-function-failed-its-caller.md) still failed the transaction.
+A second review added a column and a check, and truncated a table, while a routine waited. Those went as in PostgreSQL. [A replaced function](a-replaced-function-failed-its-caller.md) still failed the transaction.
 A routine does not see a view that is replaced or a table that is made while it runs, and a trigger's transaction still gets 40001. The documents say both.
 
 ## Cost

@@ -18,7 +18,7 @@ A checker remembers when a key was last deleted, and the statement asks before i
 
 ## Attempts to break it
 
-A second reader had the rival delete and insert in one statement, by an upsert, in a table without a key, and before a rollback to a savepoint. Those went as in PostgreSQL.
+A second review had the rival delete and insert in one statement, by an upsert, in a table without a key, and before a rollback to a savepoint. Those went as in PostgreSQL.
 If the rival also changes a primary key, the new row is taken, as the documents say. A child that had waited was accepted under a parent that was inserted again, which [has been mended](a-child-was-accepted-under-a-replaced-parent.md).
 
 ## Cost

@@ -22,7 +22,7 @@ A field of a whole row, as in `(t).name`, is stored as the column, and a `*` in 
 
 ## Attempts to break it
 
-A second reader made 34 views, defaults and indexes with fields, rows and arrays of a row type, then swapped, added and dropped columns, and restored their dumps.
+A second review made 34 views, defaults and indexes with fields, rows and arrays of a row type, then swapped, added and dropped columns, and restored their dumps.
 [A field of an aliased row](a-field-of-a-row-was-not-its-column.md) meant the wrong column. Fields that are written `name(row)`, or are within a `ROW(…)`, could not be renamed, and now can.
 [A call in `FROM`](a-view-hid-its-use-of-a-calls-column.md) was mended later. So was [a cast of a subquery's row](a-subquerys-row-did-not-follow-its-type.md).
 

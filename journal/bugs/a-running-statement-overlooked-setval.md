@@ -27,7 +27,7 @@ In `crates/sql/session/tests/sequences.rs`: `a_statement_that_has_had_news_draws
 
 ## Attempts to break it
 
-A second reader sent 100 `COPY`s in messages of 1 to 200,000 bytes, over TLS and a Unix socket, and ended them in good order, by a bad row, by `CopyFail` or by a cancel.
+A second review sent 100 `COPY`s in messages of 1 to 200,000 bytes, over TLS and a Unix socket, and ended them in good order, by a bad row, by `CopyFail` or by a cancel.
 Each kept all of its rows in order, or none. A lack of memory, and news that the rule might miss, were checked by reading only: a wait for another sequence ends with a new snapshot, which every draw heeds.
 
 ## Cost

@@ -76,6 +76,6 @@ d083c4da and 86fc0c4c were read, and tried on d930aa90. No false alarm was found
 Of the changed tests:
 
 - **The correction for seed 637 made `second-history` weaker.** It takes one entry off for each term, and so also spares journals whose loss was noticed before. Nine of seeds 0 to 39 put journals back, and three of those now put back one fewer than on f5dc6790.
-  Once a journal is spared, the clients' commits are not judged until the alarm. The oracle's check of cuts, the alarm and the stop still are. The scenario now asks the oracle for the last covered transaction, and spares only a journal of which an image holds that. Seeds 0 to 639 pass. A second reader found it as strict for transactions: seed 29 puts its journal back again, and those that 9 and 35 spare would lose only empty entries.
+  Once a journal is spared, the clients' commits are not judged until the alarm. The oracle's check of cuts, the alarm and the stop still are. The scenario now asks the oracle for the last covered transaction, and spares only a journal of which an image holds that. Seeds 0 to 639 pass. A second review found it as strict for transactions: seed 29 puts its journal back again, and those that 9 and 35 spare would lose only empty entries.
 - The journal stories keep every assertion, and their first tail is of keys that none writes. That a leader appends nothing before a tail is left to the simulator's mutant.
 - The two mutants that now quote `Cut::follows` plant the same gap, and also skip the digest. Every mutant's quote is in its file exactly once. The mutants were not run again.

@@ -22,10 +22,10 @@ If that run is given up, they are put where the client believes them to be.
 
 ## Attempts to break it
 
-A second reader sent 160 random pipelines and scripts with held cursors and bound writes against a rival. Each got PostgreSQL's answers, and left its rows and cursors as PostgreSQL did.
+A second review sent 160 random pipelines and scripts with held cursors and bound writes against a rival. Each got PostgreSQL's answers, and left its rows and cursors as PostgreSQL did.
 In 150 more, a transfer was made by `FETCH`, among flushed answers, savepoints and errors that only a second run met. None committed by half or wrote twice, and each left the cursor behind the rows that the client had been sent.
 
-That reader also checked the changed test. It is as strict: the story is the same, and the whole answer is compared.
+That review also checked the changed test. It is as strict: the story is the same, and the whole answer is compared.
 
 ## Cost
 

@@ -20,7 +20,7 @@ In a pipeline, `PREPARE` and `DEALLOCATE` count as a Parse and a Close do. A scr
 
 ## Attempts to break it
 
-A second reader sent some 560 random pipelines and scripts against a rival, with portals, partial fetches, savepoints, cursors, `PREPARE` and errors that only a second run met.
+A second review sent some 560 random pipelines and scripts against a rival, with portals, partial fetches, savepoints, cursors, `PREPARE` and errors that only a second run met.
 Each got PostgreSQL's answers and left its rows, portals and statements as if the rival had gone first, but for two kinds. Some that had flushed their answers or found a held cursor got 40001.
 And `FETCH` from a write that has only been bound was refused. The held cursor and the `FETCH` [are fixed](a-second-run-could-not-move-a-held-cursor.md).
 

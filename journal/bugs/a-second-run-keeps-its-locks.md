@@ -18,7 +18,7 @@ A transaction lists what it comes to rely on, and in which mode. A rollback and 
 
 ## Attempts to break it
 
-A second reader had the failed block lock rows that were already held in the same and in a weaker mode, and tried the default level too. The rows that stayed locked were PostgreSQL's.
+A second review had the failed block lock rows that were already held in the same and in a weaker mode, and tried the default level too. The rows that stayed locked were PostgreSQL's.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Of 306 cases that were compared with PostgreSQL, 198 had differed, and 27 still 
 
 ## Attempts to break it
 
-A second reader compared twelve shapes of statement with PostgreSQL, each beside five kinds of rival, and after writes of its own transaction. All agreed, unless [somebody had made a temporary table meanwhile](any-change-of-schema-let-new-rows-in.md).
+A second review compared twelve shapes of statement with PostgreSQL, each beside five kinds of rival, and after writes of its own transaction. All agreed, unless [somebody had made a temporary table meanwhile](any-change-of-schema-let-new-rows-in.md).
 
 ## Cost
 

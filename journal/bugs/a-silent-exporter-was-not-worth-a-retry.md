@@ -18,7 +18,7 @@ It fails with 40001.
 
 ## Attempts to break it
 
-A second reader read the change. A name that nobody exported gives this code only while a gateway is silent, and a retry then gives the true answer.
+A second review read the change. A name that nobody exported gives this code only while a gateway is silent, and a retry then gives the true answer.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It is 40001 if no session has been found. The database is still not dropped.
 
 ## Attempts to break it
 
-A second reader only read it. The changed assertion is as strict: it wants one code, and that the database is still there afterwards. A session that is found still gives 55006.
+A second review only read it. The changed assertion is as strict: it wants one code, and that the database is still there afterwards. A session that is found still gives 55006.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A checker that pauses for longer than that allows has been silent for 250 ms, an
 
 ## Attempts to break it
 
-A second reader tried to give a lock two holders, with scripted hand-overs. One that comes after 99 ms keeps its holder, and one that comes after the successor has granted the key is ignored.
+A second review tried to give a lock two holders, with scripted hand-overs. One that comes after 99 ms keeps its holder, and one that comes after the successor has granted the key is ignored.
 But [one was accepted across a missed generation](a-lock-was-handed-over-across-a-missed-generation.md), as it had been in planned changes.
 
 ## Cost

@@ -18,7 +18,7 @@ A `nextval` that has to visit the stored position first confirms its snapshot. A
 
 ## Attempts to break it
 
-A second reader tried six forms of insert beside changes of schema, and found no gap. Constants under `CASE`, `COALESCE` or a false condition failed no statement that PostgreSQL runs. One that fails in `RETURNING` still used up a number, which is [fixed since](returning-drew-a-number-and-others-sequences-were-listed.md).
+A second review tried six forms of insert beside changes of schema, and found no gap. Constants under `CASE`, `COALESCE` or a false condition failed no statement that PostgreSQL runs. One that fails in `RETURNING` still used up a number, which is [fixed since](returning-drew-a-number-and-others-sequences-were-listed.md).
 
 ## Cost
 

@@ -19,7 +19,7 @@ The snapshot is renewed before an import, and never after. Savepoints are made a
 
 ## Attempts to break it
 
-A second reader compared 64 imports with PostgreSQL's: at each level, after locks in three modes, after a lock that was given back, of exports older and newer than the lock, and with more locks afterwards.
+A second review compared 64 imports with PostgreSQL's: at each level, after locks in three modes, after a lock that was given back, of exports older and newer than the lock, and with more locks afterwards.
 Every import that succeeded showed its snapshot, and a write of a row that had changed since was refused. Twelve transactions with savepoints from before the first query gave back the same locks as PostgreSQL's.
 One difference is harmless: PostgreSQL refuses an import after `ACCESS EXCLUSIVE` with 25001, and here it works.
 

@@ -18,7 +18,7 @@ No wish for an order is passed below a lock.
 
 ## Attempts to break it
 
-A second reader compared 20 job queues and sorted subqueries with PostgreSQL. Three lock more than before, and as many as there. The usual forms, with the `LIMIT` beside the lock, lock what they did.
+A second review compared 20 job queues and sorted subqueries with PostgreSQL. Three lock more than before, and as many as there. The usual forms, with the `LIMIT` beside the lock, lock what they did.
 One locked fewer than PostgreSQL, with `FOR UPDATE` and `LIMIT` outside a sorted subquery. That [has been mended](a-lock-was-not-passed-into-a-subquery.md).
 
 ## Cost

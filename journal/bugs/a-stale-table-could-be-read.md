@@ -28,7 +28,7 @@ In tests/bugs/import: `a_cut_over_shows_no_old_rows_before_it_has_copied_a_table
 
 ## Attempts to break it
 
-A second reader tried 18 kinds of upkeep and of changes to partitions at a real source, `VACUUM FULL` and `CLUSTER` among them, and each cut-over ended with equal sides and an empty list.
+A second review tried 18 kinds of upkeep and of changes to partitions at a real source, `VACUUM FULL` and `CLUSTER` among them, and each cut-over ended with equal sides and an empty list.
 Views, routines, prepared statements, cursors, `COPY` and open transactions at each level showed no old row beside a new one. Only the database's owner can set the list, and a role's own setting of that name does nothing.
 A restored backup has the list, and the import clears it when it copies again. `restore --table` gives a listed table as it was stored. Found:
 
@@ -40,7 +40,7 @@ A restored backup has the list, and the import clears it when it copies again. `
 
 Both were mended by [publishing partitions under their own names](an-import-missed-a-partitions-truncation.md). A stream out of the target was not tried.
 
-A third reader read the rule of the first file, which can only distrust more. They made, filled and dropped a partition between two looks, in one transaction and in three, and the table could not be read until the cut-over.
+A third review read the rule of the first file, which can only distrust more. It made, filled and dropped a partition between two looks, in one transaction and in three, and the table could not be read until the cut-over.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A row with a star is bound first, as a subquery is.
 
 ## Attempts to break it
 
-A second reader compared 30 statements with PostgreSQL: upserts, `MERGE`, views, outer joins, variables, literals and volatile calls beside the star. None stored another value. `DEFAULT` beside a star was rejected with 42601, and an array's element as a target is refused.
+A second review compared 30 statements with PostgreSQL: upserts, `MERGE`, views, outer joins, variables, literals and volatile calls beside the star. None stored another value. `DEFAULT` beside a star was rejected with 42601, and an array's element as a target is refused.
 The first is [fixed since](default-was-rejected-beside-a-star.md).
 
 ## Cost

@@ -20,7 +20,7 @@ So they end up in the queue that the other clients begin with, whatever their or
 
 ## Attempts to break it
 
-A second reader had six clients change four of sixteen rows for 15 s, one by one and by `MERGE`, a join and `FOR UPDATE`. All 2,624 transactions committed, the slowest in 0.6 s, and the sum was right.
+A second review had six clients change four of sixteen rows for 15 s, one by one and by `MERGE`, a join and `FOR UPDATE`. All 2,624 transactions committed, the slowest in 0.6 s, and the sum was right.
 
 ## Cost
 

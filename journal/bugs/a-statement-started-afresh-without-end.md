@@ -20,9 +20,9 @@ Only a holder that would have kept it out counts, as when there is no wait for a
 
 ## Attempts to break it
 
-Its author ran the 22 cases of the earlier page again, and six kinds of statement beside holders of rows, sharers and inserts.
+We ran the 22 cases of the earlier page again, and six kinds of statement beside holders of rows, sharers and inserts.
 
-A second reader ran seven queues and numberings with 32 workers, and 48 pairings of locks behind a wait for a row. There was no second holder, no stale read and no error, where 4f9b8974 drew most numbers twice.
+A second review ran seven queues and numberings with 32 workers, and 48 pairings of locks behind a wait for a row. There was no second holder, no stale read and no error, where 4f9b8974 drew most numbers twice.
 Two kinds of work that succeed on PostgreSQL and on 4f9b8974 do not now. Both need a rival to come first over 128 times, and both are open:
 
 - A routine's loop over 150 rows, each held with its lock, gets 40001 though no row is added (`a_loop_that_waits_for_many_rows_and_takes_their_advisory_locks_succeeds.py`).

@@ -22,9 +22,9 @@ In `tests/bugs/limits`: `a_burst_of_small_statements_stays_within_the_gateways_m
 
 ## Attempts to break it
 
-Its author ran twelve writers beside crowds that came and went. No refused transaction left a row, and none of the 5,800 of another role was refused.
+We ran twelve writers beside crowds that came and went. No refused transaction left a row, and none of the 5,800 of another role was refused.
 
-A second reader filled a gateway with one role's cursors. That role's `COMMIT`, `ROLLBACK`, `ROLLBACK TO`, `RELEASE` and `DISCARD ALL` worked, and the rows that stayed were those that the answers said.
+A second review filled a gateway with one role's cursors. That role's `COMMIT`, `ROLLBACK`, `ROLLBACK TO`, `RELEASE` and `DISCARD ALL` worked, and the rows that stayed were those that the answers said.
 Small sessions of another role and of the superuser were refused nothing. `pg_advisory_unlock` is a query, and is refused as on 4f9b8974. What is new is the cost below, also for a superuser's session that is large itself.
 
 ## Cost

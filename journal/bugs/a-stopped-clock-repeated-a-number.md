@@ -21,7 +21,7 @@ That left a statement that was already running, which was [mended later](a-runni
 
 ## Attempts to break it
 
-A second reader tried to use a revoked right, since a look clears the note that `REVOKE` relies on too. All 152 attempts got 42501.
+A second review tried to use a revoked right, since a look clears the note that `REVOKE` relies on too. All 152 attempts got 42501.
 They drew by a call, a default, a trigger or a definer's routine, and then read in the same script, pipeline or statement, as three kinds of role and at three levels of isolation.
 In eight of them the gateway was frozen during the `REVOKE`, and had the statement before it heard the cluster again. A look brings the newest schema version, and that alone makes the rights stale.
 

@@ -26,10 +26,10 @@ In `tests/bugs/schema`:
 
 ## Attempts to break it
 
-A second reader tried 14 more pairs of a migration and a rival, with all checkers killed: a rename, an index, `TRUNCATE`, a change of type, a foreign key, a function and locked rows among them.
+A second review tried 14 more pairs of a migration and a rival, with all checkers killed: a rename, an index, `TRUNCATE`, a change of type, a foreign key, a function and locked rows among them.
 Each migration went on with a query, with a change of schema that it rolled back, or with one in a routine. None committed, and one without a rival always did.
 
-Another reader killed the checkers of migrations and a load, and let a rival commit first, in 14 conflicting pairs: the same table or name, a view, index or
+Another review killed the checkers of migrations and a load, and let a rival commit first, in 14 conflicting pairs: the same table or name, a view, index or
 foreign key onto what is dropped, a dropped type, role or schema, and a temporary table or view over what the rival drops. Each pair had five endings, with
 savepoints, a temporary table, and a second change of schema. All 70 got 40001. A `CREATE TABLE` can still commit after a later `REVOKE` on its schema, as in PostgreSQL.
 Migrations that rolled their conflict back saw the rival's table and kept its new index.

@@ -19,7 +19,7 @@ The write set is asked, since it has only the transaction's own changes.
 
 ## Attempts to break it
 
-A second reader read it for a change of a role or a database that the write set would not show, and found none. Rights have rows of their own, which are compared as before.
+A second review read it for a change of a role or a database that the write set would not show, and found none. Rights have rows of their own, which are compared as before.
 
 ## Cost
 

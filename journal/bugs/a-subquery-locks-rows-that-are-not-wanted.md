@@ -18,7 +18,7 @@ A condition on the subquery's own columns goes below its lock, unless it is vola
 
 ## Attempts to break it
 
-A second reader compared the answers and the locked rows of 38 queries with PostgreSQL's, and the answers of eight more beside a rival, with both kinds of `READ COMMITTED`.
+A second review compared the answers and the locked rows of 38 queries with PostgreSQL's, and the answers of eight more beside a rival, with both kinds of `READ COMMITTED`.
 They had limits, offsets, outer and lateral joins, windows, a view, `WITH`, `EXISTS` and writes. No answer differed. A condition that has a subquery, or a volatile one inside `EXISTS`, locks more rows than PostgreSQL.
 One above a lock that has a `LIMIT` under it locks fewer, though all that it returns. Such conditions [have been mended](a-lock-was-not-passed-into-a-subquery.md).
 

@@ -19,7 +19,7 @@ So do we (`as_row_of_columns` in `bind/row_type.rs`), and a view stores it that 
 
 ## Attempts to break it
 
-A second reader compared some 45 more views with PostgreSQL, before and after their type got a column, and restored each on both. None that PostgreSQL accepts gave another answer.
+A second review compared some 45 more views with PostgreSQL, before and after their type got a column, and restored each on both. None that PostgreSQL accepts gave another answer.
 A row that has passed through a further subquery, as in `q.s::t`, could be cast here and not there, and such a view failed once the type changed. That cast is [now rejected](unlike-records-and-rare-casts-and-locks-were-run.md).
 
 ## Cost

@@ -21,14 +21,14 @@ It also leaves a remark in the trail. A stream that wants the change only for a 
 
 ## Attempts to break it
 
-A second reader tried twenty orders of a swap and changes of its table or publication, and raced four swaps against such a change some 270 times.
+A second review tried twenty orders of a swap and changes of its table or publication, and raced four swaps against such a change some 270 times.
 No stream stopped for a publication that was older than the swap, and none was sent half of an update. A stopped stream stops again when it is restarted, and goes on without the later publication or past its creation.
 Neither a role with no grant nor an idle slot whose publications exist made a swap fail.
 
 A role that may create publications could, by naming one `pg_publication member`: the name had the key that marks the publishing of a whole database.
 That key now has a NUL, which no name can have (`tests/bugs/feed/the_name_of_a_publication_fails_no_swap_of_keys.py`).
 
-Another reader found no name that still fails a swap, and each of six ways to publish its table still did. But a publication's name [could hold up a migration](a-publication-had-the-key-of-a-schemas-name.md).
+Another review found no name that still fails a swap, and each of six ways to publish its table still did. But a publication's name [could hold up a migration](a-publication-had-the-key-of-a-schemas-name.md).
 
 ## Cost
 

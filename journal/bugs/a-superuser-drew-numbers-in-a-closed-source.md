@@ -20,7 +20,7 @@ Nothing is moved before the switch, so a cut-over that is called off and an impo
 
 ## Attempts to break it
 
-A second reader tried 2,000 sequences, locked ones, descending and cycling ones, those at the edge of their type, and a kill right after the switch, with and without opening the source before
+A second review tried 2,000 sequences, locked ones, descending and cycling ones, those at the edge of their type, and a kill right after the switch, with and without opening the source before
 the import was resumed. A whole dump, restored and opened, had each sequence as it was, and drew the same numbers as the target. Two faults were mended:
 
 - A sequence at its first number was given a step of two, which stayed unnoticed in a partial dump once its limit was lifted. Now its other limit moves by one, unless its type ends there.
@@ -28,7 +28,7 @@ the import was resumed. A whole dump, restored and opened, had each sequence as 
 
 They found no way that leaves the definitions alone, and kept the fix. A moved limit fails with an error and can be lifted, whereas a number that both sides draw goes unnoticed.
 
-A third reader cut over twice, as a superuser and as an owner, and each time opened the source by the guide's command. Its dump was then as before, and it drew the same numbers as the target.
+A third review cut over twice, as a superuser and as an owner, and each time opened the source by the guide's command. Its dump was then as before, and it drew the same numbers as the target.
 
 ## Cost
 

@@ -19,7 +19,7 @@ In `FROM`, a function has ended at once, unless PostgreSQL would make it a part 
 
 ## Attempts to break it
 
-A second reader compared 55 loops with PostgreSQL. One got 55006 that PostgreSQL runs, since a false condition leaves its call out. Nothing is now noted under a condition that reads no column
+A second review compared 55 loops with PostgreSQL. One got 55006 that PostgreSQL runs, since a false condition leaves its call out. Nothing is now noted under a condition that reads no column
 (`a_loop_holds_no_table_of_a_function_that_is_left_out.py`).
 The loops that only we run have all their function's rows already. Those over a `WITH` query [came later](rare-keys-records-and-loops-were-run.md).
 

@@ -20,7 +20,7 @@ and `crates/sql/session/tests/scripts/tables_in_use.sql`.
 
 ## Attempts to break it
 
-A second reader compared 25 kinds of write, each followed by four changes of schema, with PostgreSQL. Among them were the forms of Django's migrations, savepoints and caught exceptions. They also tried loops and temporary tables.
+A second review compared 25 kinds of write, each followed by four changes of schema, with PostgreSQL. Among them were the forms of Django's migrations, savepoints and caught exceptions. It also tried loops and temporary tables.
 None got 55006 that PostgreSQL runs. A loop did not note the tables that a function in its query reads, which is [fixed since](a-table-changed-under-a-loops-function.md).
 
 ## Cost

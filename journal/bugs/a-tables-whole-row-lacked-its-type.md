@@ -18,10 +18,10 @@ An expression that can only give the table's whole rows takes the table's type w
 
 ## Attempts to break it
 
-Its author compared 14 such expressions with PostgreSQL in checks, conditions and indexes, after seven changes of the table. No write went otherwise, but where PostgreSQL's own expression breaks with a column's new type.
+We compared 14 such expressions with PostgreSQL in checks, conditions and indexes, after seven changes of the table. No write went otherwise, but where PostgreSQL's own expression breaks with a column's new type.
 Such an index was also built concurrently and restored from a backup, and its dump restored in PostgreSQL.
 
-A second reader compared 20 more, each as a check, an index and an index's condition. Nothing that 4f9b8974 accepted has changed. Three differences from PostgreSQL are left: an index on `t = ANY (ARRAY[t, ROW(…)::t])`
+A second review compared 20 more, each as a check, an index and an index's condition. Nothing that 4f9b8974 accepted has changed. Three differences from PostgreSQL are left: an index on `t = ANY (ARRAY[t, ROW(…)::t])`
 is rejected with 42P17, a check on `coalesce(t, ROW(…))::t` is accepted, and `nullif(t, ROW(1, 'a'))` does not fail with 42804 when it comes to compare the untyped string.
 `tests/bugs/queries/the_rarest_whole_rows_and_reals_are_judged_as_in_postgresql.py` shows them, and is expected to fail.
 

@@ -18,7 +18,7 @@ In `tests/bugs/limits`: `a_strangers_temporary_table_fails_no_migration.py` and 
 
 ## Attempts to break it
 
-A second reader changed or dropped what nine kinds of temporary object named, in six ways. Every migration committed, each object followed the change or failed alone, and the catalogs could still be read.
+A second review changed or dropped what nine kinds of temporary object named, in six ways. Every migration committed, each object followed the change or failed alone, and the catalogs could still be read.
 The test rightly accepts 42809 for a sequence that has gone: `nextval` gives that for any oid that is no sequence's, and PostgreSQL gives an internal error.
 A temporary index [could still fail a migration](a-temporary-index-failed-a-migration.md).
 

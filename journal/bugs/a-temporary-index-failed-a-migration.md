@@ -21,13 +21,13 @@ In `tests/bugs/limits`: `a_strangers_temporary_index_fails_no_migration.py`, `a_
 
 ## Attempts to break it
 
-A second reader had eight sessions write, rebuild and roll back, in transactions and routines and under both kinds of READ COMMITTED, while the function was replaced some hundreds of times.
+A second review had eight sessions write, rebuild and roll back, in transactions and routines and under both kinds of READ COMMITTED, while the function was replaced some hundreds of times.
 No answer was wrong, no duplicate got in, and no migration failed. None of 31 kinds of index went stale by a change that left its meaning alone, by a setting or by a timeout.
 Indexes that were made while 13 kinds of change were open followed them or failed alone.
 
 Two faults were found, and mended (`a_strangers_temporary_index_fails_no_cascade.py`). A cascade that rewrote her table still filled the stale index, and so failed with 23505.
 And `ON CONFLICT` that named a stale index gave 42P10, as if there were none.
-A third reader checked that mend by reading only: storage that her session has not filled is never taken for sound, and a primary key is never left empty, since it has no expression.
+A third review checked that mend by reading only: storage that her session has not filled is never taken for sound, and a primary key is never left empty, since it has no expression.
 
 Her write still failed such a cascade with 40001, which was [mended later](a-temporary-write-failed-a-cascade.md).
 

@@ -21,7 +21,7 @@ It fails with 42P16, as does `SET UNLOGGED`.
 
 ## Attempts to break it
 
-A second reader tried it beside another subcommand, on the table's sequence, and on a lasting table of the same name. Each fails or succeeds as in PostgreSQL.
+A second review tried it beside another subcommand, on the table's sequence, and on a lasting table of the same name. Each fails or succeeds as in PostgreSQL.
 
 ## Cost
 

@@ -21,7 +21,7 @@ In `tests/bugs/limits`: `a_strangers_temporary_write_fails_no_cascade.py` and `a
 
 ## Attempts to break it
 
-A second reader ran 25 cascades beside a stream of her writes to two tables. No row was lost. One cascade got 40P01, since she took the two tables in the other order. Before, 24 got 40001.
+A second review ran 25 cascades beside a stream of her writes to two tables. No row was lost. One cascade got 40P01, since she took the two tables in the other order. Before, 24 got 40001.
 
 Her open transaction now holds up the cascade. And her write still fails one whose transaction has read rows that have changed. Neither is a new power:
 she could always do both by creating a temporary table of that type, as [anybody can who builds on what is changed](../../docs/sql/schema.md#changing-a-table-that-is-in-use).

@@ -23,7 +23,7 @@ Both orders leave the same stored rows here, which are kept by their keys. So no
 
 ## Attempts to break it
 
-A second reader had four sessions update, upsert and merge one row at PostgreSQL's READ COMMITTED. Its trigger locked it, referred to it, undid a write to it and wrote another row. None failed, and no change was lost or repeated.
+A second review had four sessions update, upsert and merge one row at PostgreSQL's READ COMMITTED. Its trigger locked it, referred to it, undid a write to it and wrote another row. None failed, and no change was lost or repeated.
 
 ## Cost
 

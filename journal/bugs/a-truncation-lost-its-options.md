@@ -20,9 +20,9 @@ A truncation that is known only from the catalog, because its table has no trail
 
 ## Attempts to break it
 
-A second reader compared both plugins with PostgreSQL 15, for truncations with different options in one transaction, in a routine and after a savepoint. The options were the same.
+A second review compared both plugins with PostgreSQL 15, for truncations with different options in one transaction, in a routine and after a savepoint. The options were the same.
 
-Its author compared the streams of random transactions again, with savepoints, handlers and changes of schema, and ran the other reproductions of the folder.
+We compared the streams of random transactions again, with savepoints, handlers and changes of schema, and ran the other reproductions of the folder.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Each lookup says whether it is among relations or among types.
 
 ## Attempts to break it
 
-A second reader gave a type and a relation the same name in two schemas, in both orders. A view, casts to `regclass` and `regtype`, `GRANT`, `ALTER`, `TRUNCATE`, `LIKE` and a dump agreed with PostgreSQL.
+A second review gave a type and a relation the same name in two schemas, in both orders. A view, casts to `regclass` and `regtype`, `GRANT`, `ALTER`, `TRUNCATE`, `LIKE` and a dump agreed with PostgreSQL.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It names them as PostgreSQL does, by the rule that casts in stored SQL already h
 
 ## Attempts to break it
 
-A second reader imported a table without a key that had `bpchar`, `bpchar[]` and `"bit"`, and deleted from it. Both sides ended the same.
+A second review imported a table without a key that had `bpchar`, `bpchar[]` and `"bit"`, and deleted from it. Both sides ended the same.
 
 ## Cost
 

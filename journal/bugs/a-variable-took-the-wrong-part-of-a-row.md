@@ -22,7 +22,7 @@ An element is assigned as `:=` does it. A query's row is spread over any lone va
 
 ## Attempts to break it
 
-A second reader compared some 1,800 pairs of a variable and an assignment with PostgreSQL 15 and 4f9b8974: `INTO` after `SELECT`, `EXECUTE` and `RETURNING`, `FOR` and `FOREACH`, with outputs, domains, nested rows, NULLs and lists of targets.
+A second review compared some 1,800 pairs of a variable and an assignment with PostgreSQL 15 and 4f9b8974: `INTO` after `SELECT`, `EXECUTE` and `RETURNING`, `FOR` and `FOREACH`, with outputs, domains, nested rows, NULLs and lists of targets.
 None that both had run fails, and none that runs in PostgreSQL has another value. Cursors, `SLICE` and `FOREACH` with several variables are still refused.
 Some older differences are open, above all that such a `%TYPE` variable's fields cannot be named: `odd_rows_in_routines_are_taken_as_in_postgresql.py`.
 

@@ -19,7 +19,7 @@ and the end of `crates/sql/session/tests/scripts/stored_changes.sql`.
 
 ## Attempts to break it
 
-A second reader renamed and dropped columns under six views of calls, beside PostgreSQL, and found the moved case as strict as before. A view from a backup of 18dfe327 has no such note, and is refused as it was.
+A second review renamed and dropped columns under six views of calls, beside PostgreSQL, and found the moved case as strict as before. A view from a backup of 18dfe327 has no such note, and is refused as it was.
 
 ## Cost
 

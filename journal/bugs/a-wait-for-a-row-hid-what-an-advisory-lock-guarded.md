@@ -20,9 +20,9 @@ Only the statement that takes the lock counts. One whose trigger or volatile rou
 
 ## Attempts to break it
 
-Its author had eight clients at two gateways contend for three rows and one lock of each kind, in statements, loops, procedures and triggers. None failed, no update was lost, and no number came twice.
+We had eight clients at two gateways contend for three rows and one lock of each kind, in statements, loops, procedures and triggers. None failed, no update was lost, and no number came twice.
 
-A second reader ran 22 statements, loops, handlers and savepoints behind such a wait. No write, notice, setting or count of a session's lock came twice, and no lock was left.
+A second review ran 22 statements, loops, handlers and savepoints behind such a wait. No write, notice, setting or count of a session's lock came twice, and no lock was left.
 But beside new rows the statement [could start afresh without end, or deadlock](a-statement-started-afresh-without-end.md).
 
 ## Cost

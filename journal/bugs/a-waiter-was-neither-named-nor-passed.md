@@ -29,14 +29,14 @@ and `a_sharer_that_passes_a_waiter_still_keeps_it_out.py`. The checker's part ha
 
 The author had eight clients take one advisory lock in all its forms, 400 times, and saw no two holders that conflict.
 
-A second reader timed each kind of client by itself, and found that `LOCK TABLE` starved once it could give way. Beside `ALTER TABLE`, writers and `ACCESS SHARE` it had 3 to 6 turns in 8 s, where it had had 85.
+A second review timed each kind of client by itself, and found that `LOCK TABLE` starved once it could give way. Beside `ALTER TABLE`, writers and `ACCESS SHARE` it had 3 to 6 turns in 8 s, where it had had 85.
 Beside clients that took `ACCESS SHARE` and then wrote, it waited for all 35 s of the run. Two that had given way also changed places, which stalled the tester of `deadlock-soft-2`: one had the table, and the tester was waiting for the other.
 
 The rest held. Forty exclusive waiters were passed under a session's lock, at every level, in routines, after savepoints and with other locks in the statement, and none went on early.
 Crowds on one advisory lock, and in cycles through `FOR SHARE`, had no two holders and no error. The exclusive waiter in those cycles waited for seconds, as it does in PostgreSQL.
 Real deadlocks were still broken, and no isolation spec got worse. The simulator catches a sharer that passes a holder, at seed 119.
 
-The tests of the named waiter and of the cycle were once one file. Another reader checked the split, and gave both halves that file's way of waiting, with a single look at `pg_blocking_pids`.
+The tests of the named waiter and of the cycle were once one file. Another review checked the split, and gave both halves that file's way of waiting, with a single look at `pg_blocking_pids`.
 Each had the same verdict in 15 runs, and that look named the waiter in 1,008 rounds of 1,008 on a busy machine.
 
 ## Cost

@@ -18,7 +18,7 @@ It gives back only the turns of later rows. It waits for the held parent and the
 
 ## Attempts to break it
 
-A second reader ran inserts of several children beside clients that locked the parents one by one or all at once, or updated them. That was in rising and falling order, by the primary key and by another, with two keys to a row, and from a query.
+A second review ran inserts of several children beside clients that locked the parents one by one or all at once, or updated them. That was in rising and falling order, by the primary key and by another, with two keys to a row, and from a query.
 Inserts in random order ran beside single locks. None of about 19,000 transactions failed. Beside both kinds of locker in falling order the longest took 6.3 s, against 2.4 s before. By the other key it took 0.2 s, against 3 s.
 
 ## Cost

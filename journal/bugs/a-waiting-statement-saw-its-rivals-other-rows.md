@@ -28,7 +28,7 @@ In `tests/bugs/locks`: `a_waiting_update_computes_and_finds_as_postgresql_does.p
 
 ## Attempts to break it
 
-A second reader compared 84 cases of cascades, triggers, upserts and changes of schema during the wait with PostgreSQL, and found none that the fix had made worse.
+A second review compared 84 cases of cascades, triggers, upserts and changes of schema during the wait with PostgreSQL, and found none that the fix had made worse.
 Counters at both levels lost nothing and got no 40001 while checkers were killed and scaled. [Joins still gave a changed row new partners](a-changed-row-got-new-partners.md).
 
 The isolation spec `deadlock-hard` stalled in 16 of 48 runs, and in 20 of 48 before the fix. Each time the deadlock had been broken, but with another victim than the tester waits for.

@@ -19,7 +19,7 @@ A checker names only the deletions up to the snapshot. A later one is found when
 
 ## Attempts to break it
 
-A second reader ran twelve shapes of write and lock (joins, `MERGE`, routines, loops) at two gateways, while keys were moved, swapped and cascaded, and rows deleted and inserted again.
+A second review ran twelve shapes of write and lock (joins, `MERGE`, routines, loops) at two gateways, while keys were moved, swapped and cascaded, and rows deleted and inserted again.
 The keys were integers, or composite with a text, and the checkers were scaled in one run. Only the lone update of a counter missed rows, [for another reason](a-write-that-waited-twice-missed-a-moved-row.md).
 
 ## Cost

@@ -18,7 +18,7 @@ The write or the locking clause looks again by itself, while the rest of its sta
 
 ## Attempts to break it
 
-A second reader compared 17 shapes of statement with PostgreSQL, each behind six rivals and with three sets of indexes. Two thirds of the cases differed, since [those shapes were run again afresh](a-second-run-met-new-rows.md).
+A second review compared 17 shapes of statement with PostgreSQL, each behind six rivals and with three sets of indexes. Two thirds of the cases differed, since [those shapes were run again afresh](a-second-run-met-new-rows.md).
 
 ## Cost
 

@@ -32,7 +32,7 @@ In the session's `replication`: the five from `a_commit_that_a_new_slot_overtake
 
 ## Attempts to break it
 
-This page once said that a net effect is sent if a table is published just as a large commit finds that the checkers have forgotten its snapshot. A second reader tried to force that, and could not:
+This page once said that a net effect is sent if a table is published just as a large commit finds that the checkers have forgotten its snapshot. A second review tried to force that, and could not:
 `a_large_commit_whose_checkers_are_lost_sends_no_net_effect_whenever_its_table_is_published` holds such a commit still every 0.7 ms, and publishes its table there. It fails with 40001, or comes first and is not sent.
 
 ## Cost

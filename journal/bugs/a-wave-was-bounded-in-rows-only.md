@@ -28,13 +28,13 @@ In `tests/bugs/limits`: `scans_of_wide_rows_stay_within_the_gateways_memory.py`.
 
 ## Attempts to break it
 
-Its author ran the scans above, forwards and backwards, and counted their rows.
+We ran the scans above, forwards and backwards, and counted their rows.
 
-A second reader compared about 170 statements with PostgreSQL, on two tables whose rows jump between nothing and 2 MB. They had both orders, `LIMIT` and `OFFSET`, rare matches, index ranges,
+A second review compared about 170 statements with PostgreSQL, on two tables whose rows jump between nothing and 2 MB. They had both orders, `LIMIT` and `OFFSET`, rare matches, index ranges,
 aggregates, joins, cursors, own uncommitted writes, `UPDATE`, `DELETE`, an index build and `SKIP LOCKED`. All agreed, and so did `pg_dump`. None of 24 write skews over such scans committed. No faults were tried.
 
 - An ordered scan took narrow rows one to a round trip while wide ones waited for their turn: 20,000 took 1.4 s, and had taken 0.12 s.
-  Now only their bytes cut such pages short, and four scans in order peak at 138 MB. The test is `tests/bugs/queries/waiting_wide_rows_do_not_slow_an_ordered_scan.py`. Another reader found the same rows and about the same memory with that mend as without, in both orders and over 3,100 ranges.
+  Now only their bytes cut such pages short, and four scans in order peak at 138 MB. The test is `tests/bugs/queries/waiting_wide_rows_do_not_slow_an_ordered_scan.py`. Another review found the same rows and about the same memory with that mend as without, in both orders and over 3,100 ranges.
 - Going by the code, a page that ends with its bytes counts as cut short. So [the open bug of one scan's time limit](a-few-long-rows-made-a-read-long.md) can now begin at 16 KiB in a bucket, where it took 256 KiB.
 
 ## Cost

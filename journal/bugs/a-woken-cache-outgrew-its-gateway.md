@@ -18,7 +18,7 @@ The feeder counts bytes with each change, and trims after each batch. Beyond fiv
 
 ## Attempts to break it
 
-A second reader updated counters in six rows of 500 KB 480 times, half of those while the reading gateway was paused. None of 960 reads was stale, though fewer than 300 came from the cache. The gateway, limited to 256 MB, took 100 MB at most.
+A second review updated counters in six rows of 500 KB 480 times, half of those while the reading gateway was paused. None of 960 reads was stale, though fewer than 300 came from the cache. The gateway, limited to 256 MB, took 100 MB at most.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The locks of many rows are left out of the statement's account. The rows still c
 
 ## Attempts to break it
 
-A second reader set a limit of 16 MB, and wrote 8,000 to 24,000 rows by `UPDATE`, a change of keys, `DELETE … RETURNING`, `MERGE`, `ON CONFLICT`, a cascade and an insertion of children, with both kinds of `READ COMMITTED`.
+A second review set a limit of 16 MB, and wrote 8,000 to 24,000 rows by `UPDATE`, a change of keys, `DELETE … RETURNING`, `MERGE`, `ON CONFLICT`, a cascade and an insertion of children, with both kinds of `READ COMMITTED`.
 All ran, as did `FOR UPDATE` of 40,000 rows. A rival found a sampled row locked, and all free after the rollback. An `INSERT` of 400,000 rows still got 53200.
 
 The author's `DELETE` of 2.6 million rows ran with the fix, but on a busy machine [a checker lost its seat](millions-of-locks-unseat-a-checker.md).

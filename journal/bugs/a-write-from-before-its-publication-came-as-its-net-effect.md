@@ -29,7 +29,7 @@ the same as before, but now makes its slot after the write, which would otherwis
 
 ## Attempts to break it
 
-A second reader ran 19 writes while a publication was missing, and again before it had ever been made: loads of 40 MB, updates of 200,000 rows, truncations, rewrites, cascades,
+A second review ran 19 writes while a publication was missing, and again before it had ever been made: loads of 40 MB, updates of 200,000 rows, truncations, rewrites, cascades,
 nested savepoints and a routine's exceptions across three tables. Each transaction came with as many changes of each kind as PostgreSQL 15 sends with the publication in place, and none stopped the stream.
 With the publication dropped and made again, PostgreSQL stopped at the first change. So to stop at a huge one promises no less than it does, and no change is passed over in silence.
 

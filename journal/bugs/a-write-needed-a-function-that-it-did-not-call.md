@@ -19,7 +19,7 @@ Only the defaults that are used are bound. A write asks for the functions of the
 
 ## Attempts to break it
 
-A second reader tried `DEFAULT` in a list of rows and in an update, `MERGE`, and an index on a generated column. No function ran without the right to it.
+A second review tried `DEFAULT` in a list of rows and in an update, `MERGE`, and an index on a generated column. No function ran without the right to it.
 Setting a generated column to `DEFAULT` computes it here, and so needs the right, which it does not in PostgreSQL.
 
 ## Cost

@@ -19,7 +19,7 @@ A statement that has met a move asks the checkers [where its rows have gone](a-m
 
 ## Attempts to break it
 
-A second reader ran it [under load](a-moved-row-could-not-be-told-from-a-new-one.md#attempts-to-break-it), where every write ended, the slowest after 6.2 s on an overloaded machine.
+A second review ran it [under load](a-moved-row-could-not-be-told-from-a-new-one.md#attempts-to-break-it), where every write ended, the slowest after 6.2 s on an overloaded machine.
 A cancel, `lock_timeout` and `statement_timeout` each ended the wait for a moved row, and deadlocks were found. Workers with `SKIP LOCKED` took each of 6,897 jobs once while their keys moved.
 
 ## Cost

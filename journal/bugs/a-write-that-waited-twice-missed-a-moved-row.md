@@ -19,7 +19,7 @@ A statement that keeps to its first run asks again before each further look, and
 
 ## Attempts to break it
 
-A second reader ran 1,972 statements that waited up to five times, 305 of them three times or more: updates, deletes, `MERGE`, `FOR UPDATE`, routines and loops, in and out of a transaction block.
+A second review ran 1,972 statements that waited up to five times, 305 of them three times or more: updates, deletes, `MERGE`, `FOR UPDATE`, routines and loops, in and out of a transaction block.
 Meanwhile rows were deleted, locked, changed, moved, moved back, and moved to a key that another had left. No row was missed or changed twice, and no earlier insert was repeated. On 782cca0b, 21 of as many went wrong.
 
 Two faults that 782cca0b has too came to light. Their tests are in `tests/bugs/locks`, and [the first](a-write-never-caught-up-with-moving-rows.md) and [the second](a-lone-counter-was-too-old-after-a-change-of-checkers.md) were fixed later:

@@ -18,7 +18,7 @@ Gateways name every snapshot that is a second old to a process that has lost its
 
 ## Attempts to break it
 
-A second reader opened 60 snapshots at two gateways, with a write before each, over the first ten seconds of a `scale` from six storage processes to three. Each read its own rows 25 s later, and `scale` ended a minute after they had.
+A second review opened 60 snapshots at two gateways, with a write before each, over the first ten seconds of a `scale` from six storage processes to three. Each read its own rows 25 s later, and `scale` ended a minute after they had.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A session has one helper at a time, counting one that it has abandoned. `crypt` 
 
 ## Attempts to break it
 
-A second reader ran `crypt` among the hostile statements, with timeouts, cancels and hang-ups, and it ended in time. The governor's two stories that use helpers now take turns by a mutex,
+A second review ran `crypt` among the hostile statements, with timeouts, cancels and hang-ups, and it ended in time. The governor's two stories that use helpers now take turns by a mutex,
 because the number of helpers is the whole process's. The older one keeps its single helper and all of its assertions, so it is as strict.
 
 ## Cost

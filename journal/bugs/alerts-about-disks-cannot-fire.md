@@ -18,7 +18,7 @@ Journals and sequencers report `log_disk_free_bytes`, and the warning and the ru
 
 ## Attempts to break it
 
-A second reader gave `promtool` a journal's disk that fills, a counter of corruptions that goes from 0 to 1 across a restart, and one that first appears at 1. Each fired its alerts.
+A second review gave `promtool` a journal's disk that fills, a counter of corruptions that goes from 0 to 1 across a restart, and one that first appears at 1. Each fired its alerts.
 
 ## Cost
 

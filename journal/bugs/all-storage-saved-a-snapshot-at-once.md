@@ -19,7 +19,7 @@ Gateways ask for a hold from an age of 10 s, and not 20, so a snapshot is still 
 
 ## Attempts to break it
 
-A second reader checked by reading that a snapshot is still asked for by the age of 20 s, and that saving begins by 30 s if no older one waits. They did not measure it with 300 subscribers.
+A second review checked by reading that a snapshot is still asked for by the age of 20 s, and that saving begins by 30 s if no older one waits. It did not measure it with 300 subscribers.
 
 ## Cost
 

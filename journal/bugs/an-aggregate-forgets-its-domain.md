@@ -10,7 +10,7 @@ The slot of an aggregate was given no domain. That is right for `min`, `max` and
 
 ## What was tried first
 
-The slot took the domain of what is sorted, and nothing else changed. A second reader compared 252 statements with PostgreSQL, and found valid work that this failed.
+The slot took the domain of what is sorted, and nothing else changed. A second review compared 252 statements with PostgreSQL, and found valid work that this failed.
 Over no rows these aggregates give NULL, which PostgreSQL stores even if the domain forbids it. Here `CREATE TABLE AS` and `INSERT … SELECT` then failed with 23502 or 23514.
 
 PostgreSQL tests a value when it enters a domain. Here a table has copies of the domain's checks, which tested every row that was written.

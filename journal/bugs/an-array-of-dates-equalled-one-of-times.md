@@ -18,7 +18,7 @@ Values do not carry their types. A record's field was compared with its type onl
 
 ## Attempts to break it
 
-A second reader tried records with like arrays, empty arrays and `jsonb` in `IN`, `UNION` and `INTERSECT`. All agreed with PostgreSQL.
+A second review tried records with like arrays, empty arrays and `jsonb` in `IN`, `UNION` and `INTERSECT`. All agreed with PostgreSQL.
 
 ## Cost
 

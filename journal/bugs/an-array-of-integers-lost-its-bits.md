@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`ARRAY[5]::bit(3)[]` was `{100}`, where PostgreSQL has `{101}`. A second reader found it because [another fix](casts-to-a-length-hid-keys.md) had made it right under `GROUP BY` alone.
+`ARRAY[5]::bit(3)[]` was `{100}`, where PostgreSQL has `{101}`. A second review found it because [another fix](casts-to-a-length-hid-keys.md) had made it right under `GROUP BY` alone.
 
 ## Cause
 
@@ -18,7 +18,7 @@ The elements of an `ARRAY[…]` that is cast to bits get their length together w
 
 ## Attempts to break it
 
-A second reader compared 120 such casts with PostgreSQL, in a query, under `GROUP BY` and in a view, and ran the views' definitions again. They had integers, bits, text, NULL, nested arrays, `varbit` and domains. No answer differed.
+A second review compared 120 such casts with PostgreSQL, in a query, under `GROUP BY` and in a view, and ran the views' definitions again. They had integers, bits, text, NULL, nested arrays, `varbit` and domains. No answer differed.
 
 ## Cost
 

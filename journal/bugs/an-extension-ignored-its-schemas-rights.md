@@ -24,30 +24,30 @@ and `a_body_in_a_tables_expression_needs_usage_on_an_extensions_schema.py`.
 
 ## Attempts to break it
 
-A second reader compared about 30 statements of an ordinary role with PostgreSQL: overloads, inlined bodies, `SECURITY DEFINER`, `SET ROLE`, views, domains, defaults and copies of a table.
+A second review compared about 30 statements of an ordinary role with PostgreSQL: overloads, inlined bodies, `SECURITY DEFINER`, `SET ROLE`, views, domains, defaults and copies of a table.
 With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a closed schema, two things differ:
 
-- **Fixed since:** a function in a generated column or a check could still call them. A second reader found that the first form of that fix
+- **Fixed since:** a function in a generated column or a check could still call them. A second review found that the first form of that fix
   refused an update which left a domain's column as it was. Such an update now asks nothing for that domain's checks, not `EXECUTE` either.
   On the final form, 76 statements agreed with PostgreSQL: nested and generated domains, `MERGE`, `ON CONFLICT`, a trigger that sets the column, and changes of schema by an owner without `USAGE`.
 - **[Fixed since](an-extension-ignored-the-search-path.md):** the bare name above.
 
 **Fixed since:** a replaced body could likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
 
-A second reader tried that fix with about 450 statements beside PostgreSQL 15: nested functions in checks, indexes, generated columns, domains and defaults,
+A second review tried that fix with about 450 statements beside PostgreSQL 15: nested functions in checks, indexes, generated columns, domains and defaults,
 parameters' defaults, a view, a cascade, a `SECURITY DEFINER` writer, and `USAGE` on `public` revoked. No write was refused that a new session of PostgreSQL allows.
 `SECURITY DEFINER` functions in a table's expression, and `RETURN` and `BEGIN ATOMIC` bodies, are refused with 0A000, as before.
 
 - **Fixed since:** a role whose index led to a schema before it lost `USAGE` there could still call into it, by replacing the function behind the index (`refilling_an_index_needs_usage_that_was_revoked.py`).
   Whoever changes a body is now asked for all the schemas that the expression reaches, and not only the new ones.
 
-A second reader tried that with 19 changes by a role that had lost `USAGE`, beside PostgreSQL 15. Replacing a body and making an overload are now refused. Adding a column, granting, dropping the index and replacing another index's function still work.
+A second review tried that with 19 changes by a role that had lost `USAGE`, beside PostgreSQL 15. Replacing a body and making an overload are now refused. Adding a column, granting, dropping the index and replacing another index's function still work.
 
 - **Fixed since:** the index was still refilled with nobody asked when no body changed. Renaming a function, or moving it to another schema, so that it became a closer overload reached any immutable SQL function there
   (`a_renamed_overload_needs_usage_that_was_revoked.py`). A parameter's new default, and `ALTER COLUMN … TYPE … USING`, gave new arguments to the function that was already reached.
   Now whoever has an index filled, a check validated or a table rewritten is asked for the schemas that those expressions reach, whatever led to it.
 
-A second reader tried that with 40 changes of schema on up to five kinds of table each, with and without `USAGE`, beside PostgreSQL 15. None computed an expression through a closed schema, and a role with `USAGE` saw no change.
+A second review tried that with 40 changes of schema on up to five kinds of table each, with and without `USAGE`, beside PostgreSQL 15. None computed an expression through a closed schema, and a role with `USAGE` saw no change.
 The routes by a default and by `USING` are closed (`new_arguments_for_an_index_need_usage_that_was_revoked.py`).
 
 - **Fixed since:** with that fix, [a rewrite asked for too much, and a lone validation for nothing](usage-was-not-asked-for-what-was-computed.md).

@@ -18,7 +18,7 @@ It also asks for the schema. Three things are spared: stored SQL, the body of a 
 
 ## Attempts to break it
 
-A second reader changed the path beneath views, defaults, checks, generated columns, indexes, domains, triggers' conditions, prepared statements, definers and routines with a path of their own, and renamed the table and the schema.
+A second review changed the path beneath views, defaults, checks, generated columns, indexes, domains, triggers' conditions, prepared statements, definers and routines with a path of their own, and renamed the table and the schema.
 Nothing that PostgreSQL 15 and 782cca0b both ran was rejected, and a dump of 782cca0b restored.
 
 ## Cost

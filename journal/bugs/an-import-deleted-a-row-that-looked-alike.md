@@ -18,7 +18,7 @@ They are compared by their output, byte for byte.
 
 ## Attempts to break it
 
-A second reader deleted rows that differed only as `1.0` and `1.00`, `0` and `-0`, a day and 24 hours, or by a space in an array. Both sides ended the same.
+A second review deleted rows that differed only as `1.0` and `1.00`, `0` and `-0`, a day and 24 hours, or by a space in an array. Both sides ended the same.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It reads the random key from the dump's first command, and removes only the two 
 
 ## Attempts to break it
 
-A second reader imported a function whose constant had both commands and a comment as lines. It gave the same text on both sides.
+A second review imported a function whose constant had both commands and a comment as lines. It gave the same text on both sides.
 
 ## Cost
 

@@ -30,16 +30,16 @@ In tests/bugs/import: `a_partition_that_its_maker_truncates_shows_no_old_rows`, 
 
 ## Attempts to break it
 
-A second reader ran some twenty stories, each with the importer running and with it down: mixed and changing replica identities, tables without keys, moving rows, cascading foreign keys,
+A second review ran some twenty stories, each with the importer running and with it down: mixed and changing replica identities, tables without keys, moving rows, cascading foreign keys,
 added and generated columns, swapped tables and partitions, `DETACH CONCURRENTLY`, exchanged partitions, and one table attached to another. Each ended equal or was refused.
 
 One older fault showed. A partition that was made, filled, detached, emptied and attached again while the importer was down kept its rows in the target. An empty partition is now distrusted
 if the stream has sent rows of it, or later sends some from before it was attached. The test is `a_new_partition_that_is_emptied_apart_shows_no_old_rows`.
 
-A third reader found two ways round that: to detach the partition above it, and to attach it again under a savepoint of its maker. The rule now covers every level, and no longer
+A third review found two ways round that: to detach the partition above it, and to attach it again under a savepoint of its maker. The rule now covers every level, and no longer
 asks for a trace of a vacuum. The test is `a_partition_that_is_emptied_in_other_ways_shows_no_old_rows`.
 
-A fourth reader added partitions to busy tables in both ways, also as branches, beside autovacuum, `VACUUM FREEZE` and `VACUUM FULL` of the catalogs, and then cut over. Both sides ended equal.
+A fourth review added partitions to busy tables in both ways, also as branches, beside autovacuum, `VACUUM FREEZE` and `VACUUM FULL` of the catalogs, and then cut over. Both sides ended equal.
 But the age of a transaction misled both ways. An older writer of a partition that had come empty set its table aside, and an older attacher hid that rows were gone.
 The importer now notes which transactions had ended when it first saw a partition attached. Only those can have written it in an earlier life.
 The test is `a_partition_that_is_attached_empty_is_followed_beside_older_writers`.

@@ -21,7 +21,7 @@ What it shows while it catches up has [a page of its own](a-stale-table-could-be
 
 ## Attempts to break it
 
-A second reader swapped two tables' names, for one transaction and for good, and moved a table to another schema while a new one briefly had its name. Each cut-over with `--no-compare` ended with equal sides.
+A second review swapped two tables' names, for one transaction and for good, and moved a table to another schema while a new one briefly had its name. Each cut-over with `--no-compare` ended with equal sides.
 A table that the source rewrote [showed its old values](a-stale-table-could-be-read.md) in the same way. That reader added the copy before a calling off.
 Another tried that with a replaced and with a rewritten table: two cut-overs were called off, with writes after each, and a third had `--no-compare`.
 A session that read the target throughout got the right total or 55000, and the sides ended equal.

@@ -18,7 +18,7 @@ Only its oid counts (`takes_a_name` in `ddl/access.rs`).
 
 ## Attempts to break it
 
-A second reader tried 20 more changes of indexes and keys, as an owner without `CREATE`. All were answered as by PostgreSQL.
+A second review tried 20 more changes of indexes and keys, as an owner without `CREATE`. All were answered as by PostgreSQL.
 
 ## Cost
 

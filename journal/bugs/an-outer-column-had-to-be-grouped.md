@@ -18,7 +18,7 @@ It applies only to the query's own columns.
 
 ## Attempts to break it
 
-A second reader compared some 240 subqueries with PostgreSQL 15. None was refused wrongly. Some that PostgreSQL rejects with 42803 were run, if they group by a widened column or sum. [A later fix](grouping-sets-mistook-their-keys.md) rejects arithmetic on the narrower column.
+A second review compared some 240 subqueries with PostgreSQL 15. None was refused wrongly. Some that PostgreSQL rejects with 42803 were run, if they group by a widened column or sum. [A later fix](grouping-sets-mistook-their-keys.md) rejects arithmetic on the narrower column.
 
 Under `ROLLUP`, a widened outer column gave a wrong answer, as it did on 18dfe327. [That is fixed too](a-rollup-made-an-outer-column-null.md).
 

@@ -18,7 +18,7 @@ It also asks if the change takes a name (`takes_a_name` in `ddl/access.rs`). Ren
 
 ## Attempts to break it
 
-A second reader compared 24 more changes with PostgreSQL, and found that [a view could be replaced](two-rights-were-not-asked-for.md). So could [an index](an-index-was-replaced-without-the-right.md).
+A second review compared 24 more changes with PostgreSQL, and found that [a view could be replaced](two-rights-were-not-asked-for.md). So could [an index](an-index-was-replaced-without-the-right.md).
 
 ## Cost
 

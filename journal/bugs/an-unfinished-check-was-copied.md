@@ -20,7 +20,7 @@ and nobody else may validate it.
 
 ## Attempts to break it
 
-A second reader ran `LIKE`, `TEMPLATE` and `VALIDATE CONSTRAINT` beside a slow `ADD CHECK`, which then succeeded, failed, was cancelled, was renamed or lost its gateway.
+A second review ran `LIKE`, `TEMPLATE` and `VALIDATE CONSTRAINT` beside a slow `ADD CHECK`, which then succeeded, failed, was cancelled, was renamed or lost its gateway.
 No copy had the unfinished check. Finished ones were copied, also those added as `NOT VALID`, with a new column, with a change of type, or in the copy's own transaction.
 
 ## Cost

@@ -19,7 +19,7 @@ Until its first flush, a node vouches only for the ranges of which it is a repli
 
 ## Attempts to break it
 
-A second reader wrote that story, which fails without the fix. The founder vouches while it is a replica, stops when it only joins, and vouches again after its first flush.
+A second review wrote that story, which fails without the fix. The founder vouches while it is a replica, stops when it only joins, and vouches again after its first flush.
 
 ## Cost
 

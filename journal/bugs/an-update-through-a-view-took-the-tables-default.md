@@ -18,7 +18,7 @@ An update settles it at the view.
 
 ## Attempts to break it
 
-A second reader compared nested views, renamed columns, domains, and generated and identity columns with PostgreSQL 15, and a `WITH` that updates the table beside the view. All agreed.
+A second review compared nested views, renamed columns, domains, and generated and identity columns with PostgreSQL 15, and a `WITH` that updates the table beside the view. All agreed.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A stable function may read any table, so then all count that the session can nam
 
 ## Attempts to break it
 
-A second reader tried 16 locking cursors beside changes of schema, of their own and of a rival's. None took a new row. Those that can no longer keep to their first run
+A second review tried 16 locking cursors beside changes of schema, of their own and of a rival's. None took a new row. Those that can no longer keep to their first run
 gave their rows in another order than PostgreSQL's. [That is fixed](a-locking-cursor-sorted-its-rows-anew.md).
 
 ## Cost

@@ -19,7 +19,7 @@ It lasts at least a second, which is as long as a lapse is remembered.
 
 ## Attempts to break it
 
-A second reader checked by reading that longer blame cannot leave a seat empty: if all fit checkers are blamed, they keep their seats.
+A second review checked by reading that longer blame cannot leave a seat empty: if all fit checkers are blamed, they keep their seats.
 
 ## Cost
 

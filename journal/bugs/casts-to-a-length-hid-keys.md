@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A second reader of [the fix for `ROLLUP (w, w::varchar(9))`](rare-keys-records-and-loops-were-run.md) found these.
+A second review of [the fix for `ROLLUP (w, w::varchar(9))`](rare-keys-records-and-loops-were-run.md) found these.
 
 - With `w` and that cast as two outputs, `GROUPING` was refused, and `GROUPING SETS (w, 2)` gave wrong subtotals.
 - Under `GROUPING SETS (i, i::numeric)`, `i::numeric(5, 1)` was NULL in the wrong rows.
@@ -35,7 +35,7 @@ PostgreSQL 15 simplifies expressions before it looks for the keys in them, and s
 
 ## Attempts to break it
 
-A second reader compared 2,800 groupings with repeated outputs, parameters, casts, `DISTINCT` and windows. None that 4f9b8974 and PostgreSQL both run is rejected.
+A second review compared 2,800 groupings with repeated outputs, parameters, casts, `DISTINCT` and windows. None that 4f9b8974 and PostgreSQL both run is rejected.
 Of 416 views that 4f9b8974 had stored, and of 350 tried through its dump and a new one, only those with [an older bug](an-array-of-integers-lost-its-bits.md) changed their rows.
 The case that `own_differences.sql` had for the refusal is now the last of `two_outputs_that_are_alike_are_two_keys_of_a_rollup.py`. That is as strict: it demands the exact rows, holds on PostgreSQL, and fails on 4f9b8974.
 

@@ -19,7 +19,7 @@ Up to 256 such keys do not count as rows of a page.
 
 ## Attempts to break it
 
-A second reader tried to make it skip a key. With four emptied tables among rows, pages of 1 to 512 rows name every key, and none has more rows than its limit.
+A second review tried to make it skip a key. With four emptied tables among rows, pages of 1 to 512 rows name every key, and none has more rows than its limit.
 That is now the test `pages_of_any_size_name_every_key_among_emptied_tables`.
 
 ## Cost

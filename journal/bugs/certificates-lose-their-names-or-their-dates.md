@@ -20,7 +20,7 @@ The names are kept in the directory. Between nodes, the date is never taken to b
 
 A second engineer, who did not write the fix, tried a name that no certificate can hold. It was remembered, and later renewals then revoked a key and issued none. The fix had brought this. Names are now checked before anything is written: `tests/bugs/operate/a_name_that_is_refused_is_not_remembered.py`.
 
-Another reader tried thirteen odd names. The one outside ASCII was refused, and changed no file. The others were taken and remembered, even an empty one and those with a space, a line break or a port.
+Another review tried thirteen odd names. The one outside ASCII was refused, and changed no file. The others were taken and remembered, even an empty one and those with a space, a line break or a port.
 They did no harm: later renewals worked, a cluster started with such a certificate, and a client verified its proper name. For clocks, that reader only reran the test.
 
 ## Cost

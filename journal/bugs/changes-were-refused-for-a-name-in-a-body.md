@@ -21,7 +21,7 @@ of schema relies on the names in its bodies, so two changes cannot mend it betwe
 
 ## Attempts to break it
 
-A second reader altered and truncated a table whose index was broken, and then mended it with another function. The index agreed with its table.
+A second review altered and truncated a table whose index was broken, and then mended it with another function. The index agreed with its table.
 Two expectations of own_stored_sql.sql changed with the fix. They are as strict: the refusal is still tested, by a change that still needs it, and the
 rename and the drop must now make writes fail with 42883, as in PostgreSQL.
 

@@ -18,7 +18,7 @@ Its items are bound one by one.
 
 ## Attempts to break it
 
-A second reader compared eight statements with PostgreSQL, with generated and identity columns and `MERGE`. One differed, for [an older reason](an-update-through-a-view-took-the-tables-default.md).
+A second review compared eight statements with PostgreSQL, with generated and identity columns and `MERGE`. One differed, for [an older reason](an-update-through-a-view-took-the-tables-default.md).
 
 ## Cost
 

@@ -23,7 +23,7 @@ Views that were stored before go on working.
 
 ## Attempts to break it
 
-A second reader compared some 250 locking queries, 64 quoted names and 17 fields with PostgreSQL 15 and 782cca0b. None that both ran was rejected, and a locking subquery locked the same rows as in PostgreSQL.
+A second review compared some 250 locking queries, 64 quoted names and 17 fields with PostgreSQL 15 and 782cca0b. None that both ran was rejected, and a locking subquery locked the same rows as in PostgreSQL.
 A few that PostgreSQL rejects were run, with the right rows. One whose outer condition is `IN` with a subquery is [now rejected](unlike-records-and-rare-casts-and-locks-were-run.md).
 
 A dump of 782cca0b no longer restored if one of its views broke the new rules. Definitions that are made with an empty search path, as a dump's are, are now spared by all of them

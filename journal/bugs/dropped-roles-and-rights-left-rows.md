@@ -28,7 +28,7 @@ A position therefore still stays if its gateway dies during the transaction. So 
 
 ## Attempts to break it
 
-A second reader found that a session whose database had been dropped by force came back to life once a table or a schema of a later lap got that oid.
+A second review found that a session whose database had been dropped by force came back to life once a table or a schema of a later lap got that oid.
 The catalog now wants a database there: `a_dropped_database_does_not_come_back_with_an_object_that_has_its_oid`.
 
 These held:
@@ -37,7 +37,7 @@ These held:
 - An imported snapshot kept its right to a dropped table after the exporter had ended. A dropped role's session got nothing, not even from a new role of that name.
 - Backups with retired rights and traces restored, and so did one of eaac8eb4 with its tombstones. A slot read on past the deletions.
 
-Another reader found that a role that may create databases could use that range up for good, as it could all oids with tombstones before.
+Another review found that a role that may create databases could use that range up for good, as it could all oids with tombstones before.
 `databases_can_be_made_for_ever_and_none_gets_the_sessions_of_another` shows the mend. These held:
 
 - A dropped superuser's session got nothing from a schema with its oid: `a_dropped_role_does_not_come_back_with_an_object_that_has_its_oid`.

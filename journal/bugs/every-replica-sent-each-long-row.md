@@ -30,7 +30,7 @@ In `tests/bugs/outcomes`: `a_long_row_crosses_a_slow_link_once`, `long_rows_that
 
 ## Attempts to break it
 
-Its author read long rows by a scan of many buckets, by a list of keys and one by one. The last failed with a first version, which took no notice of the copies of an answered lookup.
+We read long rows by a scan of many buckets, by a list of keys and one by one. The last failed with a first version, which took no notice of the copies of an answered lookup.
 A second version still sent 1.75 copies, since a trial was repeated until it was passed by luck, and it failed a scan of 40,000 ordinary rows.
 
 At 24 Mbit/s, on a crowded machine:
@@ -44,21 +44,21 @@ At 24 Mbit/s, on a crowded machine:
 
 With all replicas frozen in the middle of an answer, the error came 1.98 s later.
 
-A second reader froze one, two and all three replicas while a long answer was arriving, cut each machine off, killed all three, and slowed one or all of them.
+A second review froze one, two and all three replicas while a long answer was arriving, cut each machine off, killed all three, and slowed one or all of them.
 Other sessions' short reads of the same gateway were answered within 0.5 s, or failed within 2 s, as before.
 
-That reader found that one row of 12.8 MB at 24 Mbit/s still failed, after about 6 s, in ten runs of ten on a crowded machine. The first piece after each gap is 4 KiB, however much has come,
+That review found that one row of 12.8 MB at 24 Mbit/s still failed, after about 6 s, in ten runs of ten on a crowded machine. The first piece after each gap is 4 KiB, however much has come,
 and only that piece was set against the gap. Now the pieces that follow explain the rest.
-A third reader paused all storage during such a read. One pause of 5 s ended it after 2.0 s, and pauses of a second each after about 3 s, so bursts hide no outage.
+A third review paused all storage during such a read. One pause of 5 s ended it after 2.0 s, and pauses of a second each after about 3 s, so bursts hide no outage.
 With storage running for 50 ms in each 200, one of two reads was answered.
 
 If its connections are reset every second, a read of that row failed after 5 to 14 s, where it had taken 2 s: each new beginning of the answer was excused, and only the pauses counted.
 Counting the time of an answer that was broken off ended it after 3 to 5 s. But it also failed a read over a full link of 8 Mbit/s, even if three lost connections were forgiven, so it was not kept.
-The third reader wrote the rule of the second loss. Twelve of twelve such reads then failed after 2.0 s, and a read still outlasted the death of each replica in turn, 2.3 s after it had begun.
+The third review wrote the rule of the second loss. Twelve of twelve such reads then failed after 2.0 s, and a read still outlasted the death of each replica in turn, 2.3 s after it had begun.
 With the whole cluster on 8 Mbit/s and packets being dropped, a row of 3.2 MB was read in 8 of 12 tries with it, and in 5 of 12 without. The others got 40001.
 With the whole cluster on 3 Mbit/s, reads failed with 40001 before that mend, as they did before the fix.
 
-A fourth reader attacked that rule with the row of 12.8 MB at 24 Mbit/s, and found no hang and no late error. The rule only takes excused time away, so no lookup has less than on 4f9b8974.
+A fourth review attacked that rule with the row of 12.8 MB at 24 Mbit/s, and found no hang and no late error. The rule only takes excused time away, so no lookup has less than on 4f9b8974.
 
 | fault | reader | outcome |
 |---|---|---|

@@ -20,7 +20,7 @@ The sequencer answers the command with the last cut in its log. Even a cut that 
 
 ## Attempts to break it
 
-A second reader tried it by reading. No sound journal is refused. But only the cut with the latest epoch was used, and a deposed leader's may be that, and yet cover less than its successor's.
+A second review tried it by reading. No sound journal is refused. But only the cut with the latest epoch was used, and a deposed leader's may be that, and yet cover less than its successor's.
 The command now compares with the last cut of every replica. That case has a unit test, `a_deposed_leaders_later_cut_does_not_hide_what_its_successor_has_ordered`, and was not staged with real processes.
 
 ## Cost

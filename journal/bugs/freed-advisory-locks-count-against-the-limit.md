@@ -19,7 +19,7 @@ It remembers when, so that it does not take its own change for a rival's.
 
 ## Attempts to break it
 
-A second reader mixed locks from before the statement, locks that it keeps and a transaction's locks among 1,100 that it frees. The same ones stayed held as in PostgreSQL.
+A second review mixed locks from before the statement, locks that it keeps and a transaction's locks among 1,100 that it frees. The same ones stayed held as in PostgreSQL.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Some 650 groupings by casts and by columns of `USING` were compared once with Po
 
 ## Attempts to break it
 
-A second reader compared some 1,200 groupings with PostgreSQL: 15 types and domains, through views, subqueries and each kind of join with `USING`. None that both had run was rejected.
+A second review compared some 1,200 groupings with PostgreSQL: 15 types and domains, through views, subqueries and each kind of join with `USING`. None that both had run was rejected.
 Such views that eaac8eb4 had stored or dumped gave the same rows. A column within a larger expression is [now rejected where that is sure](views-were-accepted-that-postgresql-rejects.md). [Most of the rest](rare-keys-records-and-loops-were-run.md) came later.
 
 ## Cost

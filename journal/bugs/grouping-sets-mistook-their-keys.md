@@ -26,7 +26,7 @@ it merges two casts in a row, as in `v::text::varchar`, and so misses a key, and
 
 ## Attempts to break it
 
-A second reader compared 11,000 queries with PostgreSQL 15 and 782cca0b, with windows, domains, collations, `USING` and views. These are now mended (`grouping_knows_a_key_in_a_window_and_behind_two_casts.py`):
+A second review compared 11,000 queries with PostgreSQL 15 and 782cca0b, with windows, domains, collations, `USING` and views. These are now mended (`grouping_knows_a_key_in_a_window_and_behind_two_casts.py`):
 
 - A window that was ordered or partitioned by a key with a subquery computed its own copy, and so ranked the total wrongly. One that was ordered by a key with `COLLATE` missed that key.
 - Two casts in a row between `text` and `varchar` now count as one, as in PostgreSQL.

@@ -19,7 +19,7 @@ Each attacker is a process, and looks at the clock before each answer. The state
 
 ## Attempts to break it
 
-A second reader read the change, and [found it as strict](../checks-read-a-second-time.md).
+A second review read the change, and [found it as strict](../checks-read-a-second-time.md).
 
 ## Cost
 

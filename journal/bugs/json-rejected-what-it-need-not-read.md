@@ -18,7 +18,7 @@ It checks only their syntax. Taking such a value apart, or making `jsonb` of it,
 
 ## Attempts to break it
 
-A second reader passed three such values to eleven functions and casts, and tried malformed ones. Nothing crashed or gave another value than PostgreSQL. [Splitting an array](splitting-a-json-array-read-its-elements.md) failed where it need not.
+A second review passed three such values to eleven functions and casts, and tried malformed ones. Nothing crashed or gave another value than PostgreSQL. [Splitting an array](splitting-a-json-array-read-its-elements.md) failed where it need not.
 
 ## Cost
 

@@ -24,9 +24,9 @@ PostgreSQL goes by the order in which the keys were made, which an import or sev
 
 ## Attempts to break it
 
-A second reader tried 5,000 random cascades against PostgreSQL, cascades of 8,000 rows and of 500 levels, and triggers that lock a row or undo their write. None failed that PostgreSQL accepts.
+A second review tried 5,000 random cascades against PostgreSQL, cascades of 8,000 rows and of 500 levels, and triggers that lock a row or undo their write. None failed that PostgreSQL accepts.
 
-For a while, a row counted as changed if it had been written at all since the statement or the parent's action began. Another reader found valid work that this failed: a tree whose trigger sets a flag
+For a while, a row counted as changed if it had been written at all since the statement or the parent's action began. Another review found valid work that this failed: a tree whose trigger sets a flag
 that the parent already has. PostgreSQL comes to the parent first, which was stored first, and we come to whichever key sorts first (`a_trigger_may_touch_a_row_that_postgresql_changes_first.py`).
 We do not know PostgreSQL's order, and a row with equal values loses nothing. So only values count again, unless [the row's own trigger has rewritten it](a-trigger-rewrote-its-own-row.md).
 `a_cascade_fails_where_postgresqls_does.py` is open.

@@ -19,7 +19,7 @@ Only the two seeds, in crates/verify/simulator/tests/seeds.rs. Like any seed, th
 
 ## Attempts to break it
 
-A second reader checked by reading that only the size of a turn has changed. The simulator now parts only epochs of over 200 bytes into turns.
+A second review checked by reading that only the size of a turn has changed. The simulator now parts only epochs of over 200 bytes into turns.
 The stories in `crates/commit/storage/tests/stories/large_epochs.rs` have turns of 250 bytes, as before.
 
 ## Cost

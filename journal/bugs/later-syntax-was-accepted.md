@@ -19,7 +19,7 @@ A sort fails with 42804 if its first key has records whose first fields differ i
 
 ## Attempts to break it
 
-A second reader ran all drivers' tests, 21 of PostgreSQL's regression scripts, 24 texts that only look like such numbers, and 80 sorts of records, beside PostgreSQL 15 and 782cca0b. Nothing that both ran was rejected.
+A second review ran all drivers' tests, 21 of PostgreSQL's regression scripts, 24 texts that only look like such numbers, and 80 sorts of records, beside PostgreSQL 15 and 782cca0b. Nothing that both ran was rejected.
 Views, defaults, checks, indexes and routines with both forms were restored from a dump of 782cca0b, and answered as there.
 
 ## Cost

@@ -20,7 +20,7 @@ That left 540 MB, until short texts were counted by the blocks that they take.
 
 ## Attempts to break it
 
-A second reader left 12,300 notifications of two channels unread, across the queues' pieces, with an `UNLISTEN` that committed and one that was rolled back. All came in order.
+A second review left 12,300 notifications of two channels unread, across the queues' pieces, with an `UNLISTEN` that committed and one that was rolled back. All came in order.
 
 **The bound did not hold against one large commit,** since it was applied only after a whole batch. With 150,000 notifications for 600 listeners, a gateway that was limited to 512 MB took 1,084 MB. That has been [fixed](one-commit-filled-the-listeners-queues.md).
 

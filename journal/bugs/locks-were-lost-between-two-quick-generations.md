@@ -24,7 +24,7 @@ Among the router's stories: `a_planned_change_of_seats_waits_for_the_last_hand_o
 
 ## Attempts to break it
 
-A second reader ran the simulator's `failover`, `cut-link` and `lost-switch` on fresh seeds, and found no failover delayed: any seated checker that is not well lifts the wait.
+A second review ran the simulator's `failover`, `cut-link` and `lost-switch` on fresh seeds, and found no failover delayed: any seated checker that is not well lifts the wait.
 
 They found that the 400 ms ran from the last generation of any kind. So first slots that kept coming put off a change of seats for as long as they came. The time now runs from the last move of a seat:
 `first_slots_that_keep_coming_do_not_put_off_a_change_of_seats`.

@@ -20,7 +20,7 @@ thousandth of what it has sorted. A trail is read piece by piece. Still in memor
 
 ## Attempts to break it
 
-A second reader read the two sorts for ties and for a full disk, and ran the randomised comparisons with PostgreSQL again. The stream held, but [a continuous backup had the same fault](a-backup-held-a-whole-epoch.md).
+A second review read the two sorts for ties and for a full disk, and ran the randomised comparisons with PostgreSQL again. The stream held, but [a continuous backup had the same fault](a-backup-held-a-whole-epoch.md).
 
 ## Cost
 

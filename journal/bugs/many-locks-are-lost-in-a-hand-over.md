@@ -18,7 +18,7 @@ A checker asks the sequencer for grace in proportion to the locks of those who h
 
 ## Attempts to break it
 
-A second reader held 150,000 locks while the checkers went to 3, 1, 4 and 2. `SKIP LOCKED` found none of 300 rows free, and `NOWAIT` was refused. In five more changes, a holder of as many that wrote nothing committed each time. No checker was killed meanwhile.
+A second review held 150,000 locks while the checkers went to 3, 1, 4 and 2. `SKIP LOCKED` found none of 300 rows free, and `NOWAIT` was refused. In five more changes, a holder of as many that wrote nothing committed each time. No checker was killed meanwhile.
 
 ## Cost
 

@@ -20,7 +20,7 @@ So to escalate never waits. Whoever comes to a row later finds the holder put at
 
 ## Attempts to break it
 
-A second reader escalated on a table of 900,000 rows. `FOR SHARE`, a delta, `DELETE`, an upsert and `MERGE` all waited for its rows, `SKIP LOCKED` found none, and the holder could still lock them itself.
+A second review escalated on a table of 900,000 rows. `FOR SHARE`, a delta, `DELETE`, an upsert and `MERGE` all waited for its rows, `SKIP LOCKED` found none, and the holder could still lock them itself.
 The write waited for an earlier `FOR SHARE` of three rows, and outlasted a rival's update and a `scale`. No two holders committed, and no write failed there that commits on 95cb781.
 `MERGE` did not escalate, and now does. A seat that ends in the middle of a bucket was only read about, and not tried.
 

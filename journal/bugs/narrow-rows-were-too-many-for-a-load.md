@@ -17,7 +17,7 @@ A load is also staged once its keys are too many for the statement's memory.
 `a_copy_of_narrow_rows_may_be_of_any_size` in tests/bugs/limits.
 
 It fails on a very busy machine, where its first read gets 40001: the load is one large commit, which takes each storage process 0.7 to 1.5 s of processor time to apply, and a read waits only 2 s.
-So 6e55ee29 had it repeat that read for 30 s. A second reader judged that the test was not wrong, and the replacement less strict: a lone read is promised to need no retry (D36), and a load
+So 6e55ee29 had it repeat that read for 30 s. A second review judged that the test was not wrong, and the replacement less strict: a lone read is promised to need no retry (D36), and a load
 of four million rows breaks that with no other work beside it. The single read is back, and the test now says that it judges a time, so it runs alone.
 The broken promise is [an open bug](a-read-of-a-new-long-row-timed-out.md), with a marked test of its own.
 

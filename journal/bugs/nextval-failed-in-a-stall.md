@@ -18,7 +18,7 @@ If the block is alive when the call begins, it keeps asking for ten seconds. A s
 
 ## Attempts to break it
 
-A second reader froze a gateway in the middle of such a wait, called `setval` elsewhere, drew the number that its block held next, and woke it. In three runs of three it left the block and drew a new number.
+A second review froze a gateway in the middle of such a wait, called `setval` elsewhere, drew the number that its block held next, and woke it. In three runs of three it left the block and drew a new number.
 `statement_timeout` ended the wait on time. A lone `SELECT nextval` failed within two seconds, and one in a transaction within eleven.
 So a `SELECT` that only draws a number can wait for longer than a read may. It counts as a write, as it does in a read-only transaction.
 

@@ -18,7 +18,7 @@ It is applied between notifications, whenever a sixteenth of it has come. What a
 
 ## Attempts to break it
 
-A second reader sent commits of up to 1,500 notifications, of 3 to 7,900 bytes, to listeners that did not read. A gateway of 256 MB reached 194 MB, and 229 MB without a disk.
+A second review sent commits of up to 1,500 notifications, of 3 to 7,900 bytes, to listeners that did not read. A gateway of 256 MB reached 194 MB, and 229 MB without a disk.
 
 ## Cost
 

@@ -27,13 +27,13 @@ To stage smaller writes would have been simpler. But a staged load loses to any 
 
 ## Attempts to break it
 
-A second reader went through looking ahead, the cache, the row log and the checker's slots, and found no way to half an epoch or a missed conflict. A slot cannot go stale, since it is the only
+A second review went through looking ahead, the cache, the row log and the checker's slots, and found no way to half an epoch or a missed conflict. A slot cannot go stale, since it is the only
 one of its key for as long as anybody holds it. Then a cluster with a slot took 46 updates of 40,000 rows, beside rival updates of single rows, transfers, a queue, and scans in both directions.
 Storage processes were killed twelve times, and it was scaled out. Some 70,000 reads were answered ahead. None was stale or saw part of a commit, no update was lost, and `verify` passed.
 
 The simulator's three new settings are taken from values that it had already drawn, so no seed lost a fault or a check by them.
 
-A third reader looked at what goes on between two slices: saving a snapshot, trimming both logs, a salvage and a crash. They found nothing, and ran nothing.
+A third review looked at what goes on between two slices: saving a snapshot, trimming both logs, a salvage and a crash. It found nothing, and ran nothing.
 
 ## Cost
 

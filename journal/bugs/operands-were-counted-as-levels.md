@@ -18,7 +18,7 @@ Constants, parameters and names that call nothing count for none.
 
 ## Attempts to break it
 
-A second reader chained 19 kinds of operator, cast, join and subscript up to 100,000 times. None overflowed the stack. The test of nesting has only gained a depth.
+A second review chained 19 kinds of operator, cast, join and subscript up to 100,000 times. None overflowed the stack. The test of nesting has only gained a depth.
 A name with a dot in it, or one that is also a keyword, still counts as a level.
 
 ## Cost

@@ -18,7 +18,7 @@ The wait is taken out. The view shows what has been committed, and a transaction
 
 ## Attempts to break it
 
-A second reader checked the replacement. The documents of 95cb781 already said that a plain query never waits. The first test had no other case left, and those that it once had are in
+A second review checked the replacement. The documents of 95cb781 already said that a plain query never waits. The first test had no other case left, and those that it once had are in
 `a_failing_constant_draws_no_number_and_temporary_sequences_are_private.py`. The second one's other cases asked only that some readers do not wait.
 
 ## Cost

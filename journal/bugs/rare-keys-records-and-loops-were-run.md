@@ -37,7 +37,7 @@ Under `ROLLUP`, some totals differ as they did before: where PostgreSQL folds a 
 
 ## Attempts to break it
 
-A second reader compared some 8,000 groupings, loops and uses of rows in routines, triggers and views with PostgreSQL 15 and 4f9b8974. None that both had run fails.
+A second review compared some 8,000 groupings, loops and uses of rows in routines, triggers and views with PostgreSQL 15 and 4f9b8974. None that both had run fails.
 Views and a default that 4f9b8974 had stored give the same rows, also from its dump and from a new one.
 The comparison found [an older bug](a-variable-took-the-wrong-part-of-a-row.md).
 

@@ -24,7 +24,7 @@ Each now has PostgreSQL's rule. The domains of `information_schema` are refused.
 
 ## Attempts to break it
 
-A second reader compared with PostgreSQL 134 recursions, 25 groupings, 216 conditions of `ON CONFLICT`, 48 frames, 24 comparisons of dates, aliased joins and new labels.
+A second review compared with PostgreSQL 134 recursions, 25 groupings, 216 conditions of `ON CONFLICT`, 48 frames, 24 comparisons of dates, aliased joins and new labels.
 One query had worked and now failed: [a subquery that groups by an outer column](an-outer-column-had-to-be-grouped.md). Five that PostgreSQL rejects still ran: see [the next fix](doubtful-names-and-locks-were-misjudged.md).
 Views that the new rules reject were restored from a backup of 18dfe327. They answered, also after their table and its columns had been renamed.
 They found the cases that moved to other files as strict as before.

@@ -18,7 +18,7 @@ Any other name is refused with 0A000, as in PostgreSQL. So it is for `REINDEX SY
 
 ## Attempts to break it
 
-A second reader tried quoted and unknown names, `SYSTEM` and `CONCURRENTLY`, as the owner and as a stranger. All were answered as by PostgreSQL.
+A second review tried quoted and unknown names, `SYSTEM` and `CONCURRENTLY`, as the owner and as a stranger. All were answered as by PostgreSQL.
 
 ## Cost
 

@@ -20,7 +20,7 @@ In `tests/bugs/schema`: `a_lone_reindex_beside_a_writer_needs_no_retry.py` and `
 
 ## Attempts to break it
 
-A second reader rebuilt two unique indexes and another beside three writers. Meanwhile the statement was cancelled, its gateway was killed or paused, or a rival renamed, dropped or rebuilt an index, or rewrote or emptied the table.
+A second review rebuilt two unique indexes and another beside three writers. Meanwhile the statement was cancelled, its gateway was killed or paused, or a rival renamed, dropped or rebuilt an index, or rewrote or emptied the table.
 Each time every index agreed with the table, no key was there twice, and no stand-in stayed.
 
 ## Cost

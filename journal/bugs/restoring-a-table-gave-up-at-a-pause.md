@@ -18,7 +18,7 @@ It starts over after 40001, which says that nothing was committed, until two min
 
 ## Attempts to break it
 
-A second reader killed the checker and both journals 0.7 s into the restore of a table of 60 MB, which ended with the right rows. A name that is taken is still refused, and not tried again.
+A second review killed the checker and both journals 0.7 s into the restore of a table of 60 MB, which ended with the right rows. A name that is taken is still refused, and not tried again.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The value was passed on as it was. PostgreSQL keeps such a set as a table.
 
 ## Attempts to break it
 
-A second reader compared sets of rows, of records and of integers with PostgreSQL, in a select list and in `FROM`, and found no new difference.
+A second review compared sets of rows, of records and of integers with PostgreSQL, in a select list and in `FROM`, and found no new difference.
 
 ## Cost
 

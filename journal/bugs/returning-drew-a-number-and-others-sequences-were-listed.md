@@ -18,7 +18,7 @@ It tries both, and the view hides their rows.
 
 ## Attempts to break it
 
-A second reader put failing constants under `CASE` and `COALESCE` in `RETURNING`, beside `currval` and a subquery. All ran, as in PostgreSQL.
+A second review put failing constants under `CASE` and `COALESCE` in `RETURNING`, beside `currval` and a subquery. All ran, as in PostgreSQL.
 
 ## Cost
 

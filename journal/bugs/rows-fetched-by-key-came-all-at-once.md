@@ -28,9 +28,9 @@ In `tests/bugs/limits`: `a_first_wave_of_wide_rows_stays_within_the_gateways_mem
 
 ## Attempts to break it
 
-Its author tried lists with absent and repeated keys, both orders, limits, inner, outer, semi and anti joins, and cursors and loops that later writes overtake. All answer as on PostgreSQL.
+We tried lists with absent and repeated keys, both orders, limits, inner, outer, semi and anti joins, and cursors and loops that later writes overtake. All answer as on PostgreSQL.
 
-A second reader found no wrong answer and no hang:
+A second review found no wrong answer and no hang:
 
 - About 3,000 random queries agreed with PostgreSQL, at each isolation level and with both kinds of READ COMMITTED. They had lists and arrays of 255 to 3,000 keys, each kind of join, subqueries and `LATERAL`,
   limits, both orders, own uncommitted writes, and cursors that such writes overtook.

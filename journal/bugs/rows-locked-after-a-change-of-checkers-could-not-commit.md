@@ -24,7 +24,7 @@ If something else that the transaction has read did change, storage cannot tell 
 
 ## Attempts to break it
 
-A second reader tried 60 cases on real processes: after `scale` and after killing all checkers, at three levels, with exclusive and shared locks. A rival changed or deleted the row
+A second review tried 60 cases on real processes: after `scale` and after killing all checkers, at three levels, with exclusive and shared locks. A rival changed or deleted the row
 before the lock, or tried to change and restore it under the lock. Nobody committed who had seen a stale row or lost a lock. Savepoints make no difference:
 `storage_vouches_for_no_late_lock_on_a_stale_row_at_any_level`. A rival's commit that is still on its way to storage was considered only by reading.
 

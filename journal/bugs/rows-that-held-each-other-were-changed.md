@@ -26,7 +26,7 @@ Rows that a change of schema has rewritten do not count as written, since Postgr
 
 ## Attempts to break it
 
-A second reader compared 1,152 deletes and renumberings of trees and circles with PostgreSQL 15. None that both had run fails.
+A second review compared 1,152 deletes and renumberings of trees and circles with PostgreSQL 15. None that both had run fails.
 Two odd keys that pass only here are open: `odd_keys_and_types_fail_where_postgresqls_do.py`.
 
 ## Cost

@@ -18,7 +18,7 @@ While memory is scarce, `SAVEPOINT`, `SET` and `NOTIFY` begin with such a checkp
 
 ## Attempts to break it
 
-A second reader tried savepoints with `set_config`, with `RESET` and alone, and many `LISTEN`s, `NOTIFY`s, `PREPARE`s and `DECLARE`s. Each was refused in the end, could roll back, and hindered no other session. With a limit of 256 MB, the process's resident peak was up to 277 MB. That was [a bug of its own](the-limit-left-out-code-and-waste.md).
+A second review tried savepoints with `set_config`, with `RESET` and alone, and many `LISTEN`s, `NOTIFY`s, `PREPARE`s and `DECLARE`s. Each was refused in the end, could roll back, and hindered no other session. With a limit of 256 MB, the process's resident peak was up to 277 MB. That was [a bug of its own](the-limit-left-out-code-and-waste.md).
 
 ## Cost
 

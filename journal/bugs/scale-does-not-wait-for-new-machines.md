@@ -18,7 +18,7 @@ Nothing looked at whether an added node was running, and a new machine could lea
 
 ## Attempts to break it
 
-A second reader moved the only gateway to a machine that started late, died for 45 s and came back, while another new machine started a minute late. `scale` waited, said for whom, and ended with just what the file said.
+A second review moved the only gateway to a machine that started late, died for 45 s and came back, while another new machine started a minute late. `scale` waited, said for whom, and ended with just what the file said.
 The old gateway leaves as soon as its successor has served, so nobody could connect while that one was dead.
 
 ## Cost

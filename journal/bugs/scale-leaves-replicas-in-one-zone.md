@@ -18,7 +18,7 @@ Once the numbers are right, it exchanges members between groups for as long as t
 
 ## Attempts to break it
 
-A second reader gave two to four zones at random to the machines of 3,000 random clusters. `scale` always ended, and parted every journal and shard wherever the numbers allowed it.
+A second review gave two to four zones at random to the machines of 3,000 random clusters. `scale` always ended, and parted every journal and shard wherever the numbers allowed it.
 That is now the test `zones_that_are_named_later_are_parted_wherever_the_numbers_allow`.
 
 ## Cost

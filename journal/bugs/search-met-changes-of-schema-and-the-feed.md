@@ -1,6 +1,6 @@
 # Search met changes of schema and the feed
 
-Someone who had not written text search, `citext` and inverted indexes tried them against the older features, on 681fe0ad. The indexes were exact throughout. Four faults lay around them.
+An independent review tried text search, `citext` and inverted indexes against the older features, on 681fe0ad. The indexes were exact throughout. Four faults lay around them.
 
 | How it showed | Cause | Fix | Test, in `tests/bugs` |
 |---|---|---|---|

@@ -21,13 +21,13 @@ The rule is in `execute/sequence/recall.rs`. As before, it takes clocks that run
 
 ## Attempts to break it
 
-A second reader made 78 changes (`setval`, `RESTART`, new steps, rollbacks) while up to three of four gateways were frozen, and woken at random moments. Nine clients drew 160,000 numbers meanwhile,
+A second review made 78 changes (`setval`, `RESTART`, new steps, rollbacks) while up to three of four gateways were frozen, and woken at random moments. Nine clients drew 160,000 numbers meanwhile,
 in fresh, old and imported snapshots. None came twice, none came from a block that had been recalled, and no call failed. Six clients that drew without pause did not slow `setval`.
 But [a stall of two seconds now failed `nextval`](nextval-failed-in-a-stall.md). Cut links were not tried, only frozen processes and the lost recalls of the test above.
 
-That reader also checked the changed test. Its lower bound is still the time for which a silent gateway may draw, and the upper one is new. Its clock is simulated, so load cannot fail it.
+That review also checked the changed test. Its lower bound is still the time for which a silent gateway may draw, and the upper one is new. Its clock is simulated, so load cannot fail it.
 
-A third reader stopped a gateway's clock while it was frozen, as in a paused virtual machine. **A transaction that was already open there drew a number that another had drawn since the `setval` or `RESTART`,**
+A third review stopped a gateway's clock while it was frozen, as in a paused virtual machine. **A transaction that was already open there drew a number that another had drawn since the `setval` or `RESTART`,**
 if it called `nextval` before the recall had reached its gateway. So did one on 782cca0b. New transactions never did, nor did any while the clock ran.
 That broke the promise that no answer depends on a clock, and has [a page of its own](a-stopped-clock-repeated-a-number.md).
 

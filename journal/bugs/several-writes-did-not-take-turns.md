@@ -27,7 +27,7 @@ Uniqueness is also judged before each write that nobody reads, unless a write th
 
 ## Attempts to break it
 
-A second reader tried 10,000 random statements with triggers and keys against PostgreSQL, portals with row limits, routines that stop at the first row, and moves of rows between tables
+A second review tried 10,000 random statements with triggers and keys against PostgreSQL, portals with row limits, routines that stop at the first row, and moves of rows between tables
 beside rivals at two gateways, at each isolation level. No write was lost or made twice, and nothing differed that had agreed before.
 
 What still differs is what PostgreSQL's documentation calls unpredictable. It gives no order to the writes of a `WITH`, so none to the numbers that they draw under a join, a limit, an `UPDATE` or an upsert,

@@ -34,7 +34,7 @@ A [sort](later-syntax-was-accepted.md), or [grouping by them alone](unlike-recor
 
 The test of hostile statements found that the refusal also hit a recursive `UNION` whose records nest ever deeper, which PostgreSQL runs. A recursive one is no longer refused.
 
-A second reader found 23 more queries that it refused, and that PostgreSQL and 95cb781 run: see `records_that_differ_in_a_later_field_are_compared.py`.
+A second review found 23 more queries that it refused, and that PostgreSQL and 95cb781 run: see `records_that_differ_in_a_later_field_are_compared.py`.
 It now applies only if no earlier field can tell the records apart, and not to a bare NULL or a `CASE` that decides alike for all rows. It still hits records
 of which one shape happens never to occur. So that nothing that now runs takes a number for a date, fields that are kept as integers are compared with their type's category.
 Prepared statements with `'now'` agreed with PostgreSQL, but for one that is prepared in the transaction that creates its table.

@@ -30,10 +30,10 @@ A table that is being rewritten keeps the old bound, at which its three writes f
 
 ## Attempts to break it
 
-Its author loaded 15 sizes around the bound of a limit of 64 MB into nine kinds of table, and none ran out of memory.
+We loaded 15 sizes around the bound of a limit of 64 MB into nine kinds of table, and none ran out of memory.
 With the default limit, 3.7 million rows committed beside a writer, with a foreign key and a publication under READ COMMITTED.
 
-A second reader found no orphan, duplicate or lost row. That was with 1,000 and with 1.1 million parents, of which a rival deleted one before, during and after the commit, and with savepoints,
+A second review found no orphan, duplicate or lost row. That was with 1,000 and with 1.1 million parents, of which a rival deleted one before, during and after the commit, and with savepoints,
 a second load, duplicates in a primary and another unique key, deferred keys and a later change of the table. A logical slot was sent the right number of each kind of change. Two kinds of work had committed before, and failed:
 
 - Of three or four loads that ended together, some or all got 53200. Each had seen room in the gateway before any had taken it. A load now earmarks its memory until it has written,
@@ -44,7 +44,7 @@ a second load, duplicates in a primary and another unique key, deferred keys and
 With the earmarks, six loads of 900,000 rows ran at once in a gateway of 1 GB, seven times over. One of the 42 got 53200 for its statement's limit of 256 MB. The cause was not found, and
 it did not recur beside an idle holder of memory or in a larger gateway. Before either fix none of 24 did. Of eight at once, two are refused for the gateway's sake, then as now.
 
-Another reader found no earmark left behind. In a gateway of 320 MB, a load still committed beside a writer after four duplicates, three orphans, a cancel and two terminated sessions.
+Another review found no earmark left behind. In a gateway of 320 MB, a load still committed beside a writer after four duplicates, three orphans, a cancel and two terminated sessions.
 An earmark refuses nothing: it can only have another load staged. But it counts in full while its load writes, so that memory counts twice for a time.
 The one 53200 stays unexplained. Loads that a rival forced to run again, beside an idle holder of memory, did not get it.
 

@@ -24,7 +24,7 @@ The first three started afresh, in a new transaction or with all of the client's
 
 ## Attempts to break it
 
-A second reader compared about 45 waiting statements of routines with PostgreSQL, whose triggers or conditions wrote, drew numbers, made settings, raised notices or took advisory locks. Nothing was lost or done twice.
+A second review compared about 45 waiting statements of routines with PostgreSQL, whose triggers or conditions wrote, drew numbers, made settings, raised notices or took advisory locks. Nothing was lost or done twice.
 Of 55 job queues and other locks under `LIMIT`, 53 locked as many rows as PostgreSQL's. The other two sort by the key outside the subquery, and locked fewer. [That is fixed](a-sort-by-key-locked-too-few-rows.md).
 A subquery in `SET`, and a lone counter whose row was deleted and inserted again, differed [until later](a-waiting-statement-saw-its-rivals-other-rows.md).
 Of PostgreSQL's isolation specs 27 gave the same output. The 28th, `nowait-3`, now and then shows a `NOWAIT` as waiting before its error on a busy machine, as it does on 18dfe327.

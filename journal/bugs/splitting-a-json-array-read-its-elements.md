@@ -18,7 +18,7 @@ Those two check only its syntax. Functions and operators that may need an elemen
 
 ## Attempts to break it
 
-A second reader compared 348 calls with PostgreSQL 15, on 29 odd or malformed documents as `json` and `jsonb`. The two mended functions always agreed. `json_array_elements_text` differed twice: in the code of one error, and by failing on a huge number. That is [fixed since](a-huge-json-number-was-converted.md).
+A second review compared 348 calls with PostgreSQL 15, on 29 odd or malformed documents as `json` and `jsonb`. The two mended functions always agreed. `json_array_elements_text` differed twice: in the code of one error, and by failing on a huge number. That is [fixed since](a-huge-json-number-was-converted.md).
 
 ## Cost
 

@@ -25,7 +25,7 @@ An override that loses nothing stops nobody.
 
 ## Attempts to break it
 
-A second reader forced the sequencer twice at no loss, with storage that was away for both, a machine that was emptied, and a restart of all. Nothing sound was refused:
+A second review forced the sequencer twice at no loss, with storage that was away for both, a machine that was emptied, and a restart of all. Nothing sound was refused:
 `overrides_that_lose_nothing_stop_no_storage.py`. A restore was not tried.
 
 ## Cost

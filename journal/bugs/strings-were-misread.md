@@ -19,7 +19,7 @@ Only a quote that begins a name quotes it, and only the spaces around it are dro
 
 ## Attempts to break it
 
-A second reader compared 50 statements with PostgreSQL, and found that [`json` rejected more](json-rejected-what-it-need-not-read.md). Malformed names such as `'"a"b'` were still read where PostgreSQL rejects them. [Fixed since](doubtful-names-and-locks-were-misjudged.md).
+A second review compared 50 statements with PostgreSQL, and found that [`json` rejected more](json-rejected-what-it-need-not-read.md). Malformed names such as `'"a"b'` were still read where PostgreSQL rejects them. [Fixed since](doubtful-names-and-locks-were-misjudged.md).
 `json_array_elements` and `json_array_length` [failed on `\u0000`](splitting-a-json-array-read-its-elements.md).
 
 ## Cost

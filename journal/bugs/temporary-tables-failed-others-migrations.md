@@ -19,7 +19,7 @@ Rights on objects that were temporary, already dropped or in another database at
 
 ## Attempts to break it
 
-A second reader revoked rights on a temporary sequence, function and view, discarded them, and changed default privileges and a password. None failed another role's migration.
+A second review revoked rights on a temporary sequence, function and view, discarded them, and changed default privileges and a password. None failed another role's migration.
 A temporary table whose default names the migration's table [still did](a-temporary-default-failed-a-migration.md).
 
 ## Cost

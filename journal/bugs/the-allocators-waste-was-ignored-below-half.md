@@ -27,13 +27,13 @@ In `tests/bugs/limits`: `a_crowd_of_copies_stays_within_the_gateways_memory.py` 
 
 ## Attempts to break it
 
-Its author ran honest loads on a gateway of 256 MB, six times with each binary: 1, 4, 16 and 100 at once, rows of up to 20 MB, and statements of 5 to 50 MB.
+We ran honest loads on a gateway of 256 MB, six times with each binary: 1, 4, 16 and 100 at once, rows of up to 20 MB, and statements of 5 to 50 MB.
 Those near the limit were refused now and then by both, about equally often. The old binary reached 278 MB there, and the new one 239.
 
-A second reader sent a parameter of every length up to 17,000 bytes, cut at a random place, and 600 pipelines and `COPY`s with lengths around each buffer's size, and a hundred more over TLS. All answers were right.
+A second review sent a parameter of every length up to 17,000 bytes, cut at a random place, and 600 pipelines and `COPY`s with lengths around each buffer's size, and a hundred more over TLS. All answers were right.
 Twelve sessions made 18,665 transactions beside crowds that came and went. The 3,674 that were refused left no row, the others left all of theirs, and none of another role was refused.
 After seven kinds of crowd had shrunk to under 2,000 connections, large statements worked again at the first try, a second later. At 650 MB, both binaries let 16,924 idle connections in.
-That reader found [a session that hung](a-refused-message-of-a-failed-copy-hung-its-session.md), and [bursts that still passed the limit](a-statement-took-memory-before-its-first-checkpoint.md).
+That review found [a session that hung](a-refused-message-of-a-failed-copy-hung-its-session.md), and [bursts that still passed the limit](a-statement-took-memory-before-its-first-checkpoint.md).
 
 ## Cost
 

@@ -19,7 +19,7 @@ A generation is at most an eighth of a thread's memory.
 
 ## Attempts to break it
 
-A second reader ran 100 joins of 40 columns in turn on one connection. They took as much processor time with a limit of 256 MB as with the default, on a large machine.
+A second review ran 100 joins of 40 columns in turn on one connection. They took as much processor time with a limit of 256 MB as with the default, on a large machine.
 
 ## Cost
 

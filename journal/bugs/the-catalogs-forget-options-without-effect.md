@@ -22,10 +22,10 @@ An identity's sequence shows as unlogged if its table is. Any other has a third 
 
 ## Attempts to break it
 
-A second reader tried rewrites, `REINDEX`, `TRUNCATE`, `LIKE` and changes beside writers, and found three faults. Any parameter was kept with any value, however long, and an unlogged table could be published,
+A second review tried rewrites, `REINDEX`, `TRUNCATE`, `LIKE` and changes beside writers, and found three faults. Any parameter was kept with any value, however long, and an unlogged table could be published,
 so PostgreSQL could not restore the dump. Both fail now as they do there. And a sequence that no table owns forgot `UNLOGGED`. See `options_are_those_that_postgresql_can_restore.py`.
 
-Another reader tried 55 parameters and spellings against PostgreSQL, unlogged tables under broad publications, a directory and a backup of eaac8eb4, and dumps of unlogged sequences into both systems.
+Another review tried 55 parameters and spellings against PostgreSQL, unlogged tables under broad publications, a directory and a backup of eaac8eb4, and dumps of unlogged sequences into both systems.
 The new check rejected integers in base 8 or 16, and a key's `vacuum_cleanup_index_scale_factor`. Both are accepted again: see `every_spelling_of_a_storage_parameter_is_accepted.py`.
 Three small differences [were mended later](unlogged-tables-were-published.md).
 

@@ -19,7 +19,7 @@ Nothing told the sequence of an identity from any other that a column owns. Labe
 
 ## Attempts to break it
 
-A second reader read `pg_sequences` in and beside transactions that create, restart, set and drop sequences, and as a role with no grant. They also tried a second sequence of an identity column, repeated labels, and a `DISCARD` that is rolled back.
+A second review read `pg_sequences` in and beside transactions that create, restart, set and drop sequences, and as a role with no grant. It also tried a second sequence of an identity column, repeated labels, and a `DISCARD` that is rolled back.
 The values were PostgreSQL's, but we wait for no open transaction, [as is promised](pg-sequences-waited-for-a-change.md). We also listed other sessions' temporary sequences, which is [fixed since](returning-drew-a-number-and-others-sequences-were-listed.md).
 
 ## Cost

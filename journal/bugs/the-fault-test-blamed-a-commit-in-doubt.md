@@ -18,7 +18,7 @@ That one call is recorded as in doubt, and only for 40003. A transaction that ha
 
 ## Attempts to break it
 
-A second reader found it as strict as it may be. Only `Call::Watch` uses the new call, and it always has a lock. Only 40003 at its `COMMIT` is let
+A second review found it as strict as it may be. Only `Call::Watch` uses the new call, and it always has a lock. Only 40003 at its `COMMIT` is let
 through: any other code, and 40003 at an earlier statement, is still blamed. The five other callers of `finish` take no lock. A watch is judged only if it committed, as before.
 
 ## Cost

@@ -23,7 +23,7 @@ If it has none, the test could not tell, and exits with 2. `--untimed` leaves bo
 
 ## Attempts to break it
 
-A second reader checked that `--untimed` weakens nothing that `make test` had. It skips only `check/time.rs`, which is new. The function that gives the old verdicts, the old `ReadLimit` and
+A second review checked that `--untimed` weakens nothing that `make test` had. It skips only `check/time.rs`, which is new. The function that gives the old verdicts, the old `ReadLimit` and
 `Recovers` among them, is unchanged, is always called, and still fails the run. The tests' faults, workload and limits are the same.
 
 ## Cost

@@ -18,7 +18,7 @@ Once half of the limit is allocated, the system's count is heeded too. It is rea
 
 ## Attempts to break it
 
-A second reader filled a gateway of 256 MB with held cursors, and had every other session let go. Two seconds later small statements were served again, so freed pages did not keep it full.
+A second review filled a gateway of 256 MB with held cursors, and had every other session let go. Two seconds later small statements were served again, so freed pages did not keep it full.
 At 512 MB, the least default, `bench load` and `bench peak --connections 512` had no error. Three minutes of `scripts/hostile-statements` had no failure, though times were not judged.
 
 ## Cost

@@ -18,7 +18,7 @@ It is refused with 0A000, unless some condition above the join may rule out the 
 
 ## Attempts to break it
 
-A second reader compared 28 queries with PostgreSQL. Four that it refuses were run, with the right rows, since a condition such as `coalesce(n, 0) = 0` counted as ruling out the missing ones.
+A second review compared 28 queries with PostgreSQL. Four that it refuses were run, with the right rows, since a condition such as `coalesce(n, 0) = 0` counted as ruling out the missing ones.
 One that it runs was refused: a locking subquery whose outer join is made an inner one by the query around it.
 [Fixed since](doubtful-names-and-locks-were-misjudged.md).
 

@@ -18,7 +18,7 @@ Once a statement has seen a real cycle, it keeps its rows.
 
 ## Attempts to break it
 
-A second reader tried four and five clients, on rows at several checkers, with `UPDATE`, `DELETE` and `FOR UPDATE`, and at both levels. Somebody finished every three to five seconds.
+A second review tried four and five clients, on rows at several checkers, with `UPDATE`, `DELETE` and `FOR UPDATE`, and at both levels. Somebody finished every three to five seconds.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The queue has a limit of its own. Storms shrink it as before, with the same draw
 
 ## Attempts to break it
 
-A second reader, by reading: no verdict, seed or draw has changed, and storms and the shipped limit are as they were. The scenarios in SQL no longer meet
+A second review, by reading: no verdict, seed or draw has changed, and storms and the shipped limit are as they were. The scenarios in SQL no longer meet
 a queue of 1 to 4, and could not have passed with one, so that is a smaller load and no weaker judgement. Storage's own story still overflows a queue of 3.
 What remains untested is the cause on the gateway's side: it repeats all refused lookups at once, so scans that together overflow the shipped queue may starve each other.
 

@@ -18,7 +18,7 @@ An error holds its five bytes itself, and there is no table.
 
 ## Attempts to break it
 
-A second reader looked for a code that is not five bytes long, which would panic. Only `RAISE` takes one from a client, and it checks that first. The tests and the simulator's checks
+A second review looked for a code that is not five bytes long, which would panic. Only `RAISE` takes one from a client, and it checks that first. The tests and the simulator's checks
 that were converted to the new type compare the same codes as before, so they are as strict.
 
 ## Cost

@@ -22,7 +22,7 @@ To lower the limit on connections instead would have taken 8 GB for 30,000.
 
 ## Attempts to break it
 
-A second reader found that the new rule [refused two kinds of session that it should not](a-crowd-failed-idle-roles-and-superusers.md), and that [a full cache](the-cache-of-statements-filled-a-small-gateway.md) made it refuse an honest role.
+A second review found that the new rule [refused two kinds of session that it should not](a-crowd-failed-idle-roles-and-superusers.md), and that [a full cache](the-cache-of-statements-filled-a-small-gateway.md) made it refuse an honest role.
 
 Of 15,000 writes beside a filling crowd, each that got 53200 left no row, and each other left its own. Open transactions could commit, and every way of letting go worked.
 15,000 connections of one role in 512 MB, and 16,925 in 1 GB, could all write and read. The machine allowed no more files, so 30,000 were not tried.

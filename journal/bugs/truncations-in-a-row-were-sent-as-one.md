@@ -19,7 +19,7 @@ Truncations of tables that have no trail are joined as before.
 
 ## Attempts to break it
 
-A second reader tried a PostgreSQL subscriber with a foreign key: `CASCADE`, `RESTART IDENTITY`, a truncation undone by a savepoint, and an unpublished table between parent and child
+A second review tried a PostgreSQL subscriber with a foreign key: `CASCADE`, `RESTART IDENTITY`, a truncation undone by a savepoint, and an unpublished table between parent and child
 that then had a very large write or was dropped. The subscriber was also made to fail twice between the truncations of one transaction.
 It followed each time, and `subscribers_end_equal_to_those_of_postgresql` passed.
 

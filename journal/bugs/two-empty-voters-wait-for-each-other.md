@@ -18,7 +18,7 @@ A replica that knows that it has forgotten copies once half of the voters have a
 
 ## Attempts to break it
 
-A second reader checked the rule by reading. A replica that has claimed no longer counts as having forgotten, so it still rejoins only on the word of all.
+A second review checked the rule by reading. A replica that has claimed no longer counts as having forgotten, so it still rejoins only on the word of all.
 With four voters, an earlier disk may now count its rounds while one is silent. It may then take its successor's place, which loses no commit.
 
 Another found the same cause on their own, and wrote that test. It also gives one or both voters an old disk, and cuts off the only voter that still has a commit.

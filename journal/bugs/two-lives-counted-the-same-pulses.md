@@ -18,7 +18,7 @@ Both seeds are in `nor_does_one_in_which_replaced_machines_run_on`, in `consensu
 
 ## Attempts to break it
 
-A second reader ran 2,000 fresh storms with twins, from 7,100,000, with and without drags. Seed 7101178 failed the assertion that no sound replica stops, but that replica was not sound.
+A second review ran 2,000 fresh storms with twins, from 7,100,000, with and without drags. Seed 7101178 failed the assertion that no sound replica stops, but that replica was not sound.
 It was the loser of two such claims, and heard of the winner's pulse before it heard of its tenure. So it stopped, as it had to, but said that it had been put back or cloned.
 Either way it loses its witness, and finds its successor at its next start. To wait for the true reason would keep a machine that really was put back running for longer.
 

@@ -32,10 +32,10 @@ In `tests/bugs/cluster`: `one_of_two_machines_without_a_log_at_one_address_stops
 
 ## Attempts to break it
 
-Its author tried it with TLS, also with one neighbour frozen, and the old machine stopped. With free tables it stopped after 51 s, and the cluster was healthy.
+We tried it with TLS, also with one neighbour frozen, and the old machine stopped. With free tables it stopped after 51 s, and the cluster was healthy.
 With the tables held to the old machine, the new one stopped once its patience had run out.
 
-A second reader found that the question went out on every interface, and that a stranger on any of them was called back. Both sockets are now bound to the interface that bears the machine's address.
+A second review found that the question went out on every interface, and that a stranger on any of them was called back. Both sockets are now bound to the interface that bears the machine's address.
 The address is now part of the question too, or a copy of the cluster with the same number, keys and names at other addresses could have stopped a machine that was cut off.
 
 By reading, a stranger without the nodes' TLS can delay an answer, but make none. Nor can it lead a machine's call back to that machine, which never asks and answers at once.

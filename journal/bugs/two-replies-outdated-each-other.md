@@ -19,7 +19,7 @@ The reply that serves in another's place keeps the first one's word on the other
 
 ## Attempts to break it
 
-A second reader found by reading that the first reply may come from a disk that has been replaced, and the later one from its successor. The old disk's word then hid that a third replica had been put back,
+A second review found by reading that the first reply may come from a disk that has been replaced, and the later one from its successor. The old disk's word then hid that a third replica had been put back,
 and with both faults at once a snapshot could have been stale. The first word is now kept only if both replies have the same tenure.
 The test is `a_replaced_disk_does_not_hide_what_its_successor_knows_of_another`.
 A third read that change and found nothing: the successor's reply is taken whole only once, so the two cannot outdate each other for ever.

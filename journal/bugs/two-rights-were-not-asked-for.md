@@ -18,7 +18,7 @@ Both ask as PostgreSQL does.
 
 ## Attempts to break it
 
-A second reader compared 58 statements with PostgreSQL 15: views replaced through a group, the search path, `DO` and a function with its owner's rights, temporary views, replaced functions and triggers, and `REINDEX` of an index, a table, a schema and a database. No right differed.
+A second review compared 58 statements with PostgreSQL 15: views replaced through a group, the search path, `DO` and a function with its owner's rights, temporary views, replaced functions and triggers, and `REINDEX` of an index, a table, a schema and a database. No right differed.
 But `REINDEX DATABASE` [ignored the name that it was given](reindex-ignored-the-databases-name.md).
 
 ## Cost

@@ -23,7 +23,7 @@ A new check may not call the first two, since they now have to wait. In one that
 
 ## Attempts to break it
 
-A second reader tried each type of argument, a role without grants, and views, defaults and checks that eaac8eb4 had stored or that it and 95cb781 had dumped. They held. [Other calls could be captured](a-function-captured-a-cast.md), though.
+A second review tried each type of argument, a role without grants, and views, defaults and checks that eaac8eb4 had stored or that it and 95cb781 had dumped. They held. [Other calls could be captured](a-function-captured-a-cast.md), though.
 
 ## Cost
 

@@ -21,7 +21,7 @@ What small sessions keep adds up in the same way. Once seven eighths of the limi
 
 ## Attempts to break it
 
-A second reader found that both new rules [refused small statements of other roles](a-crowd-failed-other-roles-statements.md), which the documents promise never happens. They now fall on the role that crowds the gateway.
+A second review found that both new rules [refused small statements of other roles](a-crowd-failed-other-roles-statements.md), which the documents promise never happens. They now fall on the role that crowds the gateway.
 Sessions of under 256 KB [still added up](tiny-sessions-added-up.md).
 
 ## Cost

@@ -28,7 +28,7 @@ In `tests/bugs/limits`:
 
 ## Attempts to break it
 
-A second reader tried honest loads before and after the fix, on gateways of 256 and 768 MB: 12 to 160 MB of short rows (512 MB on the larger),
+A second review tried honest loads before and after the fix, on gateways of 256 and 768 MB: 12 to 160 MB of short rows (512 MB on the larger),
 single rows of 5 to 60 MB, statement limits of 1 and 8 MB, and 4, 16 and 100 loads at once. The same loads were accepted and refused.
 A cancel, a timeout and a `CopyFail` in a row of 20 MB left no rows and a usable session, and the gateway's memory did not keep growing with more of them.
 The two cases that left the marked test are unchanged. The attempt confirmed [an older bug](a-long-row-of-a-copy-was-measured-with-its-followers.md).

@@ -19,7 +19,7 @@ A sequence gets the option from the table that makes it, and with that table's `
 
 ## Attempts to break it
 
-A second reader compared the stream with PostgreSQL's around `SET LOGGED` and `SET UNLOGGED`, with savepoints, truncations, rewrites and drops. Every change that PostgreSQL sends was sent.
+A second review compared the stream with PostgreSQL's around `SET LOGGED` and `SET UNLOGGED`, with savepoints, truncations, rewrites and drops. Every change that PostgreSQL sends was sent.
 The only others were rows that a transaction wrote before its own `SET LOGGED`. Backups do not ask `sends`.
 
 ## Cost

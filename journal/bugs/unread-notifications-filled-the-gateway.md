@@ -18,7 +18,7 @@ While a gateway is over half full ([at first three quarters](listeners-queues-we
 
 ## Attempts to break it
 
-A second reader got past the bound with [many listeners of one channel](listeners-queues-were-not-counted.md).
+A second review got past the bound with [many listeners of one channel](listeners-queues-were-not-counted.md).
 
 ## Cost
 

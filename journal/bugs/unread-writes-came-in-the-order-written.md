@@ -18,7 +18,7 @@ So do we.
 
 ## Attempts to break it
 
-A second reader compared 231 statements of several writes with PostgreSQL 15 and 782cca0b, with foreign keys, and with and without triggers. Whatever PostgreSQL ran left the same rows. One that fails there with 23505 now fails with 21000.
+A second review compared 231 statements of several writes with PostgreSQL 15 and 782cca0b, with foreign keys, and with and without triggers. Whatever PostgreSQL ran left the same rows. One that fails there with 23505 now fails with 21000.
 
 All AFTER triggers for rows still fired before any for the statement. That was [mended later](several-writes-did-not-take-turns.md).
 

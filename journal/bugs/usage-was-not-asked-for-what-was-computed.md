@@ -20,7 +20,7 @@ In `tests/bugs/access`: `a_rewrite_needs_no_usage_for_what_it_leaves_alone.py` a
 
 ## Attempts to break it
 
-A second reader compared some 40 rewrites under checks and domains with PostgreSQL: swapped columns, collations, whole rows, generated columns, and a check whose function had gone. No row got past a check.
+A second review compared some 40 rewrites under checks and domains with PostgreSQL: swapped columns, collations, whole rows, generated columns, and a check whose function had gone. No row got past a check.
 Of 30 changes by an owner who had lost `USAGE`, none computed anything in the closed schema but the keys that an index already had.
 PostgreSQL refuses to add a primary key there, since it prepares all of the table's expressions.
 

@@ -19,7 +19,7 @@ A query that is rejected is bound again with the sides that PostgreSQL shows (`R
 
 ## Attempts to break it
 
-A second reader compared some 70 statements with PostgreSQL: outer joins, grouping sets, `WITH`, parameters, rights, domains, unions, and a view after renames. None gave another value or skipped a right, and none that eaac8eb4 ran was rejected.
+A second review compared some 70 statements with PostgreSQL: outer joins, grouping sets, `WITH`, parameters, rights, domains, unions, and a view after renames. None gave another value or skipped a right, and none that eaac8eb4 ran was rejected.
 A column was still not taken for its cast with a length under `ROLLUP`, which is [mended](casts-to-a-length-hid-keys.md).
 
 ## Cost

@@ -24,11 +24,11 @@ Some 2,000 casts and groupings were compared once with PostgreSQL 15. None that 
 
 ## Attempts to break it
 
-A second reader compared some 1,900 casts and groupings with PostgreSQL and eaac8eb4: subqueries, branches, arrays, aggregates, unions, parameters, `USING`, and `EXECUTE` in routines and triggers.
+A second review compared some 1,900 casts and groupings with PostgreSQL and eaac8eb4: subqueries, branches, arrays, aggregates, unions, parameters, `USING`, and `EXECUTE` in routines and triggers.
 One kind of valid SQL had come to fail: `coalesce(NEW, OLD)::t` in a trigger's `WHEN`, where a whole row is a `record` here. Such an expression of a table is now spared: `tests/bugs/stored/a_tables_own_expression_may_cast_its_whole_row.py`.
 A backup and a dump that eaac8eb4 made of the three views restore, and give the same rows. The three moved cases are unchanged, hold on PostgreSQL and fail on eaac8eb4.
 
-Another reader tried eleven such casts in checks, conditions of triggers and indexes, and then renamed, added and dropped columns and renamed the table. All that were accepted went on as in PostgreSQL.
+Another review tried eleven such casts in checks, conditions of triggers and indexes, and then renamed, added and dropped columns and renamed the table. All that were accepted went on as in PostgreSQL.
 Two kinds were rejected when they were made, [by other rules](a-tables-whole-row-lacked-its-type.md).
 
 ## Cost

@@ -20,7 +20,7 @@ or a crowd that makes the same tables would no longer take turns.
 
 ## Attempts to break it
 
-A second reader only read it, with every errand that takes a hint. Those for oids and for a role's share lose nothing but their turn. A login's hint on its database is also skipped if the checker
+A second review only read it, with every errand that takes a hint. Those for oids and for a role's share lose nothing but their turn. A login's hint on its database is also skipped if the checker
 stays full for seconds, and so may then pass a `DROP DATABASE`. That [has been mended](a-login-passed-a-drop-of-its-database.md).
 
 ## Cost
