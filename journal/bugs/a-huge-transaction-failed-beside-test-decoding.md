@@ -35,7 +35,7 @@ They applied the streams of 690 random stories to a copy that checks its keys. T
 At full size they tried a slot that was made during the transaction, a slot of `pgoutput`, a stream that was restarted halfway, a killed gateway, and a continuous backup. No change was lost or doubled.
 
 A third review replayed chains and swaps over three unique indexes, with NULLs and savepoints (`random_huge_updates_of_unique_values_leave_a_consumer_with_the_table`).
-They found that a table could be published before such an update committed. A publication without deletes then sent inserts of rows that its subscriber had.
+It found that a table could be published before such an update committed. A publication without deletes then sent inserts of rows that its subscriber had.
 That commit now fails with 40001 (`a_huge_update_that_is_told_as_deletes_and_inserts_fails_if_its_table_is_published_first`), and the statement is refused while a slot's publication is missing.
 A fourth found [the same with a publication that is made after the commit](a-subscriber-was-sent-half-of-an-update.md).
 

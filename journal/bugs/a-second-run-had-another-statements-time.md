@@ -19,7 +19,7 @@ If a pipeline's client has had the earlier answers, it is waiting for the presen
 
 ## Attempts to break it
 
-A second review sent the test's six cases to real clusters. On 5f342bb5 five gave a wrong answer, and now none does. They also read
+A second review sent the test's six cases to real clusters. On 5f342bb5 five gave a wrong answer, and now none does. It also read
 each way out of a second run for a limit that is left over, and found none.
 
 ## Cost

@@ -19,7 +19,7 @@ A replica whose sync has taken ten seconds is not ready, and placement counts it
 ## Attempts to break it
 
 A second review hung the disks of the sequencer's and the journal's leaders at once, under writes. Both were replaced within 55 s, the longest gap was 0.12 s, and all 12,387 commits were there.
-They then crashed every storage process nine times, so that all counted as dead at once. None was removed, and no row was lost.
+It then crashed every storage process nine times, so that all counted as dead at once. None was removed, and no row was lost.
 
 ## Cost
 
