@@ -136,6 +136,10 @@ pub trait Engine: Sized + 'static {
         job();
         Ok(())
     }
+    /// Whether that job's outcome must not be looked at yet. An engine without threads can thus seem to take its time.
+    fn is_writer_held(&self) -> bool {
+        false
+    }
 
     fn new_scratch(&mut self) -> Result<Arc<dyn Scratch>>;
 

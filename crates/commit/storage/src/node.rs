@@ -339,6 +339,10 @@ impl<E: Engine> Storage<E> {
     /// begun. The store looks ahead of any epoch that will take long, so that reads go on.
     fn prepare_next_epoch(&mut self) -> Result<bool> {
         let Some(Pending::Epoch(next)) = self.backlog.front_mut() else { return Ok(true) };
+        // Its row log may have filled the buffer. It is too late to look ahead of it, and the rest is not large.
+        if self.store.ahead.is_none() && !next.is_unwritten() {
+            return Ok(true);
+        }
         let (is_outline, is_buffer_full) = (next.omitted_bytes > 0, self.store.index.is_buffer_full());
         let takes_long = is_outline
             || next.changes.as_bytes().len() > self.config.large_epoch_bytes

@@ -29,6 +29,7 @@ struct Platter {
     range_deleted: u64,
     flushing: Option<u64>,
     flushes_held: bool,
+    writer_held: bool,
     full: bool,
     /// Each with the commit that deleted a range around it, if any has. Later snapshots pass over the damage.
     corrupt: BTreeMap<Key, Option<u64>>,
@@ -124,6 +125,11 @@ impl Disk {
     /// While flushes are held, none finishes.
     pub fn hold_flushes(&self, held: bool) {
         self.lock().flushes_held = held;
+    }
+
+    /// While the writer is held, a flush does not even free the index's write buffer.
+    pub fn hold_writer(&self, held: bool) {
+        self.lock().writer_held = held;
     }
 
     fn lock(&self) -> MutexGuard<'_, Platter> {
@@ -239,6 +245,10 @@ impl Engine for Memory {
         let mut platter = self.disk.lock();
         platter.flushing = Some(platter.commits);
         Ok(())
+    }
+
+    fn is_writer_held(&self) -> bool {
+        self.disk.lock().writer_held
     }
 
     fn is_flushed(&mut self) -> Result<bool> {

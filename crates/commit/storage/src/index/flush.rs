@@ -156,6 +156,9 @@ impl<S: Send + Sync + 'static> Index<S> {
     /// Returns whether no flush is under way any more.
     pub fn poll_flush(&mut self, engine: &mut impl Engine<Snapshot = S>) -> Result<bool> {
         let Some((outcome, bytes)) = &self.flushes.running else { return Ok(true) };
+        if engine.is_writer_held() {
+            return Ok(false);
+        }
         let history = match outcome.try_recv() {
             Ok(history) => history?,
             Err(TryRecvError::Empty) => return Ok(false),

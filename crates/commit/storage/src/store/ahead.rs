@@ -71,6 +71,7 @@ impl<E: Engine> Store<E> {
     /// Writes what it can of the next epoch. It follows a table's changes in a bucket only if they are few and short.
     pub fn foresee(&mut self, pending: &mut PendingEpoch) -> Result<()> {
         let (epoch, changes) = (pending.epoch, &pending.changes);
+        assert!(pending.is_unwritten(), "the deltas of {epoch} would be applied twice");
         let mut ahead = self.ahead.take().expect("the store is looking ahead");
         assert!(ahead.through < epoch, "{epoch} is foreseen after {}", ahead.through);
         let (mut unknown, mut left) = (Vec::new(), Vec::<Range<usize>>::new());

@@ -49,6 +49,11 @@ impl PendingEpoch {
         }
     }
 
+    /// Whether none of its rows has gone to the index.
+    pub fn is_unwritten(&self) -> bool {
+        self.to_write.iter().map(|part| part.as_bytes().len()).sum::<usize>() == self.changes.as_bytes().len()
+    }
+
     /// Replaces an outline with the `whole` changes. The keys that have been written ahead stay left out.
     pub fn complete(&mut self, whole: Changes) {
         let keys_of = |part: &Changes| {

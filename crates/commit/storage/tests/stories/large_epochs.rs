@@ -85,6 +85,30 @@ fn a_table_that_is_emptied_behind_a_large_epoch_shows_no_old_row() {
     assert!(world.scan(0, emptied, scan(0, 1)).is_none_or(|rows| rows.is_empty()));
 }
 
+/// Each size of the write buffer makes it fill at another point of an epoch that takes several turns.
+#[test]
+fn a_delta_is_applied_once_wherever_the_buffer_fills_during_a_flush() {
+    for (kilobytes, has_slot) in (4..40).flat_map(|size| [(size, true), (size, false)]) {
+        let (mut world, disk) = (World::new(&[(0, &[0], &[])]), Disk::default());
+        (world.config.large_epoch_bytes, world.config.write_buffer_bytes) = (8000, kilobytes << 10);
+        world.start(0, disk.open());
+        if has_slot {
+            world.add_slot();
+        }
+        world.commit_to_table((1..100).map(|number| (number, Put(0))));
+        disk.hold_writer(true);
+        for _ in 0..10 {
+            world.commit_to_table((1..100).map(|number| (number, Add(1))));
+            world.run_millis(100);
+        }
+        disk.hold_writer(false);
+        assert!(
+            all_rows(&mut world) == Vec::from_iter(world.rows.clone()),
+            "rows differ with {kilobytes} KiB"
+        );
+    }
+}
+
 #[test]
 fn a_crash_amid_a_large_epoch_keeps_none_of_it() {
     let disk = Disk::default();
