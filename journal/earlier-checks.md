@@ -4,9 +4,26 @@ What the recorders, the simulator and the fuzzers found on earlier commits.
 
 ## The promises
 
+### After partitions, row security and the batches
+
+[The second recorder](../tests/promises) ran on eight busy cores, with every node as a process of its own: 10 runs, with 248 faults and 2,318,899 operations.
+**No acknowledged commit was lost, but one answer was wrong. Four more runs failed,** by delays, needless 40001s and imports that did not finish.
+
+| course | commit | verdict |
+|---|---|---|
+| Damaged disks and slow machines | 4d5a1ab1 | **Broke D171 once, by a wrong answer.** At PostgreSQL's `READ COMMITTED`, an `UPDATE` missed a row that a rival was moving to another partition. That also counts against D2, D3, D105 and D124 |
+| The default one for 400 s, and spares of the sequencer | 4d5a1ab1 | **Held.** The longest gap was 0.59 s, and the longest read 2.14 s |
+| The default one for 700 s, faults of switches and gateways, and long outages | 8710be1a | **Held.** The longest gap was 0.68 s, and the longest read 2.09 s |
+| Each zone is lost for a minute | 8710be1a | **Broke D9.** An `ALTER TABLE` at a gateway that was cut off had no answer after 40 s. The longest gap was 0.65 s |
+| Checkers are added and removed | 8710be1a | **Broke D11.** One lone pipeline got 40001, in 33 changes |
+| 48 journals and 300 subscribers | 8710be1a | **Broke B10, B12, D35, D36 and D39.** Two gaps were 1.01 and 1.31 s, and four statements timed out as the load began |
+| Faults beside backups, imports and loads | 8710be1a | **Broke B6, D6, D27, D36, D39, D52 and D78.** Reads took up to 8.2 s, which breaks promise 3, and a gap 4.2 s. Two imports did not finish in time |
+
+[The results](../tests/promises/RESULTS.md) have each breach, four more runs on three cores, of which one failed, and the courses that were not run.
+
 ### After the first redesigns of 0.4
 
-Somebody who wrote none of the code ran [a second recorder](../tests/promises) against 681fe0ad, 069d2e43 and b5ae17f0, on one machine and with every node as a process of its own: 6 runs, with 172 faults and 1,395,565 operations.
+[The second recorder](../tests/promises) ran against 681fe0ad, 069d2e43 and b5ae17f0, on one machine and with every node as a process of its own: 6 runs, with 172 faults and 1,395,565 operations.
 **No acknowledged commit was lost, and no row was wrong. Three runs failed:** one by a wrong refusal, and two by delays on saturated processors.
 
 | course | verdict |
@@ -69,7 +86,7 @@ The records of earlier commits had two wrong answers. Both are fixed:
 
 ### Release 0.3
 
-Somebody who wrote none of the code checked `47ce4ed`, of release 0.3, on one machine with a load average of 55 to 270. **No answer was wrong, and no commit was lost.
+An independent check judged `47ce4ed`, of release 0.3, on one machine with a load average of 55 to 270. **No answer was wrong, and no commit was lost.
 One read took 3.05 s**, which failed its run.
 
 | record | faults | operations |
