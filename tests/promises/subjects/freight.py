@@ -22,7 +22,7 @@ async def ship(c):
     shipper.patience = weigher.patience = BULK_PATIENCE
     async with shipper.operation("ship") as op:
         await shipper.simple("BEGIN; TRUNCATE freight")
-        await shipper.exchange("COPY freight", shipper.connection.copy_to_table("freight", source=lines()))
+        await shipper.copy("COPY freight", shipper.connection.copy_to_table("freight", source=lines()))
         await asyncio.sleep(6)
         await shipper.simple("SELECT 1 FROM freight WHERE id = 0")
         await shipper.commit(mark=False)

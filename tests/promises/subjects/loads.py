@@ -20,7 +20,7 @@ async def load(c):
     c.patience = BULK_PATIENCE
     async with c.operation("large", size="a load") as op:
         await c.simple("BEGIN; TRUNCATE cargo")
-        await c.exchange("COPY cargo", c.connection.copy_to_table("cargo", source=lines()))
+        await c.copy("COPY cargo", c.connection.copy_to_table("cargo", source=lines()))
         await c.commit()
     await c.rest(4)
 

@@ -28,8 +28,8 @@ async def copy_scrolls(c, kind):
         rows = [(shelf, id, op["id"], line * (length // len(line) + 1)) for id, length in enumerate(lengths)]
         op["rows"] = [[op["id"], md5(row[3].encode()).hexdigest()] for row in rows]
         await c.simple(f"BEGIN; DELETE FROM scrolls WHERE shelf = '{shelf}'")
-        await c.exchange("COPY scrolls", c.connection.copy_records_to_table("scrolls", records=rows) if op["format"] == "binary" else
-                         c.connection.copy_to_table("scrolls", source=pieces(), format=op["format"]))
+        await c.copy("COPY scrolls", c.connection.copy_records_to_table("scrolls", records=rows) if op["format"] == "binary" else
+                     c.connection.copy_to_table("scrolls", source=pieces(), format=op["format"]))
         await c.commit()
     async with reader.operation("unroll", shelf=shelf, after=op["id"]) as read:
         read["rows"] = await reader.run("SELECT writer, md5(body) FROM scrolls WHERE shelf = $1 ORDER BY id", shelf, timed=kind == LONG)

@@ -53,7 +53,7 @@ async def by_copy(c, count):
         yield "".join(f"{c.op['id']}\t{line}\n" for line in range(count)).encode()
 
     c.op["rows"], c.may_commit = count, True
-    await c.exchange("COPY vouchers", c.connection.copy_to_table("vouchers", source=lines(), columns=["op", "line"]))
+    await c.copy("COPY vouchers", c.connection.copy_to_table("vouchers", source=lines(), columns=["op", "line"]))
 
 
 async def by_transaction(c, count):
