@@ -67,3 +67,17 @@ These verdicts are by reading alone.
 | `PROMISES.md` lost 21 lines | **No promise was weakened or dropped.** Two rows name more checks. The rest was the list of caveats: each is still there, has a test, or is said to have gone. Of a silent gateway's `DROP DATABASE`, only the code has changed: it fails with 40001, which B8 allows |
 | `ARCHITECTURE.md` says that an override of the sequencer may lose the last epochs | **Not weaker.** At 95cb781 the runbook said that forcing an old or empty disk "can lose acknowledged commits", and it is still only then. D105 is unchanged. The sentence had left that condition out, and now has it |
 | b7d6e0da: `compare-protocol` excuses the refusal of `FETCH` by its new words | **As strict.** The old words no longer occur. The new ones excuse only a portal that returns no rows, where the old excused any but a `SELECT`. So a write with `RETURNING` must now answer as PostgreSQL does. The refusal of a portal of `FETCH` or `EXECUTE` is not excused |
+
+## Changed since 8d6fb8a7
+
+These verdicts are by reading alone.
+
+| change | verdict |
+|---|---|
+| 52116e58: the benchmark runs its connections in batches, and has one timer for each | **As strict.** Latency still runs from a fan's arrival to the moment at which his last answer is handled, so a wait for the batch counts. The time limit starts where it did. `shop.rs`, which checks each answer, and the search for acknowledged orders are unchanged |
+| The client writes Bind itself, and reads messages in place | **As strict.** It sends the same bytes, and still rejects a parameter that does not fit, a message of a wrong length and an early end |
+| 8d6215fa: the audit has storage pick the paid orders, and count the rest | **As strict.** It books the same orders against wallets and seats. One that the filter missed would leave both out of balance |
+| The loaders draw the history's batches from a sequence | **Stricter.** Every load now ends by looking for each batch, where only a resumed one did |
+| 8f8c4c24: with `--buyers` and `--steer`, a fan whose event is sold out at his part draws another | **No easier.** The event on sale keeps its quarter of the checkouts, and a second draw crowds the others onto fewer events. It begins after about 10,800 cold checkouts for each event, times the buyers' share of the parts. The check of stock lets such a run have about a quarter fewer events |
+| The same: a part's share of the fans may now be nothing | **As strict, with an older hole.** Each part thins its own arrivals by the weights that it has heard. If the parts disagree, or one is at its cap, some fans are nobody's and get no outcome. A round passes by its p99s alone. So a result is the commits and reads that were *served*, and never the offered rate. The three runs at 19,000 served 98.7% of the commits and all the reads |
+| 55d8c395: a client of the recorder gives up its row if its helper has no connection | **As strict.** It had held that row while it waited for a dead gateway, so the loop's wait was the recorder's own doing. No rule or limit has changed. A round that is given up is not judged for its rows, as before |
