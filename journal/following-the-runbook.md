@@ -53,6 +53,29 @@ The `force-rejoin` that loses commits at first stalled the sale in about half of
 **Why `scale` can take two minutes.** A storage process that is being removed stays while a reader holds a snapshot there, and a hold lapses a minute after it was last renewed.
 The promise check's readers keep a snapshot for up to a minute, so its `scale` takes 120 s with or without faults. The runbook and [placement.md](../docs/placement.md#what-a-move-costs) say so.
 
+## On 0.4
+
+16 of the 25 procedures ran once each on a build shortly before the release, on three cores, and all ended well. The others were not run.
+
+| procedure | seconds | longest without an order | errors |
+|---|--:|--:|---|
+| `look` | 2 | 0.05 s |  |
+| `sessions` | 1 | 0.05 s |  |
+| `grow_and_shrink` | 15 | 0.10 s |  |
+| `replace_under_the_same_name` | 82 | 0.19 s | connection lost: 3 |
+| `replace_under_another_name` | 48 | 0.13 s |  |
+| `boot_from_an_old_image` | 3 | 0.19 s |  |
+| `fill_a_disk` | 52 | 0.13 s |  |
+| `restart` | 60 | 0.09 s | 57P01: 5 |
+| `force_rejoin` | 14 | 11.32 s | 40001: 20 |
+| `back_up_and_restore` | 28 | 0.06 s |  |
+| `renew_and_revoke_keys` | 18 | 0.60 s | 57P01: 8 |
+| `replace_the_authority` | 3 | 2.14 s | 57P01: 7 |
+| `silence_a_switch` | 4 | 0.39 s |  |
+| `limit_connections` | 8 | 0.33 s | 57P01: 6 |
+| `balance_the_load` | 27 | 0.29 s | 57P01: 12, connection lost: 1 |
+| `force_rejoin_in_vain` | 15 | 12.78 s | 40001: 24 |
+
 ## Not followed
 
 | what | why |
