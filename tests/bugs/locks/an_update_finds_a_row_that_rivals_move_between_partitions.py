@@ -2,7 +2,6 @@
 
 It should change the row, or fail with 40001. With short pauses of checkers, routers and gateways, about one update in a hundred misses it.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import random
 import signal

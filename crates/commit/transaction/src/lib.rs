@@ -41,7 +41,7 @@ pub use state::change_list::{
     ChangeList, ChangeListReader, Following, Found, MOST_OPTIONAL_STEP_BYTES, Step,
 };
 pub use state::found_rows::{FirstRun, FoundRows};
-pub use state::moves::Departures;
+pub use state::moves::{Crossing, Departures};
 pub use state::nesting::Outer;
 pub use state::past::Past;
 pub use state::staged::KnownChanges;

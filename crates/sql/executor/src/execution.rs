@@ -61,6 +61,8 @@ pub struct Execution<'a> {
     /// From hash joins to the scans that feed them, until those pick them up.
     pub(crate) join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
     pub(crate) changes: RefCell<Vec<Changes>>,
+    /// The moves between partitions that are among those.
+    pub(crate) crossings: RefCell<Seldom<Vec<transaction::Crossing>>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     pub(crate) changed: OnDemand<HashSet<Key>>,
     /// How many rows some operators have locked at a time, since their consumers may stop early.
@@ -163,6 +165,7 @@ impl<'a> Execution<'a> {
             rescans: OnDemand::default(),
             join_filters: RefCell::default(),
             changes: RefCell::default(),
+            crossings: RefCell::default(),
             changed: OnDemand::default(),
             lock_steps: RefCell::default(),
             is_looped_over: false,

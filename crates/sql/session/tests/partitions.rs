@@ -53,6 +53,54 @@ fn a_waiter_follows_a_row_to_its_new_partition() {
     );
 }
 
+fn tell_at_read_committed(more_setup: &str, story: &str) {
+    let setting = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'";
+    tell_at("READ COMMITTED", &format!("{setting}; {SETUP}; {more_setup}"), story);
+}
+
+#[test]
+fn a_waiter_follows_a_move_whose_statement_was_run_twice() {
+    tell_at_read_committed(
+        "INSERT INTO orders VALUES (1, 15, 0)",
+        "
+        c BEGIN; DELETE FROM late
+        a BEGIN; UPDATE orders SET year = 15 WHERE year = 5 => …
+        c COMMIT
+        a …                                        => UPDATE 1
+        b UPDATE orders SET total = 7 WHERE id = 1 => …
+        a COMMIT
+        b …                                        => UPDATE 1",
+    );
+}
+
+#[test]
+fn each_kind_of_waiter_follows_each_kind_of_move() {
+    let next = "UPDATE orders SET year = (year + 10) % 30";
+    let undone = format!("SELECT FROM orders FOR UPDATE; SAVEPOINT s; {next}; ROLLBACK TO s");
+    let rivals = [
+        (format!("{undone}; UPDATE orders SET total = total"), "5"),
+        (format!("{undone}; {next}"), "15"),
+        (format!("{next}; {next}"), "25"),
+        (format!("{next}; {next}; {next}"), "5"),
+        (format!("{next}, total = total + 0 * counted()"), "15"),
+        (format!("INSERT INTO orders VALUES (1, 15, 9); {next}"), "15"),
+        (format!("INSERT INTO orders VALUES (1, 25, 9); {next}; {next}"), "25"),
+        (format!("UPDATE orders SET id = 2; {next}; UPDATE orders SET id = 3"), "15"),
+    ];
+    for (rival, year) in rivals {
+        for waiter in [
+            "UPDATE orders SET total = 7 WHERE total = 0 RETURNING year",
+            "DELETE FROM orders USING (VALUES (0), (7)) v (n) WHERE total = n RETURNING year",
+            "SELECT year FROM orders WHERE total = 0 FOR UPDATE",
+        ] {
+            tell_at_read_committed(
+                "CREATE FUNCTION counted() RETURNS int LANGUAGE plpgsql AS 'begin RETURN count(*) FROM orders; END'",
+                &format!("a BEGIN; {rival} \n b {waiter} => … \n a COMMIT \n b … => {year}"),
+            );
+        }
+    }
+}
+
 #[test]
 fn no_foreign_key_refers_to_a_partition_with_its_columns_in_other_places() {
     tell(

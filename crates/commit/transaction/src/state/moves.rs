@@ -6,7 +6,7 @@
 //!
 //! Invariant: a row that has moved is never taken for one that was deleted.
 
-use super::buffer::Write;
+use super::buffer::{Write, Writes};
 use super::existence_key;
 use crate::Transaction;
 use protocol::Key;
@@ -24,8 +24,8 @@ pub struct Departures {
     rows: Vec<Departure>,
     /// What the notes of all their moves would take.
     bytes: usize,
-    /// That of their table, if any of their moves goes untold.
-    marker: Option<Key>,
+    /// Those of the tables in which the rows began whose moves go untold.
+    markers: BTreeSet<Key>,
 }
 
 struct Departure {
@@ -33,6 +33,14 @@ struct Departure {
     /// `None` if the row is deleted, or its move goes untold.
     to: Option<Key>,
     /// Its key before the transaction. `None` if the row is known to be new, or an earlier move of it is untold.
+    origin: Option<Key>,
+}
+
+/// A row's move to another table, such as another partition. The two tables are written one after the other.
+pub struct Crossing {
+    from: Key,
+    pub to: Key,
+    /// See [`Departure::origin`].
     origin: Option<Key>,
 }
 
@@ -70,6 +78,19 @@ impl Moves {
         self.undo.push((mark, key.clone(), previous));
     }
 
+    fn count(&mut self, mark: usize, bytes: usize) {
+        if bytes > 0 && self.told_bytes <= MOST_TOLD_BYTES {
+            self.told_before.push((mark, self.told_bytes));
+            self.told_bytes += bytes;
+        }
+    }
+
+    fn leave_untold(&mut self, mark: usize, marker: Key) {
+        if !self.origins.contains_key(&marker.successor()) {
+            self.set(mark, &marker.successor(), Some(marker));
+        }
+    }
+
     pub fn undo_to(&mut self, mark: usize) {
         while let Some((_, key, previous)) = self.undo.pop_if(|undo| undo.0 > mark) {
             match previous {
@@ -99,29 +120,37 @@ pub(super) fn marker_of_untold(row: &Key) -> Key {
     Key::new(0, row.table().expect("a row is in a table"), &[])
 }
 
+/// What the note of a move takes.
+fn note_bytes(origin: &Key, to: &Key) -> usize {
+    const OVERHEAD: usize = 32;
+    OVERHEAD + origin.len() + to.len()
+}
+
+/// The [origin](Departure::origin) of the row that is at `key`.
+fn origin_of(writes: &Writes, key: &Key) -> Option<Key> {
+    let is_replaced = || matches!(writes.get(&existence_key(key)), Some(Write::Delete));
+    writes.moves.origins.get(key).cloned().unwrap_or_else(|| (!is_replaced()).then(|| key.clone()))
+}
+
 impl Transaction {
     /// Must come before a row is deleted at `from`, be it to be put at another key.
     pub fn add_departure(&self, departures: &mut Departures, from: &Key, to: Option<&Key>) {
-        const OVERHEAD: usize = 32;
         let writes = &self.state().writes;
-        let known = writes.moves.origins.get(from);
-        let first = known.and_then(Option::as_ref);
-        departures.bytes += to.map_or(0, |to| OVERHEAD + first.unwrap_or(from).len() + to.len());
+        let first = writes.moves.origins.get(from).and_then(Option::as_ref);
+        departures.bytes += to.map_or(0, |to| note_bytes(first.unwrap_or(from), to));
         let has_room = writes.moves.told_bytes + departures.bytes <= MOST_TOLD_BYTES;
         if to.is_some() && !has_room {
-            departures.marker.get_or_insert_with(|| marker_of_untold(from));
+            departures.markers.insert(marker_of_untold(first.unwrap_or(from)));
         }
         let to = to.filter(|_| has_room).cloned();
         if to.is_some() || first.is_some() {
-            let is_replaced = || matches!(writes.get(&existence_key(from)), Some(Write::Delete));
-            let origin = known.cloned().unwrap_or_else(|| (!is_replaced()).then(|| from.clone()));
-            departures.rows.push(Departure { from: from.clone(), to, origin });
+            departures.rows.push(Departure { from: from.clone(), to, origin: origin_of(writes, from) });
         }
     }
 
-    /// Must come after all the writes of those rows.
-    pub fn note_departures(&self, Departures { rows, bytes, marker }: Departures) {
-        if rows.is_empty() && bytes == 0 && marker.is_none() {
+    /// Must come after all the writes of those rows, or an undo of the writes would leave the notes.
+    pub fn note_departures(&self, Departures { rows, bytes, markers }: Departures) {
+        if rows.is_empty() && bytes == 0 {
             return;
         }
         let writes = &mut self.state().writes;
@@ -130,12 +159,25 @@ impl Transaction {
         for Departure { to, origin, .. } in rows {
             to.inspect(|to| moves.set(mark, to, origin));
         }
-        if bytes > 0 && moves.told_bytes <= MOST_TOLD_BYTES {
-            moves.told_before.push((mark, moves.told_bytes));
-            moves.told_bytes += bytes;
-        }
-        if let Some(marker) = marker {
-            moves.set(mark, &marker.successor(), Some(marker));
+        moves.count(mark, bytes);
+        markers.into_iter().for_each(|marker| moves.leave_untold(mark, marker));
+    }
+
+    /// Must come before either table is written, since another row may then take the place of this one.
+    pub fn begin_crossing(&self, from: Key, to: Key) -> Crossing {
+        Crossing { origin: origin_of(&self.state().writes, &from), from, to }
+    }
+
+    /// Must come once the row has been put in its new table, and after that table's [departures](Self::note_departures).
+    /// It leaves its old table as a deleted row does.
+    pub fn end_crossing(&self, Crossing { from, to, origin }: Crossing) {
+        let writes = &mut self.state().writes;
+        let (mark, moves, first) = (writes.mark(), &mut *writes.moves, origin.as_ref().unwrap_or(&from));
+        moves.count(mark, note_bytes(first, &to));
+        if moves.told_bytes <= MOST_TOLD_BYTES {
+            moves.set(mark, &to, origin);
+        } else {
+            moves.leave_untold(mark, marker_of_untold(first));
         }
     }
 }

@@ -96,6 +96,7 @@ impl<'a> Execution<'a> {
             for changes in due {
                 apply::write(self.context, self.transaction, &changes, Some(self.context.lock_wait()))
                     .await?;
+                execution.end_crossings_to(&changes.layout);
                 execution.note_written(&changes.layout);
                 let mut unchecked = execution.interference.unchecked.borrow_mut();
                 match unchecked.iter_mut().find(|known| known.layout.table.oid == changes.layout.table.oid) {

@@ -168,6 +168,7 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
             true => rarely(|| statement.write_in_order(&mut changes, &related, wait)).await?,
             false => write(context, transaction, &changes, wait).await?,
         }
+        statement.end_crossings_to(&changes.layout);
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
         if changes.layout.is_in_foreign_key() || statement.agenda.has_steps() {
             related.push(changes);

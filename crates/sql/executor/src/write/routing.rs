@@ -144,13 +144,21 @@ impl Execution<'_> {
                 // Whoever waits for the row follows it, as to any other new key.
                 let [from, to] = [(from, old), (to, new)]
                     .map(|(leaf, row)| leaf.layout.row_key(&leaf.own_row(row), &mut Vec::new()));
-                let mut departures = Default::default();
-                self.transaction.add_departure(&mut departures, &from, Some(&to));
-                self.transaction.note_departures(departures);
+                self.crossings.borrow_mut().push(self.transaction.begin_crossing(from, to));
             }
         }
         old.inspect(|(leaf, row)| gather(leaf, Event::Delete, Some(row), None));
         new.inspect(|(leaf, row)| gather(leaf, Event::Insert, None, Some(row)));
+    }
+
+    /// Must come once all that was gathered for a table has been written. Tells of the rows that came from other partitions.
+    #[inline]
+    pub(crate) fn end_crossings_to(&self, leaf: &Layout) {
+        let mut crossings = self.crossings.borrow_mut();
+        if !crossings.is_empty() {
+            let arrived = crossings.extract_if(.., |it| it.to.table() == Some(leaf.indexes[0].storage));
+            arrived.for_each(|crossing| self.transaction.end_crossing(crossing));
+        }
     }
 
     /// The keys in its leaf's indexes by which an upsert's `row` may conflict.
