@@ -31,7 +31,7 @@ use types::Value;
 
 use self::buffer::Batch;
 pub use self::buffer::{Buffer, Record};
-pub use self::loss::{age, explain_loss};
+pub use self::loss::{LONGEST_REPEATED, age, explain_loss};
 use self::pipeline::{Fault, Pipeline};
 pub use self::steps::StagedSteps;
 

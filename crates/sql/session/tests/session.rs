@@ -367,3 +367,25 @@ fn only_a_statement_that_runs_fixes_the_snapshot() {
         assert_eq!(out.lines, ["2", "SELECT 1", "2", "SELECT 1"], "{begin}");
     }
 }
+
+#[test]
+fn a_pipeline_is_run_again_if_new_checkers_find_its_snapshot_too_old() {
+    for last in [None, Some("UPDATE t SET n = n * 2 WHERE id = 2")] {
+        let mut world = World::new();
+        let mut rival =
+            world.set_up("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)");
+        let (session, mut out) = (&mut world.connect().session, Transcript::default());
+        world.cluster.block_on(pipe(session, "UPDATE t SET n = n + 1 WHERE id = 1", &[], &mut out)).unwrap();
+        assert_eq!(world.ask(&mut rival, "UPDATE t SET n = n + 10"), "UPDATE 2");
+        world.cluster.block_on(rival.wait(2500));
+        world.cluster.restart(protocol::Role::Checker);
+        world.cluster.block_on(async {
+            if let Some(text) = last {
+                pipe(session, text, &[], &mut out).await.unwrap();
+            }
+            session.sync(&mut out).await.unwrap();
+        });
+        let wanted = if last.is_some() { "11; 20" } else { "11; 10" };
+        assert_eq!(world.ask(&mut rival, "SELECT n FROM t ORDER BY id"), wanted);
+    }
+}

@@ -6,7 +6,7 @@ use context::Context;
 use context::failure::Failure;
 
 /// A transaction that has taken longer and then loses to a writer would lose again, so its client is told at once.
-const LONGEST_REPEATED: Duration = Duration::from_secs(5);
+pub const LONGEST_REPEATED: Duration = Duration::from_secs(5);
 
 /// Keeps long work that has lost to a writer from being run again unasked.
 pub fn explain_loss(context: &Context, failure: Failure) -> Failure {

@@ -353,11 +353,13 @@ impl Session {
         done
     }
 
-    /// Whether a fresh transaction would likely get through. One that has left READ COMMITTED for its deltas is not spared
-    /// when its keys move to another checker, as that level promises, so it counts as having lost then too.
+    /// Whether a fresh transaction would likely get through. That is so after a conflict, and where a young snapshot is
+    /// too old only because its keys have moved to another checker. A transaction that has left READ COMMITTED for its
+    /// deltas counts as young, since that level promises to outlast such a move.
     pub(super) fn has_lost(&self, failure: &Failure, attempt: u32) -> bool {
         const MOST_TRIES: u32 = 4;
-        failure.is_conflict() || failure.is_too_old() && self.has_left_level && attempt < MOST_TRIES
+        let is_young = || self.has_left_level || ddl::stage::age(&self.context) <= ddl::stage::LONGEST_REPEATED;
+        failure.is_conflict() || failure.is_too_old() && attempt < MOST_TRIES && is_young()
     }
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has
