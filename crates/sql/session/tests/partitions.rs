@@ -66,7 +66,7 @@ fn a_waiter_follows_a_move_whose_statement_was_run_twice() {
         c BEGIN; DELETE FROM late
         a BEGIN; UPDATE orders SET year = 15 WHERE year = 5 => …
         c COMMIT
-        a …                                        => UPDATE 1
+        a …                                        => BEGIN; UPDATE 1
         b UPDATE orders SET total = 7 WHERE id = 1 => …
         a COMMIT
         b …                                        => UPDATE 1",

@@ -227,7 +227,9 @@ impl Session {
         let (mut history, mut attempt) = (self.history.take(), 0);
         loop {
             match (self.commit().await, &mut history) {
-                (Err(failure), Some(history)) if self.has_lost(&failure, attempt) && history.may_be_replayed(client) => {
+                (Err(failure), Some(history))
+                    if self.has_lost(&failure, attempt) && history.may_be_replayed(client) =>
+                {
                     self.replay(failure, history, &mut attempt, client).await?
                 }
                 (done, _) => {
@@ -275,7 +277,9 @@ impl Session {
                     return Ok(());
                 }
                 (Err(failure), None) if self.has_lost(&failure, *attempt) => continue,
-                (Err(failure), Some((start, _))) if self.has_lost(&failure, *attempt) && client.rewind(*start) => {
+                (Err(failure), Some((start, _)))
+                    if self.has_lost(&failure, *attempt) && client.rewind(*start) =>
+                {
                     continue;
                 }
                 // To the client this step has failed, and the messages after it have been skipped.

@@ -358,7 +358,8 @@ impl Session {
     /// deltas counts as young, since that level promises to outlast such a move.
     pub(super) fn has_lost(&self, failure: &Failure, attempt: u32) -> bool {
         const MOST_TRIES: u32 = 4;
-        let is_young = || self.has_left_level || ddl::stage::age(&self.context) <= ddl::stage::LONGEST_REPEATED;
+        let is_young =
+            || self.has_left_level || ddl::stage::age(&self.context) <= ddl::stage::LONGEST_REPEATED;
         failure.is_conflict() || failure.is_too_old() && attempt < MOST_TRIES && is_young()
     }
 
