@@ -115,7 +115,8 @@ impl Driver {
     }
 
     pub async fn confirm(&mut self, plan: Plan) -> Result<Record> {
-        self.perform(Task::Confirm, plan, SystemTime::now()).await
+        let record = self.perform(Task::Confirm, plan, SystemTime::now()).await?;
+        Ok(Record { sold_out_draws: self.catalogue.sold_out_draws.load(Ordering::Relaxed), ..record })
     }
 
     async fn perform(&mut self, task: Task, plan: Plan, start: SystemTime) -> Result<Record> {

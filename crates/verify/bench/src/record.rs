@@ -122,6 +122,7 @@ pub struct Record {
     /// Acknowledged checkouts and refunds that were looked up afterwards, and found or not.
     pub confirmed: u64,
     pub lost: u64,
+    pub sold_out_draws: u64,
     pub seats_sold: i64,
     pub audit: Option<Findings>,
     /// Reasons why the run does not count.
@@ -145,6 +146,7 @@ impl Record {
             last_commit_at_ms: 0,
             confirmed: 0,
             lost: 0,
+            sold_out_draws: 0,
             seats_sold: 0,
             audit: None,
             problems: BTreeSet::new(),
@@ -231,6 +233,7 @@ impl Record {
         self.last_commit_at_ms = self.last_commit_at_ms.max(other.last_commit_at_ms);
         self.confirmed += other.confirmed;
         self.lost += other.lost;
+        self.sold_out_draws += other.sold_out_draws;
         self.problems.extend(other.problems);
     }
 }

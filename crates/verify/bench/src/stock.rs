@@ -6,9 +6,9 @@
 //! last run did not all get equally far, some checkouts are refused, and count as refusals.
 //!
 //! If the gateways choose their pools, every part has its Nth although only some sell. A fan whose event has nothing left
-//! at his part then draws another event, so the popular ones become less so as the stock runs low.
+//! at his part then draws another event, so the popular ones become less so as the stock runs low. The summary counts those draws.
 
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -70,6 +70,8 @@ pub struct Catalogue {
     parts: i64,
     /// See [`Client::buyers_share`].
     buyers_share: Option<f64>,
+    /// How often a fan drew an event that had nothing left at this part.
+    pub sold_out_draws: AtomicU64,
 }
 
 /// Where a part left off in each event.
@@ -103,6 +105,7 @@ impl Catalogue {
             next_places: places.into_iter().map(AtomicI64::new).collect(),
             parts,
             buyers_share: client.buyers_share(),
+            sold_out_draws: AtomicU64::new(0),
         };
         if let Some(seats) = plan.seats {
             catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats).await?;
@@ -138,7 +141,11 @@ impl Catalogue {
         let fraction = -(cut + (1.0 - cut) * (1.0 - uniform)).ln() / SKEW;
         let index = ((fraction * self.next_places.len() as f64) as usize).min(self.next_places.len() - 1);
         let place = self.next_places[index].fetch_add(self.parts, Ordering::Relaxed);
-        (place < PAIRS_PER_EVENT).then(|| (index as i64 + 1, 2 * (place * PAIR_STRIDE % PAIRS_PER_EVENT)))
+        if place >= PAIRS_PER_EVENT {
+            self.sold_out_draws.fetch_add(1, Ordering::Relaxed);
+            return None;
+        }
+        Some((index as i64 + 1, 2 * (place * PAIR_STRIDE % PAIRS_PER_EVENT)))
     }
 
     pub async fn seats_sold(&self, urls: &[Url]) -> Result<i64> {
@@ -202,18 +209,30 @@ mod tests {
 
     use super::*;
 
+    /// Of one event, at this one of three parts.
+    fn catalogue(part: i64) -> Catalogue {
+        Catalogue {
+            accounts: 1,
+            event_on_sale: 0,
+            seats_on_sale: 0,
+            next_places: vec![AtomicI64::new(part)],
+            parts: 3,
+            buyers_share: None,
+            sold_out_draws: AtomicU64::new(0),
+        }
+    }
+
+    #[test]
+    fn only_draws_that_find_nothing_count_as_sold_out() {
+        let catalogue = catalogue(1);
+        let sold = (0..8_340).filter_map(|_| catalogue.unsold_pair(0.5)).count();
+        assert_eq!((sold, catalogue.sold_out_draws.into_inner()), (8_333, 7));
+    }
+
     #[test]
     fn three_parts_sell_each_pair_exactly_once() {
         let sales = (0..3).flat_map(|part| {
-            let next_places = vec![AtomicI64::new(part)];
-            let catalogue = Catalogue {
-                accounts: 1,
-                event_on_sale: 0,
-                seats_on_sale: 0,
-                next_places,
-                parts: 3,
-                buyers_share: None,
-            };
+            let catalogue = catalogue(part);
             std::iter::from_fn(move || catalogue.unsold_pair(0.5))
         });
         let sales: Vec<_> = sales.collect();

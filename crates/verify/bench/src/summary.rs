@@ -207,6 +207,8 @@ pub struct Summary {
     role: String,
     /// Fans' orders were listed from an index that includes their columns, which the benchmark's own schema lacks.
     covering_index: bool,
+    /// How often a fan's event had nothing left at his part. Only at zero was each event as popular as the benchmark says.
+    sold_out_draws: u64,
     seed: u64,
     started_at_ms: u64,
     /// The last round that was no trial. Failing that, the fastest that passed, or else the first.
@@ -263,6 +265,7 @@ impl Summary {
             steered: record.is_steered,
             role: role.to_owned(),
             covering_index,
+            sold_out_draws: closing.sold_out_draws,
             seed: record.seed,
             started_at_ms: record.started_at_ms,
             figures: figures.clone(),
@@ -317,6 +320,9 @@ impl fmt::Display for Summary {
         line("longest gap", format!("{} ms without a commit{reads}", commits.ms))?;
         if let Some((sold, seats)) = self.seats_sold.zip(self.seats) {
             line("seats sold", format!("{sold} of {seats}"))?;
+        }
+        if let draws @ 1.. = self.sold_out_draws {
+            line("stock", format!("ran low: fans drew a sold-out event {draws} times"))?;
         }
         let (found, lost) = (self.acknowledged_and_found, self.acknowledged_and_lost);
         line("acknowledged", format!("{found} commits found in the database, {lost} lost"))?;
