@@ -151,6 +151,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The cost of width](the-cost-of-width.md): rings in shared memory, deferred wake-ups, and journals in shifts
 - [Two weights for a gateway](two-weights.md): steering that settles, two pools, and the load generator
 - [The wide run](the-wide-run.md): what sets the p99 with 48 journals and 300 subscribers
+- [The full attempt](the-full-attempt.md): what holds on 60 and on 99 machines, through faults and the rush
 - [Room at the checkers](room-at-the-checkers.md): more partitions, and shorter holds of contested rows
 - [Calm machines first](calm-machines-first.md): gateways that choose their pools, and spares for the sequencer
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
