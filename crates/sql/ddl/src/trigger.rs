@@ -34,9 +34,12 @@ impl Editor<'_> {
         check_distinct(&table, &columns)?;
         let replaced =
             table.triggers.extract_if(.., |old| create.replace && old.name == create.trigname).next();
-        if replaced.as_ref().is_some_and(|old| old.constraint.is_some()) {
+        if replaced
+            .as_ref()
+            .is_some_and(|old| old.constraint.is_some() || table.inherited.contains_key(&old.oid))
+        {
             let message = format!(
-                "trigger \"{}\" for relation \"{}\" is a constraint trigger",
+                "trigger \"{}\" for relation \"{}\" is a constraint trigger or an inherited one",
                 create.trigname, table.name
             );
             return Err(Error::new(code::DUPLICATE_OBJECT, message));
@@ -147,6 +150,10 @@ impl Editor<'_> {
     pub(super) fn rename_trigger(&mut self, rename: &ast::RenameStmt) -> Result<&'static str> {
         let mut table = self.own_table(required(&rename.relation)?)?;
         let trigger = table.triggers.remove(place_of_trigger(&table, &rename.subname)?);
+        refuse([(
+            table.inherited.contains_key(&trigger.oid),
+            "renaming a trigger that a partition has inherited",
+        )])?;
         self.add_trigger(table, Trigger { name: rename.newname.clone(), ..trigger }).map(|()| "ALTER TRIGGER")
     }
 
