@@ -61,6 +61,8 @@ pub struct Catalog {
     objects: BTreeMap<Oid, Object>,
     /// By schema and name. An index's name leads to its table.
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
+    /// The weights of the objects that have not changed since they were loaded.
+    known_weights: BTreeMap<Oid, usize>,
     /// The objects of other databases, with their weights.
     elsewhere: Rc<BTreeMap<Oid, usize>>,
     /// The roles that those objects [name](Object::named_roles).
@@ -127,6 +129,7 @@ impl Clone for Catalog {
             names,
             elsewhere,
             unstored_owners,
+            known_weights: self.known_weights.clone(),
             roles_named_elsewhere: self.roles_named_elsewhere.clone(),
             converted: self.converted.clone(),
             stale_storage: self.stale_storage.clone(),
@@ -145,6 +148,7 @@ impl Catalog {
             objects,
             names,
             elsewhere,
+            known_weights: BTreeMap::new(),
             roles_named_elsewhere: Rc::default(),
             unstored_owners: Rc::default(),
             converted: Rc::new([]),
@@ -370,20 +374,22 @@ impl Catalog {
         {
             Rc::make_mut(table).successor = None;
         }
-        let (oid, schema, name) = object.identity();
+        let (oid, schema, _) = object.identity();
         self.remove(oid);
-        let names = self.names.entry(schema).or_default();
-        names.insert(name.to_owned(), oid);
-        if let Object::Table(table) = &object {
-            names.extend(table.index_names().map(|name| (name.to_owned(), oid)));
-        }
+        self.names.entry(schema).or_default().extend(names_of(&object).map(|name| (name.to_owned(), oid)));
         self.objects.insert(oid, object);
     }
 
     pub fn remove(&mut self, oid: Oid) {
         self.derived.get_mut().clear();
-        if let Some(object) = self.objects.remove(&oid) {
-            self.names.entry(object.identity().1).or_default().retain(|_, named| *named != oid);
+        let Some(object) = self.objects.remove(&oid) else { return };
+        self.known_weights.remove(&oid);
+        let names = self.names.entry(object.identity().1).or_default();
+        for name in names_of(&object) {
+            // Within one edit, another object may already have taken the name.
+            if names.get(name) == Some(&oid) {
+                names.remove(name);
+            }
         }
     }
 
@@ -434,6 +440,12 @@ impl Catalog {
     pub fn keep_derived(&self, table: Oid, value: Rc<dyn Any>) {
         self.derived.borrow_mut().insert(table, value);
     }
+}
+
+/// Its own, and those of its indexes.
+fn names_of(object: &Object) -> impl Iterator<Item = &str> {
+    let indexes = if let Object::Table(table) = object { Some(table.index_names()) } else { None };
+    std::iter::once(object.identity().2).chain(indexes.into_iter().flatten())
 }
 
 pub fn undefined_relation(name: impl std::fmt::Display) -> Error {

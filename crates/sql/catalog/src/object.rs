@@ -12,6 +12,7 @@ mod policy;
 mod publication;
 mod role;
 mod routine;
+mod sharing;
 mod sql;
 mod user_type;
 
@@ -39,7 +40,7 @@ use super::DATABASES;
 /// Identifies an object. The ids of stored rows, `protocol::TableId`, come from the same counter.
 pub type Oid = u32;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Object {
     Schema(Rc<Schema>),
     Table(Rc<Table>),

@@ -22,11 +22,19 @@ impl Object {
 }
 
 impl Catalog {
+    /// Spares it the weighing of these objects, until they are replaced.
+    pub fn set_known_weights(&mut self, weights: BTreeMap<Oid, usize>) {
+        self.known_weights = weights;
+    }
+
     /// For each role but the superusers: the weight of the role itself, of those that it administers, and of what it owns
     /// in all databases.
     pub fn weights_by_role(&self) -> BTreeMap<Oid, usize> {
-        let weight =
-            |oid: &Oid| self.get(*oid).map(Object::weight_bytes).or_else(|| self.elsewhere.get(oid).copied());
+        let weight = |oid: &Oid| {
+            let own =
+                self.known_weights.get(oid).copied().or_else(|| self.get(*oid).map(Object::weight_bytes));
+            own.or_else(|| self.elsewhere.get(oid).copied())
+        };
         let of_role = |role: &Role| {
             (role.oid, role.owns.iter().chain([&role.oid]).chain(&role.administers).filter_map(weight).sum())
         };

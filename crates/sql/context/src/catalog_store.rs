@@ -71,7 +71,7 @@ pub(crate) async fn scan_first_under(
     enough: u32,
     reading: Reading,
 ) -> Outcome<BTreeMap<Key, Bytes>> {
-    let mut rows = BTreeMap::new();
+    let mut rows = Vec::new();
     let mut rest = Some(KeyRange::with_prefix(prefix));
     while let Some(range) = rest.take().filter(|_| rows.len() < enough as usize) {
         let scan = Scan { limit: enough.min(4096), ..Scan::whole(range) };
@@ -80,7 +80,7 @@ pub(crate) async fn scan_first_under(
             rest = page.rest;
         }
     }
-    Ok(rows)
+    Ok(BTreeMap::from_iter(rows))
 }
 
 /// The catalog of `database`, from all the stored rows of the catalog's own table.
@@ -118,10 +118,11 @@ pub(crate) fn from_known_rows(
             _ => None,
         })
     };
-    let Sorted { objects, elsewhere, roles } = memory.sort(&objects, database, decode_object)?;
+    let Sorted { objects, weights, elsewhere, roles } = memory.sort(&objects, database, decode_object)?;
     let has_owner: BTreeSet<Oid> =
         rights.iter().filter(|(_, it)| it.owner.is_some()).map(|(oid, _)| *oid).collect();
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
+    catalog.set_known_weights(weights);
     catalog.add_elsewhere(elsewhere, roles);
     inherited.retain(|oid| !has_owner.contains(oid));
     catalog.add_implied_owners(inherited);

@@ -21,7 +21,7 @@ struct Known {
     schema: Option<Oid>,
     weight: usize,
     roles: Vec<Oid>,
-    /// Absent if the last catalog that was made was another database's.
+    /// Absent if the last catalog that was made was another database's, and no catalog has the object any more.
     object: Option<Object>,
 }
 
@@ -29,6 +29,7 @@ struct Known {
 #[derive(Default)]
 pub(super) struct Sorted {
     pub objects: Vec<Object>,
+    pub weights: BTreeMap<Oid, usize>,
     /// The weights of those in other databases' schemas, and the roles that they name.
     pub elsewhere: BTreeMap<Oid, usize>,
     pub roles: BTreeSet<Oid>,
@@ -54,23 +55,28 @@ impl Memory {
             }
         }
 
-        let (mut sorted, mut weights) = (Sorted::default(), Vec::new());
+        let (mut sorted, mut weights, mut elsewhere) = (Sorted::default(), Vec::new(), Vec::new());
         for &(oid, row) in rows {
             let Some(known) = self.rows.get_mut(&oid) else { continue };
             if known.schema.is_some_and(|schema| !schemas.contains(&schema)) {
-                known.object = None;
-                weights.push((oid, known.weight));
+                known.object.take_if(|object| !object.has_other_handles());
+                elsewhere.push((oid, known.weight));
                 sorted.roles.extend(&known.roles);
                 continue;
             } else if known.object.is_none() {
                 known.object = decode(oid, row)?;
             }
             sorted.objects.extend(known.object.clone());
+            weights.push((oid, known.weight));
         }
-        if self.rows.len() > sorted.objects.len() + weights.len() {
+        if self.rows.len() > weights.len() + elsewhere.len() {
             self.rows.retain(|oid, _| rows.binary_search_by_key(oid, |row| row.0).is_ok());
         }
-        Ok(Sorted { elsewhere: weights.into_iter().collect(), ..sorted })
+        Ok(Sorted {
+            weights: BTreeMap::from_iter(weights),
+            elsewhere: BTreeMap::from_iter(elsewhere),
+            ..sorted
+        })
     }
 }
 
