@@ -21,6 +21,28 @@ The runs took turns on three cores of a machine with a load average of 200 to 40
 That is about a quarter more. A row for a like table has 1,220 bytes, of which about 360 are values. Decoding it from a slice instead of a reader took 6.5 µs instead of 8.3.
 That is 4% of the whole and was left out, since the reader also tells whether bytes are left over. The real cost is that every change reloads every object, as before.
 
+## What a change costs beside many tables
+
+An ordinary role created 1,000 tables of 15 columns, and then ran 60 times a `CREATE TABLE`, a `CREATE INDEX`, an `ADD COLUMN` and an `INSERT`.
+The figures are the gateway's processor time, in one run each, on a machine with a load average over 100.
+
+| | the 1,000 tables | the 240 statements |
+|---|--:|--:|
+| f78fcee7 | 24.7 s | 14.2 s |
+| With the three changes below | 8.8 s | 4.5 s |
+
+They were timed only together. The shares are those of a profile with 2,000 tables, taken before.
+
+| change | share |
+|---|--:|
+| Two versions of an object that share their memory are equal without a look at their fields | about 35% |
+| An object's weight is kept from when it was loaded. An ordinary role's every change had encoded all its objects twice | 12% |
+| Background work loads the first database's catalog, which made the thread forget every other database's decoded objects. They now stay while a cached catalog has them | 12% |
+
+The cost still grows with the catalog of the whole cluster, since a new version scans all its rows. PostgreSQL takes 0.9 ms for such a table, whatever their number.
+Two ways to end that were weighed and not built. Each change could name its oids in the keys that announce it, but then every writer of the catalog
+must do so, or a gateway keeps a stale definition. Or storage could return a digest for each run of rows, which needs no writer's help, but is a new kind of read.
+
 ## What cannot be read stops everything
 
 A row that could not be decoded used to [hide its object](bugs/an-unreadable-catalog.md) and those that rest on it. But a reader cannot know what an unknown object guards,
