@@ -1,7 +1,8 @@
 //! What is cached of one table in one bucket.
 //!
-//! Invariant: within the `covered` keys it has every version of every row from the epoch `since` on. So it knows
-//! which keys are absent too, and can answer a scan.
+//! Invariant: each key in `rows` is `covered`, and has every version from its own epoch `since` on. Any other key that
+//! is covered has had no row from the part's `since` on. So the part can answer a scan, and an old snapshot goes to
+//! storage only for the rows that have changed.
 
 use crate::Budget;
 use crate::reader::Copier;
@@ -27,22 +28,27 @@ pub struct Part {
     pub size_bytes: usize,
 }
 
-/// Oldest first, and never empty. Before the first there was no row. A key that was only locked gets a version
-/// too, since that conflicts as a write does.
-struct Versions(SmallVec<[(Epoch, Option<Row>); 1]>);
+struct Versions {
+    /// What the key held before this epoch is not known.
+    since: Epoch,
+    /// Oldest first, and never empty. Before the first there was no row. A key that was only locked gets a version
+    /// too, since that conflicts as a write does.
+    list: SmallVec<[(Epoch, Option<Row>); 1]>,
+}
 
 /// An index entry is as a rule short enough to lie in the tree itself.
 type Row = SmallVec<[u8; 24]>;
 
 impl Versions {
-    fn at(&self, snapshot: Epoch) -> Option<&[u8]> {
+    fn at(&self, snapshot: Epoch) -> Result<Option<&[u8]>, Lack> {
+        check_remembered(snapshot, self.since)?;
         // Nearly every snapshot is recent.
-        self.0.iter().rfind(|(epoch, _)| *epoch <= snapshot)?.1.as_deref()
+        Ok(self.list.iter().rfind(|(epoch, _)| *epoch <= snapshot).and_then(|(_, row)| row.as_deref()))
     }
 
     fn changed_between(&self, from: Epoch, to: Epoch) -> bool {
-        let later = self.0.partition_point(|(epoch, _)| *epoch <= from);
-        self.0.get(later).is_some_and(|(epoch, _)| *epoch <= to)
+        let later = self.list.partition_point(|(epoch, _)| *epoch <= from);
+        self.list.get(later).is_some_and(|(epoch, _)| *epoch <= to)
     }
 }
 
@@ -52,6 +58,10 @@ pub enum Lack {
     Rows(Key),
     /// More rows would not help.
     Unsuitable,
+}
+
+fn check_remembered(snapshot: Epoch, since: Epoch) -> Result<(), Lack> {
+    if snapshot >= since { Ok(()) } else { Err(Lack::Unsuitable) }
 }
 
 fn size_of_version(row: &Option<Row>) -> usize {
@@ -64,9 +74,11 @@ impl Part {
     }
 
     pub fn get(&self, key: &Key, snapshot: Epoch) -> Result<Option<&[u8]>, Lack> {
+        if let Some(versions) = self.rows.get(key) {
+            return versions.at(snapshot);
+        }
         self.covered.around(key).ok_or_else(|| Lack::Rows(key.clone()))?;
-        self.check_remembers(snapshot)?;
-        Ok(self.rows.get(key).and_then(|versions| versions.at(snapshot)))
+        check_remembered(snapshot, self.since).map(|()| None)
     }
 
     /// The page ends at the scan's limit, or with the budget. One that would end at a gap is not made, since storage
@@ -81,7 +93,7 @@ impl Part {
         let KeyRange { start, end } = &scan.range;
         let run = if scan.reverse { self.covered.leading_to(end) } else { self.covered.around(start) };
         let run = run.ok_or_else(|| Lack::Rows(if scan.reverse { end } else { start }.clone()))?;
-        self.check_remembers(snapshot)?;
+        check_remembered(snapshot, self.since)?;
         let rows = self.rows.range::<Key, _>(start.max(&run.start)..end.min(&run.end));
         let (mut page, last) = match scan.reverse {
             true => fill_page(rows.rev(), scan, snapshot, budget, copier)?,
@@ -110,15 +122,15 @@ impl Part {
         if !run.covers(keys) {
             return Err(Lack::Rows(run.end.clone()));
         }
-        self.check_remembers(from)?;
-        Ok(self.rows.range::<Key, _>(&keys.start..(&keys.end).max(&keys.start)).all(|(key, versions)| {
-            let is_unchanged = !versions.changed_between(from, to);
-            budget.spend(0) && (is_unchanged || is_harmless(key, versions.at(from), versions.at(to)))
-        }))
-    }
-
-    fn check_remembers(&self, snapshot: Epoch) -> Result<(), Lack> {
-        if snapshot >= self.since { Ok(()) } else { Err(Lack::Unsuitable) }
+        check_remembered(from, self.since)?;
+        for (key, versions) in self.rows.range::<Key, _>(&keys.start..(&keys.end).max(&keys.start)) {
+            check_remembered(from, versions.since)?;
+            let has_changed = versions.changed_between(from, to);
+            if !budget.spend(0) || has_changed && !is_harmless(key, versions.at(from)?, versions.at(to)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The keys of `whole` that are not covered.
@@ -132,7 +144,7 @@ impl Part {
         for (key, row) in rows.into_iter().filter(|(key, _)| keys.contains(key)) {
             let row = Some(Row::from_slice(&row));
             self.size_bytes += size_of_version(&row);
-            self.rows.insert(key, Versions(smallvec![(Epoch(0), row)]));
+            self.rows.insert(key, Versions { since: epoch, list: smallvec![(Epoch(0), row)] });
         }
         self.covered = self.covered.with(keys);
         self.since = self.since.max(epoch);
@@ -144,7 +156,7 @@ impl Part {
             return false;
         }
         let versions = self.rows.get_mut(key);
-        let old = versions.as_ref().and_then(|versions| versions.at(epoch));
+        let old = versions.as_ref().and_then(|versions| versions.list.last()?.1.as_deref());
         let row = match operation {
             Operation::Mark | Operation::Note(_) => return false,
             Operation::Put(row) | Operation::Load(row) => Some(Row::from_slice(row)),
@@ -160,9 +172,9 @@ impl Part {
             }
         };
         self.size_bytes += size_of_version(&row);
-        let Some(Versions(versions)) = versions else {
+        let Some(Versions { list: versions, .. }) = versions else {
             let is_absent = row.is_none();
-            self.rows.insert(key.into(), Versions(smallvec![(epoch, row)]));
+            self.rows.insert(key.into(), Versions { since: self.since, list: smallvec![(epoch, row)] });
             return is_absent;
         };
         if versions.last().is_some_and(|(last, _)| *last == epoch) {
@@ -174,17 +186,20 @@ impl Part {
 
     /// Forgets what `key` held before `epoch`.
     pub fn trim(&mut self, key: &Key, epoch: Epoch) {
-        let Some(Versions(versions)) = self.rows.get_mut(key) else { return };
-        let later = versions.partition_point(|(since, _)| *since <= epoch);
+        let Some(Versions { since, list: versions }) = self.rows.get_mut(key) else { return };
+        *since = epoch.max(*since);
+        let later = versions.partition_point(|(written, _)| *written <= epoch);
         let has_row = versions[..later].last().is_some_and(|(_, row)| row.is_some());
         let forgotten = versions.drain(..later - usize::from(has_row));
         self.size_bytes -= forgotten.map(|(_, row)| size_of_version(&row)).sum::<usize>();
         match versions.len() {
-            0 => _ = self.rows.remove(key),
+            0 => {
+                self.rows.remove(key);
+                self.since = self.since.max(epoch);
+            }
             1 => versions.shrink_to_fit(),
             _ => {}
         }
-        self.since = self.since.max(epoch);
     }
 }
 
@@ -200,7 +215,7 @@ fn fill_page<'a>(
     let mut reducer = scan.reduction.as_ref().map(|reduction| (Reducer::default(), reduction));
     let (mut room, mut leading_failures) = (scan.limit.max(1), Some(0));
     for (key, versions) in rows {
-        let row = versions.at(snapshot).filter(|row| Filter::all_may_pass(&scan.filters, row));
+        let row = versions.at(snapshot)?.filter(|row| Filter::all_may_pass(&scan.filters, row));
         match (row, &mut reducer) {
             (None, _) => {}
             (Some(row), Some((reducer, reduction))) => {
@@ -224,4 +239,43 @@ fn fill_page<'a>(
         (page.rows, page.groups) = reducer.finish();
     }
     Ok((page, last))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::TableId;
+
+    fn key(name: &str) -> Key {
+        Key::new(0, TableId::FIRST_FOR_SQL, name.as_bytes())
+    }
+
+    /// The rows at the keys a to e, with "-" for none and "?" where the part cannot tell.
+    fn rows_at(part: &Part, snapshot: u64) -> String {
+        let show = |name| match part.get(&key(name), Epoch(snapshot)) {
+            Ok(row) => str::from_utf8(row.unwrap_or(b"-")).unwrap(),
+            Err(_) => "?",
+        };
+        ["a", "b", "c", "d", "e"].map(show).join(" ")
+    }
+
+    #[test]
+    fn an_old_snapshot_loses_only_the_rows_whose_versions_are_forgotten() {
+        let mut part = Part::default();
+        let rows = ["a", "b", "c"].map(|name| (key(name), Bytes::from("old")));
+        part.cover(KeyRange::with_prefix(key("")), rows.into(), Epoch(10));
+        part.apply(Epoch(20), &key("b"), Operation::Put(b"new"));
+        part.apply(Epoch(30), &key("c"), Operation::Delete);
+        part.apply(Epoch(40), &key("d"), Operation::Put(b"new"));
+        assert_eq!(rows_at(&part, 9), "? ? ? ? ?");
+        assert_eq!(rows_at(&part, 10), "old old old - -");
+        part.trim(&key("b"), Epoch(20));
+        assert_eq!(rows_at(&part, 10), "old ? old - -");
+        part.trim(&key("c"), Epoch(30));
+        assert_eq!(rows_at(&part, 20), "old new ? - ?");
+        part.apply(Epoch(50), &key("c"), Operation::Put(b"again"));
+        assert_eq!(rows_at(&part, 20), "old new ? - ?");
+        assert_eq!(rows_at(&part, 30), "old new - - -");
+        assert_eq!(rows_at(&part, 50), "old new again new -");
+    }
 }
