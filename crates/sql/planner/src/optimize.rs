@@ -15,6 +15,7 @@ mod liveness;
 mod order;
 mod outer_join;
 mod partition;
+mod postpone;
 mod rivals;
 mod row_by_row;
 mod semi_join;

@@ -343,3 +343,21 @@ fn a_scan_that_skips_depends_on_the_entries_that_would_pass() {
         a UPDATE jobs SET worker = 2 WHERE id = 1                                                 => ERROR 40001",
     );
 }
+
+#[test]
+fn a_subquery_in_a_joined_view_runs_only_for_the_rows_that_the_join_keeps() {
+    let (mut world, mut connection) = shop();
+    // The subquery fails for fan 5.
+    let view = "(SELECT id, city, (SELECT count(*) * 60 / (f.id - 5) FROM orders WHERE fan = f.id) AS score FROM fans f) v";
+    let joined =
+        format!("FROM {view}, (VALUES (7, 4), (6, 4)) w (fan, city) WHERE (id = w.fan OR v.city = w.city)");
+    for (query, expected) in [
+        (format!("SELECT array_agg(score ORDER BY id) {joined}"), "{180,120,60,60,45,45}"),
+        (format!("SELECT id {joined} ORDER BY id DESC, score + 0 LIMIT 1"), "9"),
+    ] {
+        assert_eq!(world.ask(&mut connection, &query), expected, "{query}");
+    }
+    let needed_early =
+        format!("SELECT id {} AND score > 25 * w.fan", joined.replace("f.id - 5", "nullif(f.id - 5, 0)"));
+    assert_eq!(world.ask(&mut connection, &needed_early), "6");
+}

@@ -2,12 +2,13 @@
 //! pinned down best.
 
 use super::outer_join::{self, rejects_nulls};
+use super::postpone::Postponed;
 use super::{Optimized, Wish, access, estimate, optimize, order, rivals, semi_join, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Slots};
 
 /// For so few left rows, a round trip each is better than reading all of a table that may be large.
-const FEW_ROWS: f64 = 100.0;
+pub(super) const FEW_ROWS: f64 = 100.0;
 /// The most operators in a plan that is optimized on trial, since trials nest.
 pub(super) const LARGEST_TRIAL: usize = 12;
 
@@ -21,9 +22,11 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
     if kind == JoinKind::Inner {
         let mut inputs = Vec::new();
         flatten(plan, &mut inputs, &mut conjuncts);
+        let postponed = Postponed::take(&mut inputs, &conjuncts, wish);
         let last = open_outer_joins(&mut inputs, &mut conjuncts);
         let join_last = |left, (right, condition)| attach(JoinKind::Left, left, right, condition, wish);
-        return last.into_iter().rfold(order_inputs(inputs, conjuncts, wish), join_last).filter(volatile);
+        let joined = last.into_iter().rfold(order_inputs(inputs, conjuncts, wish), join_last);
+        return postponed.compute_after(joined).filter(volatile);
     }
     let (mut right, mut left) = (plan.inputs.remove(1), plan.inputs.remove(0));
     if kind == JoinKind::Full {
@@ -64,7 +67,7 @@ pub(super) struct Input {
     pub plan: Plan,
     pub writes: Slots,
     /// The slots that it needs from other inputs or from outer queries.
-    needs: Slots,
+    pub needs: Slots,
 }
 
 fn flatten(mut plan: Plan, inputs: &mut Vec<Input>, conjuncts: &mut Vec<Expr>) {
@@ -153,7 +156,7 @@ fn searches_by_one_row(inputs: &[Input], conjuncts: &[Expr]) -> bool {
 }
 
 /// The conditions on `input` alone, where all inputs together write `slots`.
-fn own_conjuncts(input: &Input, conjuncts: &[Expr], slots: &Slots) -> Vec<Expr> {
+pub(super) fn own_conjuncts(input: &Input, conjuncts: &[Expr], slots: &Slots) -> Vec<Expr> {
     let is_own =
         |conjunct: &&Expr| !conjunct.reads(|slot| slots.contains(&slot) && !input.writes.contains(&slot));
     conjuncts.iter().filter(is_own).cloned().collect()
@@ -203,7 +206,7 @@ pub(super) fn size(plan: &Plan) -> usize {
 }
 
 /// Roughly how many rows an input gives, without the cost of optimizing it.
-fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
+pub(super) fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
     let narrowed = |rows: f64| if conjuncts.is_empty() { rows } else { thinned(rows) };
     match &plan.node {
         Node::Scan(scan) => {
