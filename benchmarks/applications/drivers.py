@@ -194,7 +194,7 @@ class Sysbench(Workload):
 
 
 class Tpcc(Workload):
-    """go-tpc, at one gateway and with no warm-up. Goodput is new orders a second. A transaction that fails is dropped."""
+    """go-tpc, at one gateway. Goodput is new orders a second. A transaction that fails is dropped."""
 
     def call(self, url, *arguments):
         parts = urlsplit(url)
@@ -203,18 +203,20 @@ class Tpcc(Workload):
                     "--warehouses", self.settings["warehouses"], *arguments)
 
     def prepare(self, url):
-        self.call(url, "-T", 4, "prepare", "--no-check")
+        self.call(url, "-T", self.settings["warehouses"], "prepare", "--no-check")
         psql(url, "-c", "VACUUM ANALYZE")
 
     def run(self, urls, load):
         if load.rate:
             raise Failure("TPC-C cannot be run at a fixed rate")
-        output = self.call(urls[0], "-T", load.clients, "--time", f"{load.seconds}s", "--ignore-error", "run")
+        for seconds in filter(None, [load.warmup, load.seconds]):
+            output = self.call(urls[0], "-T", load.clients, "--time", f"{seconds}s", "--ignore-error", "run")
         return Result(goodput=total(r"^tpmC: (\d+)", [output]) / 60, retries=total(r"Summary.*_ERR.*?Count: (\d+)", [output]))
 
     def audit(self, url, result):
         # The tool reports a broken condition without failing.
-        return [f"AUDIT {line}" for line in self.call(url, "check").splitlines() if re.search("fail|error", line, re.IGNORECASE)]
+        lines = self.call(url, "-T", self.settings["warehouses"], "check").splitlines()
+        return [f"AUDIT {line}" for line in lines if re.search("fail|error", line, re.IGNORECASE)]
 
     def check_audit(self, url, result):
         psql(url, "-c", "UPDATE warehouse SET w_ytd = w_ytd + 1")
