@@ -314,7 +314,9 @@ impl Cluster {
             Role::Checker => Box::new(checker::Checker::new(seed, self.dice.number(), settings.checker)),
             Role::Storage => {
                 let disk = self.disks.entry(id).or_insert_with(|| Disk::Rows(Default::default()));
-                let engine = disk.rows().expect("a node keeps its role").open();
+                let disk = disk.rows().expect("a node keeps its role");
+                disk.slow_writers(settings.writer_polls);
+                let engine = disk.open();
                 Box::new(storage::Storage::new(id, seed, engine, settings.storage))
             }
             Role::Gateway => Box::new(router::Proxy::new(seed, settings.router)),

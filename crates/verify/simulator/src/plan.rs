@@ -30,6 +30,8 @@ pub struct Settings {
     pub router: router::Config,
     pub checker: checker::Config,
     pub storage: storage::Config,
+    /// See [`storage::memory::Disk::slow_writers`].
+    pub writer_polls: u32,
     pub gateway: transaction::Config,
     /// `None` for gateways that read everything from storage.
     pub cache: Option<cache::Config>,
@@ -253,6 +255,7 @@ impl Shrinker {
             router: self.router(),
             checker: self.checker(),
             storage: self.storage(),
+            writer_polls: 0,
             gateway: self.gateway(),
             cache: None,
             placement: self.dice.percent(35).then(|| self.placement()),
@@ -275,6 +278,12 @@ impl Shrinker {
         if self.dice.percent(self.percent) {
             settings.storage.subscriber.doze_after = self.dice.millis(10..=300);
             settings.journal.group.doze_after = Some(self.dice.millis(10..=300));
+        }
+        if self.dice.percent(25) {
+            // The write buffer fills while a flush is running, and amid epochs that take several turns.
+            settings.writer_polls = self.dice.spread(1..=30) as u32;
+            settings.storage.large_epoch_bytes = self.dice.between(1_000..=4_000) as usize;
+            settings.storage.write_buffer_bytes = self.dice.spread(1_000..=8_000) as usize;
         }
         settings
     }

@@ -29,7 +29,8 @@ struct Platter {
     range_deleted: u64,
     flushing: Option<u64>,
     flushes_held: bool,
-    writer_held: bool,
+    /// How often a writer is found still at work, and how often the latest has been.
+    writer_polls: (u32, u32),
     full: bool,
     /// Each with the commit that deleted a range around it, if any has. Later snapshots pass over the damage.
     corrupt: BTreeMap<Key, Option<u64>>,
@@ -127,9 +128,9 @@ impl Disk {
         self.lock().flushes_held = held;
     }
 
-    /// While the writer is held, a flush does not even free the index's write buffer.
-    pub fn hold_writer(&self, held: bool) {
-        self.lock().writer_held = held;
+    /// From now on a flush frees the index's write buffer only after it has been asked so many times.
+    pub fn slow_writers(&self, polls: u32) {
+        self.lock().writer_polls.0 = polls;
     }
 
     fn lock(&self) -> MutexGuard<'_, Platter> {
@@ -248,7 +249,9 @@ impl Engine for Memory {
     }
 
     fn is_writer_held(&self) -> bool {
-        self.disk.lock().writer_held
+        let (most, polls) = &mut self.disk.lock().writer_polls;
+        *polls = if *polls < *most { *polls + 1 } else { 0 };
+        *polls > 0
     }
 
     fn is_flushed(&mut self) -> Result<bool> {

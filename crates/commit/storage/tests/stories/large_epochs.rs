@@ -96,12 +96,12 @@ fn a_delta_is_applied_once_wherever_the_buffer_fills_during_a_flush() {
             world.add_slot();
         }
         world.commit_to_table((1..100).map(|number| (number, Put(0))));
-        disk.hold_writer(true);
+        disk.slow_writers(u32::MAX);
         for _ in 0..10 {
             world.commit_to_table((1..100).map(|number| (number, Add(1))));
             world.run_millis(100);
         }
-        disk.hold_writer(false);
+        disk.slow_writers(0);
         assert!(
             all_rows(&mut world) == Vec::from_iter(world.rows.clone()),
             "rows differ with {kilobytes} KiB"
