@@ -9,6 +9,7 @@ use crate::Cluster;
 use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::plan::{Fleet, Plan};
+use crate::weather::Weather;
 use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
 use protocol::message::stream::{FromRouter, ToRouter};
@@ -94,6 +95,12 @@ pub struct Contention {
     /// In bad weather, no gateway is starved, as if a balancer had emptied those that are
     #[arg(long)]
     steered: bool,
+    /// In bad weather, only these roles are starved, and there are no slow spells. That shows what each role costs
+    #[arg(long, num_args = 0.., value_parser = ["checker", "journal", "sequencer", "router", "storage"])]
+    starved_roles: Option<Vec<String>>,
+    /// In bad weather, the longest that a starved process is stopped
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
+    stall_millis: u64,
     /// In bad weather, the beat of the links to storage, and of those to checkers
     #[arg(long, num_args = 2, default_values_t = [4_000, 4_000])]
     beat_micros: Vec<u64>,
@@ -350,7 +357,13 @@ impl Contention {
             Frozen::Processes => cluster.world.running().into_iter().map(|id| vec![id]).collect(),
             _ => cluster.topology().journals.values().map(|journal| journal.replicas.clone()).collect(),
         };
-        let mut weather = self.bad_weather.then(|| crate::weather::Weather::new(dice.fork(), self.steered));
+        let topology = cluster.topology();
+        let only = self.starved_roles.as_ref().map(|roles| {
+            let nodes = topology.nodes.iter().filter(|(_, spec)| roles.contains(&spec.role.to_string()));
+            nodes.map(|(id, _)| *id).collect()
+        });
+        let mut weather =
+            self.bad_weather.then(|| Weather::new(dice.fork(), self.steered, self.stall_millis, only));
         while cluster.world.now() < end || !thaws.is_empty() {
             weather
                 .iter_mut()
