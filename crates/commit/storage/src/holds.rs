@@ -4,7 +4,8 @@
 //! of that epoch. Then the snapshot is *saved*: the engine forks the store, sharing its files, and the fork is rewound to
 //! the snapshot's epoch. From then on the live store does nothing for that reader, whatever it writes or drops.
 //!
-//! What holds can cost is bounded by their number, by their age, and by the disk's reserve.
+//! What holds can cost is bounded by their number, by their age, and by the disk's reserve. Rewinding a write costs more
+//! than applying it did, so saving has a share of the time, and gives way while the node is behind its stream.
 
 use crate::Config;
 use crate::engine::{Engine, Result};
@@ -23,6 +24,10 @@ use std::time::Duration;
 const MOST_HELD: usize = 1024;
 /// Each may come to keep its own copy of the rows. Further holds last as long as the process does.
 const MOST_SAVED: usize = 4;
+/// A reader renews its hold more often than this in one lease. One that has not has probably ended.
+const RENEWALS_PER_LEASE: u32 = 5;
+/// After saving a snapshot, a node rests for this many times as long as that took.
+const REST_FACTOR: u32 = 4;
 
 enum State<S> {
     InMemory,
@@ -49,10 +54,13 @@ impl<S> Hold<S> {
 pub struct Holds<E: Engine> {
     config: Config,
     holds: BTreeMap<Epoch, Hold<E::Snapshot>>,
-    saving: Option<Epoch>,
+    /// The snapshot that is being saved, and since when.
+    saving: Option<(Epoch, Time)>,
     /// Saving flushes the engine, so it is done seldom. Every node is asked to hold a snapshot at the same moment, so
     /// each has its own chances to begin, which come at random whether or not there is anything to save.
     next_saving: Time,
+    /// The node has been behind, and may be so again before this.
+    strained_until: Time,
     /// The next to be saved has writes that have not reached the engine.
     pub awaits_flush: bool,
     /// Snapshots up to here were let go to free the disk, and are not held again.
@@ -66,6 +74,7 @@ impl<E: Engine> Holds<E> {
             holds: BTreeMap::new(),
             saving: None,
             next_saving: Time::ZERO,
+            strained_until: Time::ZERO,
             awaits_flush: false,
             evicted: None,
         }
@@ -115,12 +124,16 @@ impl<E: Engine> Holds<E> {
     pub fn tick(
         &mut self,
         applied: Epoch,
+        is_behind: bool,
         index: &Index<E::Snapshot>,
         engine: &mut E,
         context: &mut Context,
     ) {
-        self.finish_saving(engine);
         let now = context.now;
+        self.finish_saving(engine, now);
+        if is_behind {
+            self.strained_until = now + self.saving_age();
+        }
         let Config { hold_lease, snapshot_lifetime, .. } = self.config;
         let lapsed = self.holds.iter_mut().filter_map(|(epoch, hold)| {
             let is_abandoned = now - *hold.renewed.get_or_insert(now) > hold_lease;
@@ -129,7 +142,7 @@ impl<E: Engine> Holds<E> {
         lapsed.collect::<Vec<_>>().into_iter().for_each(|epoch| self.release(epoch, engine));
         if std::mem::take(&mut self.awaits_flush) || now >= self.next_saving {
             self.next_saving = now + self.saving_age().mul_f64(context.random.random_range(0.25..0.5));
-            self.save_oldest(applied, index, engine);
+            self.save_oldest(applied, index, engine, now);
         }
     }
 
@@ -138,12 +151,17 @@ impl<E: Engine> Holds<E> {
         self.config.flush_interval.min(self.config.retention / 15)
     }
 
-    fn save_oldest(&mut self, applied: Epoch, index: &Index<E::Snapshot>, engine: &mut E) {
+    fn save_oldest(&mut self, applied: Epoch, index: &Index<E::Snapshot>, engine: &mut E, now: Time) {
+        let Config { hold_lease, retention, .. } = self.config;
+        let is_in_use =
+            |hold: &Hold<_>| hold.renewed.is_some_and(|it| now - it <= hold_lease / RENEWALS_PER_LEASE);
+        // Commits wait for a node that is behind, so their snapshots grow old. To save those would put it further behind.
+        let least_age = if now < self.strained_until { retention / 2 } else { self.saving_age() };
         if self.saving.is_none()
             && self.saved() < MOST_SAVED
             && let Some((&epoch, hold)) =
-                self.holds.iter().find(|(_, hold)| matches!(hold.state, State::InMemory))
-            && applied.since(epoch) >= self.saving_age()
+                self.holds.iter().find(|(_, hold)| matches!(hold.state, State::InMemory) && is_in_use(hold))
+            && applied.since(epoch) >= least_age
         {
             let rows = index.at(hold.stamp);
             if !rows.are_flushed() {
@@ -153,14 +171,16 @@ impl<E: Engine> Holds<E> {
             let version = Version { rows: rows.stored(), held: hold.held.clone() };
             let most_deleted_singly = self.config.most_rows_deleted_singly;
             engine.start_saving(epoch, move |fork| version.rewind(epoch, most_deleted_singly, fork));
-            self.saving = Some(epoch);
+            self.saving = Some((epoch, now));
         }
     }
 
-    fn finish_saving(&mut self, engine: &mut E) {
-        let Some(epoch) = self.saving else { return };
+    fn finish_saving(&mut self, engine: &mut E, now: Time) {
+        let Some((epoch, began)) = self.saving else { return };
         let Some(outcome) = engine.poll_saving() else { return };
         self.saving = None;
+        self.next_saving =
+            self.next_saving.max(now + ((now - began) * REST_FACTOR).min(self.config.retention / 2));
         match (outcome, self.holds.get_mut(&epoch)) {
             (Ok(rows), Some(hold)) => {
                 tracing::info!(%epoch, "saved a snapshot that is in use");

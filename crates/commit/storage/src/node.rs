@@ -477,7 +477,8 @@ impl<E: Engine> Storage<E> {
     fn tend_disk(&mut self, context: &mut Context) {
         let now = context.now;
         let (applied, Store { engine, index, holds, log, .. }) = (self.store.applied(), &mut self.store);
-        holds.tick(applied, index, engine, context);
+        let is_behind = self.congestion.0 || self.newest_known > applied.after(self.config.most_lag);
+        holds.tick(applied, is_behind, index, engine, context);
         log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine, index);
         if now >= self.next_space_poll {
             (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);

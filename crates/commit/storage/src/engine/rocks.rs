@@ -145,7 +145,11 @@ impl Rocks {
     fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
         Rocks {
             database: None,
-            saved: Saved::new(directory.parent().unwrap_or(&directory), options.clone()),
+            saved: Saved::new(
+                directory.parent().unwrap_or(&directory),
+                options.clone(),
+                write_buffer_bytes(memory_bytes),
+            ),
             directory,
             options,
             unlogged: unlogged(),

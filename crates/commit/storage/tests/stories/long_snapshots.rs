@@ -86,6 +86,36 @@ fn nodes_that_are_asked_together_save_at_times_of_their_own() {
 }
 
 #[test]
+fn a_node_that_is_behind_saves_only_the_snapshots_that_last() {
+    let (mut world, _) = stocked();
+    world.lag = Duration::from_secs(1);
+    world.run_millis(3_000);
+    let old = world.epoch.before(world.lag + Duration::from_millis(50));
+    hold_for(&mut world, old, 4);
+    assert_eq!(world.metric(0, "storage_snapshots_held"), 1);
+    assert_eq!(world.metric(0, "storage_snapshots_saved"), 0);
+    hold_for(&mut world, old, 3);
+    assert_eq!(world.metric(0, "storage_snapshots_saved"), 1);
+}
+
+#[test]
+fn the_snapshots_of_readers_that_have_ended_do_not_keep_a_later_one_from_being_saved() {
+    let (mut world, disks) = stocked();
+    for _ in 0..20 {
+        let snapshot = world.commit([(1, Put(1))]);
+        hold_for(&mut world, snapshot, 2);
+    }
+    let old = world.commit([(1, Put(2))]);
+    world.commit([(1, Put(3))]);
+    // By then the first four have lapsed, and the other sixteen have not.
+    hold_for(&mut world, old, 28);
+    assert_eq!(world.metric(0, "storage_snapshots_saved"), 1);
+    world.start(0, disks[0].open());
+    hold_for(&mut world, old, 1);
+    assert_eq!(world.get(0, old, 1), "2");
+}
+
+#[test]
 fn a_hold_ends_at_the_lifetime_however_often_it_is_renewed() {
     let (mut world, disks) = stocked();
     world.config.snapshot_lifetime = Duration::from_secs(15);

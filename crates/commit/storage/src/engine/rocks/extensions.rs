@@ -9,6 +9,14 @@ use std::sync::Once;
 
 unsafe extern "C" {
     safe fn ledgerline_register_extensions();
+    #[cfg(target_env = "gnu")]
+    safe fn malloc_trim(kept_bytes: usize) -> std::ffi::c_int;
+}
+
+/// Gives the system back what RocksDB has freed. The C library would keep it for the thread that allocated it.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    malloc_trim(0);
 }
 
 /// What to add to a store's options.

@@ -3,7 +3,7 @@
 //! Invariant: a directory that is named for an epoch alone is complete, and on disk. A fork has a suffix while
 //! it is being made and while it is being removed, and whatever has one at a start is removed.
 
-use super::{DB, Engine, Error, Result, Rocks, RocksSnapshot};
+use super::{DB, Engine, Error, Result, Rocks, RocksSnapshot, SCANNERS_NICENESS, extensions};
 use protocol::{Epoch, HashSet};
 use rocksdb::Options;
 use rocksdb::checkpoint::Checkpoint;
@@ -23,9 +23,12 @@ pub struct Saved {
 }
 
 impl Saved {
-    /// The forks share the block cache that is in `options`.
-    pub fn new(parent: &Path, mut options: Options) -> Saved {
+    /// The forks share the block cache that is in `options`. The one that is being rewound takes `buffer_bytes` besides.
+    pub fn new(parent: &Path, mut options: Options, buffer_bytes: usize) -> Saved {
         options.create_if_missing(false);
+        // One half is flushed while the other fills.
+        options.set_max_write_buffer_number(2);
+        options.set_write_buffer_size(buffer_bytes / 2);
         // Compaction would turn shared files into copies.
         options.set_disable_auto_compactions(true);
         options.set_max_open_files(OPEN_FILES);
@@ -44,7 +47,7 @@ impl Saved {
     ) {
         assert!(self.saving.is_none(), "{epoch} is to be saved while another snapshot is");
         let (directory, path, options) = (self.directory.clone(), self.path(epoch), self.options.clone());
-        self.saving = Some(thread::spawn(move || {
+        let save = move || {
             let partial = path.with_extension("partial");
             fs::create_dir_all(&directory)?;
             Checkpoint::new(&*live)?.create_checkpoint(&partial)?;
@@ -56,6 +59,12 @@ impl Saved {
             fs::rename(&partial, &path)?;
             File::open(&directory)?.sync_all()?;
             open_fork(&path, &options)?.commit()
+        };
+        self.saving = Some(thread::spawn(move || {
+            _ = rustix::process::nice(SCANNERS_NICENESS);
+            let saved = save();
+            extensions::release_free_memory();
+            saved
         }));
     }
 
