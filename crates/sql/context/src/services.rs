@@ -13,6 +13,7 @@ pub mod statistics;
 mod traffic;
 
 use std::cell::{Cell, RefCell};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -34,6 +35,7 @@ use crate::settings::Settings;
 /// A role's definitions may take one part in this many of a thread's memory, and in any case the least.
 const CATALOG_SHARE: usize = 16;
 const LEAST_CATALOG_SHARE_BYTES: usize = 4 << 20;
+const MOST_CATALOG_LOADS: usize = 32;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
 /// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
@@ -67,8 +69,11 @@ pub struct Services {
     pub scratch: Cell<Vec<u8>>,
     catalogs: RefCell<catalogs::Catalogs>,
     known_rows: RefCell<catalog_store::Memory>,
-    /// After a change of schema, one session loads the catalog while the others wait.
-    loading: Mutex<()>,
+    /// After a change of schema, one session loads the catalog while the others wait. Each version has one of these
+    /// turns. With a single one, changes that come faster than storage answers would make an endless queue.
+    loading: [Mutex<()>; MOST_CATALOG_LOADS],
+    /// How many of those are in use, so that the rows of a large catalog are not held many times over.
+    loading_turns: Cell<usize>,
     /// Those that the last session to log in started with.
     last_settings: RefCell<Option<Rc<Settings>>>,
     /// The last row id: a time that only rises, and this engine's own random number.
@@ -100,6 +105,7 @@ impl Services {
             catalogs: RefCell::default(),
             known_rows: RefCell::default(),
             loading: Default::default(),
+            loading_turns: Cell::new(1),
             last_settings: RefCell::default(),
         })
     }
@@ -180,7 +186,9 @@ impl Services {
     ) -> Outcome<Rc<Catalog>> {
         let began = self.database.now();
         let timeout = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
-        let Either::Left((_turn, _)) = select(self.loading.lock(), timeout).await else {
+        let place = BuildHasherDefault::<DefaultHasher>::new().hash_one((version, database)) as usize;
+        let turn = self.loading[place % self.loading_turns.get()].lock();
+        let Either::Left((_turn, _)) = select(turn, timeout).await else {
             return Err(transaction::Error::Unavailable("the catalog").into());
         };
         let turn_came = self.database.now();
@@ -190,6 +198,9 @@ impl Services {
         }
         let rows =
             catalog_store::scan_rows(transaction, catalog::CATALOG, transaction::Reading::Schema).await?;
+        let bytes: usize =
+            rows.values().map(|row| size_of::<(protocol::Key, bytes::Bytes)>() + row.len()).sum();
+        self.loading_turns.set((self.catalog_share_bytes() / bytes.max(1)).clamp(1, MOST_CATALOG_LOADS));
         let catalog = catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?;
         transaction.count_wait(self.database.now() - turn_came);
         Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes() / 2))
