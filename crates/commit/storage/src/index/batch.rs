@@ -60,6 +60,8 @@ impl Batch {
 
     fn write(&self, engine: impl BatchWriter, mut history: Option<&mut HistoryWriter>) -> Result<()> {
         let wiped: KeySet = self.wipes.iter().map(|wipe| wipe.keys.clone()).collect();
+        let mut wipes = Vec::from_iter(&self.wipes);
+        wipes.sort_by_key(|wipe| &wipe.keys.start);
         let (mut writes, row_log) = (self.sorted(), Record::RowLog.all());
         let (mut rest, mut warmed) = (&mut writes[..], 0usize);
         while let Some(next) = rest.first() {
@@ -70,8 +72,11 @@ impl Batch {
             let versions = rest.split_off_mut(..count).expect("they are among the rest");
             warmed = warmed.saturating_sub(count);
             let (first, last) = (self.entry(&versions[0]), self.entry(&versions[versions.len() - 1]));
-            let is_wiped = wiped.around(last.key).is_some()
-                && self.wipes.iter().any(|wipe| wipe.hides(last.key, last.stamp, self.through));
+            let is_wiped = wiped.around(last.key).is_some_and(|run| {
+                let first = wipes.partition_point(|wipe| wipe.keys.start < run.start);
+                let mut near = wipes[first..].iter().take_while(|wipe| *wipe.keys.start <= *last.key);
+                near.any(|wipe| wipe.hides(last.key, last.stamp, self.through))
+            });
             // A queue's rows come and go between two flushes, and need leave no tombstones.
             let came_and_went =
                 history.is_some() && first.link == Link::ABSENT && last.value == Value::Deleted;
