@@ -287,6 +287,11 @@ impl Transaction {
         self.state().isolation = isolation;
     }
 
+    /// Adds the end of a wait to its trace, if it has one.
+    pub fn trace(&self, what: std::fmt::Arguments<'_>) {
+        self.state().trace.note(what);
+    }
+
     /// From now on records its waits there.
     pub fn set_trace(&self, trace: Trace) {
         self.state().trace = trace;

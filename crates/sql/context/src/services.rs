@@ -169,7 +169,11 @@ impl Services {
         let version = transaction.schema_version().await?;
         match self.cached_catalog(version, database) {
             Some(catalog) => Ok(catalog),
-            None => Box::pin(self.load_catalog(transaction, version, database)).await,
+            None => {
+                let catalog = Box::pin(self.load_catalog(transaction, version, database)).await?;
+                transaction.trace(format_args!("the catalog of {version} has been loaded"));
+                Ok(catalog)
+            }
         }
     }
 
