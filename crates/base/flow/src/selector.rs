@@ -127,6 +127,12 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
         }
     }
 
+    /// How long the timed request has taken, if it is a real one and the answer to `number` ends it.
+    pub fn time_taken(&self, peer: P, number: u64, now: Time) -> Option<Duration> {
+        let request = self.peers.get(&peer)?.timed?;
+        (request.number <= number && !request.is_probe).then(|| now - request.sent)
+    }
+
     /// The peer has done what request `number` asked.
     pub fn answered(&mut self, peer: P, number: u64, now: Time) {
         let Some(peer) = self.peers.get_mut(&peer) else { return };

@@ -7,3 +7,4 @@ pub(crate) mod inflow;
 pub(crate) mod lookups;
 pub(crate) mod prefetch;
 pub(crate) mod single;
+pub(crate) mod slow_machines;

@@ -11,7 +11,10 @@ const MANY: usize = 8;
 /// Gateways take the replicas in turn. Those that are left over have no home, and read from all alike.
 ///
 /// They keep to their own zones, unless that would leave some replica without readers.
-pub fn homes(topology: &Topology, machine: &str) -> HashMap<RangeId, NodeId> {
+///
+/// Each home comes with the replica that stands in while its machine is [slow](super::slow_machines). The gateways that
+/// share a home take the others in turn.
+pub fn homes(topology: &Topology, machine: &str) -> HashMap<RangeId, [NodeId; 2]> {
     let machine_of = |node: &NodeId| topology.nodes.get(node).map(|spec| &spec.machine[..]);
     let mut zones = HashMap::<_, Vec<_>>::default();
     topology.nodes_in(Role::Gateway).for_each(|it| zones.entry(topology.zone_of(it)).or_default().push(it));
@@ -29,7 +32,9 @@ pub fn homes(topology: &Topology, machine: &str) -> HashMap<RangeId, NodeId> {
         replicas.sort_by_key(machine_of);
         let &(rank, ref gateways) = if stays_near { &nearby } else { &everywhere };
         let (rank, each) = (rank?, gateways.len().checked_div(replicas.len())?);
-        (rank < each * replicas.len() || each >= MANY).then(|| (range.id, replicas[rank % replicas.len()]))
+        let stand_in = rank + 1 + (rank / replicas.len()).checked_rem(replicas.len() - 1).unwrap_or(0);
+        let both = [rank, stand_in].map(|place| replicas[place % replicas.len()]);
+        (rank < each * replicas.len() || each >= MANY).then_some((range.id, both))
     };
     topology.ranges.values().filter_map(home).collect()
 }
@@ -48,7 +53,7 @@ mod tests {
         gateways.char_indices().for_each(|(number, zone)| _ = add(Role::Gateway, number.to_string(), zone));
         let replicas = "abc".chars().map(|zone| add(Role::Storage, zone.into(), zone)).collect();
         topology.ranges = RangeMap::even(vec![RangeSpec { replicas, ..RangeSpec::default() }]);
-        let home = |number: usize| homes(&topology, &number.to_string())[&RangeId::default()];
+        let home = |number: usize| homes(&topology, &number.to_string())[&RangeId::default()][0];
         (0..gateways.len()).filter_map(|number| topology.zone_of(home(number))).collect()
     }
 

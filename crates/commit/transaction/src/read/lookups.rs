@@ -10,6 +10,7 @@ use crate::oneshot::Sender;
 use crate::read::holds::Holds;
 use crate::read::homes::homes;
 use crate::read::inflow::{SharedInflow, Standing};
+use crate::read::slow_machines::SlowMachines;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
@@ -68,7 +69,8 @@ pub struct Reads {
     /// The ids of trials, oldest first, each with that of the read that it is for. Beyond the most, the oldest is forgotten.
     trials: VecDeque<(u64, u64, SharedInflow)>,
     selector: ReplicaSelector<NodeId>,
-    homes: HashMap<RangeId, NodeId>,
+    homes: HashMap<RangeId, [NodeId; 2]>,
+    slow_machines: SlowMachines,
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
     topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
@@ -230,6 +232,9 @@ impl Reads {
     }
 
     pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
+        if let Some(time) = self.selector.time_taken(from, id, now) {
+            self.slow_machines.observe(from, time, now);
+        }
         match answer {
             Answer::Elsewhere => self.selector.failed(from),
             _ => self.selector.answered(from, id, now),
@@ -462,7 +467,7 @@ impl Reads {
             let has_room = |count: &usize| window_has_room(*count, self.answer_bytes);
             replicas.retain(|node| self.under_way.get(node).is_none_or(has_room));
         }
-        self.sort_by_preference(range.id, &read.lookup, &mut replicas);
+        self.sort_by_preference(range.id, &read.lookup, &mut replicas, now);
         // Latencies would send a whole wave of a bulk scan to whichever replica had been spared the last one.
         let is_alive = |node: &NodeId| self.selector.silence(*node, now) < config.ask_again_after;
         let preferred = is_bulk(&read.lookup).then(|| replicas.iter().copied().find(is_alive)).flatten();
@@ -559,10 +564,11 @@ impl Reads {
     /// messages, and changes with each turn, so that the load is even.
     ///
     /// The pages of a bulk scan are large, so it is better to have all replicas work on them. Each bucket keeps to one.
-    fn sort_by_preference(&self, range: RangeId, lookup: &Lookup, replicas: &mut [NodeId]) {
+    fn sort_by_preference(&self, range: RangeId, lookup: &Lookup, replicas: &mut [NodeId], now: Time) {
+        let is_well = |node: &&NodeId| !self.slow_machines.is_shunned(**node, now);
         let (home, shuffle) = match lookup {
             Lookup::Scan(scan) if scan.bulk => (None, scan.range.start.bucket().into()),
-            _ => (self.homes.get(&range), self.shuffle),
+            _ => (self.homes.get(&range).and_then(|both| both.iter().find(is_well)), self.shuffle),
         };
         let hasher = self.homes.hasher();
         replicas.sort_unstable_by_key(|node| (Some(node) != home, hasher.hash_one((shuffle, node))));
@@ -624,6 +630,7 @@ impl Reads {
                 newer < limits::SHORT_LIST || in_use.contains(&topology.version)
             });
             self.homes = config.machine.as_ref().map(|machine| homes(topology, machine)).unwrap_or_default();
+            self.slow_machines = SlowMachines::new(topology);
         }
     }
 

@@ -1,0 +1,127 @@
+//! Finds the machines whose storage processes are all slower than other machines'.
+//!
+//! A starved machine is quick in most moments. Each of its processes gives the selector too few samples to show that,
+//! and would be left and taken back all the time. Together they give enough. See journal/starved-stores.md.
+
+use protocol::{HashMap, NodeId, Role, Time, Topology, timing};
+use std::time::Duration;
+
+/// A machine's mean is of about this many samples, and counts only once it has had so many.
+const SAMPLES: u32 = 64;
+/// A machine is slow if it takes longer than the median one by one part in this many, and by the timers' resolution.
+const MARGIN: u32 = 8;
+/// After this long it is measured afresh. Spells of starvation last several times as long.
+const SHUNNING_TIME: Duration = timing::LEASE;
+/// No more than one in so many is shunned, since the others have to do its work.
+const MACHINES_PER_SHUNNED: usize = 3;
+
+#[derive(Default)]
+pub struct SlowMachines {
+    /// The place in `machines` of each storage process that shares its machine.
+    places: HashMap<NodeId, usize>,
+    machines: Vec<Machine>,
+    next_review: Time,
+}
+
+#[derive(Clone, Default)]
+struct Machine {
+    mean: Duration,
+    samples: u32,
+    sampled_at: Time,
+    shunned_until: Time,
+}
+
+impl SlowMachines {
+    pub fn new(topology: &Topology) -> SlowMachines {
+        let mut stores = Vec::from_iter(topology.nodes.iter().filter(|(_, spec)| spec.role == Role::Storage));
+        stores.sort_by_key(|(_, spec)| &spec.machine);
+        let shared = stores.chunk_by(|one, next| one.1.machine == next.1.machine).filter(|it| it.len() > 1);
+        let mut new = SlowMachines::default();
+        for stores in shared {
+            new.places.extend(stores.iter().map(|(id, _)| (**id, new.machines.len())));
+            new.machines.push(Machine::default());
+        }
+        new
+    }
+
+    pub fn is_shunned(&self, node: NodeId, now: Time) -> bool {
+        self.places.get(&node).is_some_and(|place| now < self.machines[*place].shunned_until)
+    }
+
+    /// A lookup at `node` has taken so long.
+    pub fn observe(&mut self, node: NodeId, time: Duration, now: Time) {
+        let Some(machine) = self.places.get(&node).map(|place| &mut self.machines[*place]) else { return };
+        (machine.samples, machine.sampled_at) = ((machine.samples + 1).min(SAMPLES), now);
+        // One frozen process must not count against its neighbours.
+        let time = time.min(timing::RETRY_INTERVAL.max(2 * machine.mean));
+        machine.mean = (machine.mean * (machine.samples - 1) + time) / machine.samples;
+        if now >= self.next_review {
+            self.next_review = now + timing::RETRY_INTERVAL;
+            self.review(now);
+        }
+    }
+
+    fn review(&mut self, now: Time) {
+        let shunned = self.machines.iter().filter(|it| now < it.shunned_until).count();
+        let has_room = (shunned + 1) * MACHINES_PER_SHUNNED <= self.machines.len();
+        let is_known = |it: &&mut Machine| it.samples == SAMPLES && now - it.sampled_at < timing::STALL;
+        let mut known = Vec::from_iter(self.machines.iter_mut().filter(is_known));
+        known.sort_by_key(|it| it.mean);
+        let Some(median) = known.get(known.len() / 2).map(|it| it.mean) else { return };
+        let limit = median + median / MARGIN + timing::RESOLUTION;
+        if let Some(slowest) = known.pop().filter(|it| has_room && it.mean > limit) {
+            *slowest = Machine { shunned_until: now + SHUNNING_TIME, ..Machine::default() };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::NodeSpec;
+
+    /// For what percentage of a minute each of six machines is shunned. `takes` gives the milliseconds of a lookup, from
+    /// the machine and the millisecond.
+    fn shunned_percent(takes: impl Fn(usize, u64) -> u64) -> [u64; 6] {
+        let mut topology = Topology::empty(1);
+        let add =
+            |number: usize| topology.add_node(NodeSpec::new(Role::Storage, "", (number % 6).to_string()));
+        let nodes = Vec::from_iter((0..12).map(add));
+        let (mut machines, mut shunned) = (SlowMachines::new(&topology), [0; 6]);
+        for (millis, place) in (0..60_000).flat_map(|millis| (0..6).map(move |place| (millis, place))) {
+            let now = Time::ZERO + Duration::from_millis(millis);
+            match machines.is_shunned(nodes[place + 6], now) {
+                true => shunned[place] += 1,
+                false => machines.observe(nodes[place], Duration::from_millis(takes(place, millis)), now),
+            }
+        }
+        shunned.map(|millis| millis / 600)
+    }
+
+    /// Stopped for 16 ms in every 50.
+    fn starved(millis: u64) -> u64 {
+        7 + 16u64.saturating_sub(millis % 50)
+    }
+
+    #[test]
+    fn a_starved_machine_is_shunned_until_it_recovers() {
+        let percent =
+            shunned_percent(|place, millis| if place == 0 && millis < 30_000 { starved(millis) } else { 7 });
+        assert!(matches!(percent, [47..=55, 0, 0, 0, 0, 0]), "{percent:?}");
+    }
+
+    #[test]
+    fn none_is_shunned_for_the_gateways_own_stalls_or_for_one_long_wait() {
+        assert_eq!(shunned_percent(|_, millis| starved(millis)), [0; 6]);
+        assert_eq!(
+            shunned_percent(|place, millis| if place == 0 && millis % 500 == 0 { 1_500 } else { 7 }),
+            [0; 6]
+        );
+    }
+
+    #[test]
+    fn most_machines_stay_in_use() {
+        let percent = shunned_percent(|place, _| 2 + 4 * place as u64);
+        assert!((190..=200).contains(&percent.iter().sum::<u64>()), "{percent:?}");
+    }
+}
