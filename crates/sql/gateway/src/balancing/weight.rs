@@ -23,7 +23,10 @@ use super::probe::Prober;
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
 const SCORE_METRIC: &str = "gateway_pool_score_microseconds";
 /// Gateways compare themselves within teams. Unless there are fewer in all, each has this many or more, and under twice as many.
-const TEAM: usize = 9;
+/// In smaller teams the calm machines fall unevenly, and more gateways serve both pools.
+const TEAM: usize = 18;
+/// With fewer gateways that serve writers, their median could be that of a starved one.
+const LEAST_FELLOW_WRITERS: usize = 3;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A peer's answer counts for this long.
 const MEMORY: Duration = timing::LEASE;
@@ -257,11 +260,20 @@ impl Weight {
         ((1.0 - self.withheld[clients as usize]) * 100.0).round() as u8
     }
 
+    /// The median delay of `all`. Writers' traffic delays the probes even on a calm machine, so a gateway that has
+    /// writers may go by the median of those that have them too.
+    fn usual_delay(&self, all: &[Figures]) -> Option<Duration> {
+        let has_writers = |it: &&Figures| it.waits[Clients::Writers as usize].is_some();
+        let fellows = Vec::from_iter(all.iter().filter(has_writers).map(|it| it.delay));
+        let has_fellows = has_writers(&&self.own) && fellows.len() >= LEAST_FELLOW_WRITERS;
+        median(all.iter().map(|it| it.delay)).max(median(fellows.into_iter()).filter(|_| has_fellows))
+    }
+
     /// Compares the peers' answers with our own figures from the moment of asking.
     fn review(&mut self, now: Time) {
         self.peers.retain(|_, (_, heard)| now - *heard < MEMORY);
         let all: Vec<_> = self.peers.values().map(|(figures, _)| *figures).chain([self.own]).collect();
-        let delays = self.own.delay.zip(median(all.iter().map(|it| it.delay)));
+        let delays = self.own.delay.zip(self.usual_delay(&all));
         if let Some(me) = self.own.as_candidate(self.me) {
             let peers = self.peers.iter().filter_map(|(id, (figures, _))| figures.as_candidate(*id));
             self.membership.take_place(me, &Vec::from_iter(peers));
@@ -490,8 +502,18 @@ mod tests {
     }
 
     #[test]
+    fn the_writers_pool_keeps_its_weight_although_its_traffic_delays_its_probes() {
+        let mut fleet = Fleet::of(8);
+        assert_eq!(fleet.pools(4, &[0.6; 8])[1], [100, 100, 100, 100, 0, 0, 0, 0]);
+        let busy = [1.3, 1.3, 1.3, 1.3, 0.6, 0.6, 0.6, 0.6];
+        assert_eq!(fleet.pools(20, &busy)[1], [100, 100, 100, 100, 0, 0, 0, 0]);
+        let one_starved = [4.0, 1.3, 1.3, 1.3, 0.6, 0.6, 0.6, 0.6];
+        assert_eq!(fleet.pools(2, &one_starved)[1][0], 0);
+    }
+
+    #[test]
     fn gateways_compare_themselves_with_those_that_compare_with_them() {
-        for count in [1, 2, 17, 18, 60] {
+        for count in [1, 2, 17, 18, 35, 36, 60] {
             let mut topology = Topology::empty(0);
             let all = Vec::from_iter(
                 (0..count).map(|_| topology.add_node(protocol::NodeSpec::new(Role::Gateway, "", ""))),
