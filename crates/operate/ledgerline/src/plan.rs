@@ -42,7 +42,7 @@ pub struct Counts {
     /// cluster one for every 32 cores, or for every 2 cores of the hosts that name only this role]
     #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub checkers: Option<usize>,
-    /// Router shards, of two processes each [default: as it is; in a new cluster one for every 40 storage processes,
+    /// Router shards, of two processes each [default: as it is; in a new cluster one for every 100 storage processes,
     /// or 75 on one machine]
     #[arg(long, value_parser = between(1, BUCKETS as u64))]
     pub shards: Option<usize>,
@@ -145,8 +145,8 @@ fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Resul
     let usual = least.next_multiple_of(zones).min(for_anything.count()).max(least);
     counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { usual });
     let cores = hosts.iter().map(|host| host.cores).sum();
-    // Across a network, a router's packets to its subscribers are what limits it.
-    counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(BUCKETS));
+    // Across a network, each further router costs packets at every journal's leader and at the sequencer.
+    counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(100).min(BUCKETS));
     // A checker is one thread, and requests queue for it from half a core on. Those of one host share its packets.
     let own_hosts = hosts.iter().filter(|host| host.roles == [Role::Checker]);
     let for_checkers = own_hosts.map(|host| host.cores).sum::<usize>() / 2;
