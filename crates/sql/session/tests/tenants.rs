@@ -2,7 +2,7 @@
 
 use protocol::Node;
 
-use crate::support::story::tell;
+use crate::support::story::{tell, tell_at};
 use crate::support::{Connection, World};
 
 const SETUP: &str = "
@@ -97,4 +97,28 @@ fn a_row_that_a_policy_or_its_new_partitions_trigger_changes_is_not_overwritten(
         ann UPDATE events SET title = 'new' => ERROR 27000
         a UPDATE tours SET year = 2         => ERROR 27000",
     );
+}
+
+#[test]
+fn a_waiter_keeps_a_row_that_its_policy_allows_for_another_reason_now() {
+    let setup = format!(
+        "{SETUP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+        CREATE TABLE partners (name text PRIMARY KEY); INSERT INTO partners VALUES ('ann'), ('bob');
+        GRANT SELECT ON partners TO PUBLIC; CREATE INDEX ON events (promoter)"
+    );
+    for policy in ["promoter IN (TABLE partners)", "EXISTS (SELECT FROM partners WHERE name = promoter)"] {
+        for waiter in [
+            "UPDATE events SET sold = 1 WHERE id + 0 = 1 RETURNING promoter",
+            "DELETE FROM events USING (VALUES (1), (7)) v (n) WHERE id = n RETURNING promoter",
+            "SELECT promoter FROM events ORDER BY id LIMIT 1 FOR UPDATE",
+        ] {
+            tell_at(
+                "READ COMMITTED",
+                &format!("{setup}; ALTER POLICY own ON events USING ({policy})"),
+                &format!(
+                    "a BEGIN; UPDATE events SET promoter = 'bob' \n ann {waiter} => … \n a COMMIT \n ann … => bob"
+                ),
+            );
+        }
+    }
 }

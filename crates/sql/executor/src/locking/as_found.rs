@@ -70,7 +70,7 @@ impl Execution<'_> {
         origin: impl Fn() -> Origin<'p>,
         conjuncts: &[Expr],
     ) -> Outcome<bool> {
-        self.differs_from_found(origin, conjuncts.iter().filter_map(Expr::sought_in_subquery)).await
+        self.differs_from_found(origin, conjuncts.iter().filter_map(Expr::joined_to_subquery)).await
     }
 
     /// Whether a rival has changed any row of `inputs` that is in the frame.

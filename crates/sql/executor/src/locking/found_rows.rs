@@ -66,10 +66,10 @@ fn makes_pairs(plan: &Plan) -> bool {
     governor::work(1);
     let makes_them = match &plan.node {
         Node::Join(join) => join.kind != JoinKind::Anti || join.judges_once,
-        Node::Filter(conjuncts) => conjuncts.iter().any(|it| it.sought_in_subquery().is_some()),
+        Node::Filter(conjuncts) => conjuncts.iter().any(|it| it.joined_to_subquery().is_some()),
         Node::Scan(scan) => {
             let may_change = |slot| scan.layout.key_slots(scan.first).all(|key| key != slot);
-            scan.filter.iter().filter_map(Expr::sought_in_subquery).any(|value| value.reads(may_change))
+            scan.filter.iter().filter_map(Expr::joined_to_subquery).any(|value| value.reads(may_change))
         }
         _ => false,
     };

@@ -453,7 +453,15 @@ impl Binder<'_> {
         // One that is not correlated runs once, whatever is in it.
         let volatile = !outer.is_empty() && (plan.is_volatile() || output.is_volatile());
         self.subqueries += 1;
-        let subquery = Subquery { id: self.subqueries, kind, plan, output, volatile, keeps_answer: false };
+        let subquery = Subquery {
+            id: self.subqueries,
+            kind,
+            plan,
+            output,
+            volatile,
+            keeps_answer: false,
+            is_in_policy: !self.open_policies.is_empty(),
+        };
         let mut subquery = Expr::new(Op::Subquery(Box::new(subquery)), outer, ty);
         self.once_for_each_run(&mut subquery);
         subquery

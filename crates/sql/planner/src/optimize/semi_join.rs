@@ -48,7 +48,15 @@ pub(super) fn sought_keys(left: &mut Plan, conjuncts: &[Expr], right: &Plan, id:
         return None;
     }
     let (plan, output) = (inner.filter(local), inner_key.clone());
-    let set = Subquery { id, kind: SubqueryKind::Set, plan, output, volatile: false, keeps_answer: false };
+    let set = Subquery {
+        id,
+        kind: SubqueryKind::Set,
+        plan,
+        output,
+        volatile: false,
+        keeps_answer: false,
+        is_in_policy: false,
+    };
     let is_any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };
     Some(Expr::test(is_any, vec![outer_key.clone(), Expr::new(Op::Subquery(Box::new(set)), Vec::new(), ty)]))
 }

@@ -204,6 +204,8 @@ pub struct Subquery {
     pub volatile: bool,
     /// Although it is volatile, its answer holds until one of its arguments changes.
     pub keeps_answer: bool,
+    /// It is part of a policy of row security.
+    pub is_in_policy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -440,7 +442,7 @@ impl Expr {
         self.any(&mut |expr| draws(expr)) && !self.any(&mut |expr| waits(expr) && !draws(expr))
     }
 
-    /// The left side of an `IN` whose subquery does not depend on the row. PostgreSQL makes a join of that.
+    /// The left side of an `IN` whose subquery does not depend on the row.
     pub fn sought_in_subquery(&self) -> Option<&Expr> {
         let (Op::Quantified { test, all: false, .. }, [value, set]) = (&self.op, &self.arguments[..]) else {
             return None;
@@ -449,6 +451,12 @@ impl Expr {
             matches!(**test, Op::Compare(Comparison::Equal) | Op::CompareRows(Comparison::Equal));
         let is_set = matches!(&set.op, Op::Subquery(subquery) if subquery.kind == SubqueryKind::Set);
         (is_equality && is_set && set.arguments.is_empty() && !value.is_volatile()).then_some(value)
+    }
+
+    /// The same, if PostgreSQL makes a join of that `IN`. It does so everywhere but in a policy.
+    pub fn joined_to_subquery(&self) -> Option<&Expr> {
+        let value = self.sought_in_subquery()?;
+        matches!(&self.arguments[1].op, Op::Subquery(set) if !set.is_in_policy).then_some(value)
     }
 
     pub fn has_subquery(&self) -> bool {
