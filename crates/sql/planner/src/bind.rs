@@ -363,7 +363,6 @@ impl<'a> Binder<'a> {
         self.require_named_columns()?;
         let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
-
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {

@@ -27,6 +27,8 @@ pub struct Cast {
     convert: Option<Convert>,
     /// It gives `character`, of a value that was a `"char"`. An empty one then gets no padding.
     pub is_of_letter: bool,
+    /// It fails for such an empty one, of which PostgreSQL makes a zero byte. No string here can hold that.
+    refuses_empty: bool,
 }
 
 type Convert = fn(Value, &Cast, &dyn Environment) -> Result<Value>;
@@ -48,6 +50,7 @@ impl Cast {
             coercion,
             convert,
             is_of_letter,
+            refuses_empty: is_of_letter,
         })
     }
 
@@ -66,7 +69,14 @@ impl Cast {
     /// Passes on [`Self::is_of_letter`] from the cast that has made the value.
     #[must_use]
     pub fn after_letter(self, was_letter: bool) -> Cast {
-        Cast { is_of_letter: self.is_of_letter || was_letter && self.from == self.to, ..self }
+        let is_of_letter = self.is_of_letter || was_letter && self.from == self.to;
+        Cast { is_of_letter, refuses_empty: is_of_letter, ..self }
+    }
+
+    /// The same cast [of a letter](Self::is_of_letter), for a place where the zero byte does not show or is made up for.
+    #[must_use]
+    pub fn admitting_empty_letter(&self) -> Cast {
+        Cast { refuses_empty: false, ..self.clone() }
     }
 
     /// If this turns one of the catalog's vectors into an array, the cast that also renumbers the
@@ -100,21 +110,16 @@ impl Cast {
             true => |value, cast, environment| rank(&value, "1", cast, environment),
             false => |value, cast, environment| rank(&value, "0", cast, environment),
         };
-        Cast::within(ty, convert)
-    }
-
-    /// Fails where a cast [of a letter](Self::is_of_letter) would have given a zero byte, and passes all else on.
-    pub fn refusing_empty_letter() -> Cast {
-        Cast::within(Type::BPCHAR, |value, _, _| match value.text() {
-            "" => Err(Error::unsupported("computing with an empty \"char\" that is cast to character")
-                .with_hint("Cast it to text.")),
-            _ => Ok(value),
-        })
-    }
-
-    fn within(ty: Type, convert: Convert) -> Cast {
         let (coercion, convert) = (Coercion::Implicit, Some(convert));
-        Cast { from: ty, to: ty, modifier: NO_MODIFIER, coercion, convert, is_of_letter: false }
+        Cast {
+            from: ty,
+            to: ty,
+            modifier: NO_MODIFIER,
+            coercion,
+            convert,
+            is_of_letter: false,
+            refuses_empty: false,
+        }
     }
 
     /// Whether it turns a date or a timestamp into another of those types, without rounding to a precision.
@@ -145,7 +150,7 @@ impl Cast {
 
     /// Whether every value comes out as it went in.
     pub fn is_noop(&self) -> bool {
-        self.convert.is_none() && self.modifier < 0
+        self.convert.is_none() && self.modifier < 0 && !self.refuses_empty
     }
 
     pub fn volatility(&self) -> Volatility {
@@ -184,6 +189,9 @@ impl Cast {
 
     #[inline]
     fn apply_here(&self, value: Value, environment: &dyn Environment) -> Result<Value> {
+        if self.refuses_empty {
+            refuse_empty_letter(&value)?;
+        }
         let value = match self.convert {
             Some(convert) if !value.is_null() => convert(value, self, environment)?,
             _ => value,
@@ -313,6 +321,18 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         _ if is_string(to) => by(Assignment, through_text),
         _ if is_string(from) && to.category() != Category::Pseudo => by(Explicit, through_text),
         _ => None,
+    }
+}
+
+#[cold]
+fn refuse_empty_letter(value: &Value) -> Result<()> {
+    match value {
+        Value::Array(elements) => elements.iter().try_for_each(refuse_empty_letter),
+        Value::Text(text) | Value::Char(text) if text.is_empty() => {
+            Err(Error::unsupported("computing with an empty \"char\" that is cast to character")
+                .with_hint("Cast it to text."))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -1,13 +1,14 @@
 //! A `"char"` that has been cast to `character`.
 //!
-//! PostgreSQL turns the empty one into a zero byte, which no string here can hold. So it stays empty, and the binder
-//! makes up for that where the byte would show. What it cannot make up for is refused when such a value comes.
+//! PostgreSQL turns the empty one into a zero byte, which no string here can hold. So the cast refuses that value,
+//! except where the binder admits it: where the byte does not show, or the binder makes up for its absence.
 
 use std::rc::Rc;
 
 use types::{Cast, Category, Function, Result, Type};
 
 use super::Binder;
+use crate::plan::Program;
 use crate::plan::expression::{Comparison, Expr, Op};
 
 /// These give the same with a zero byte as without, since they stop at it. `octet_length` is corrected where it is bound.
@@ -30,6 +31,23 @@ pub(super) fn comes_from_letter(expr: &Expr) -> bool {
     }
 }
 
+impl Program {
+    /// For one whose outputs are only shown to the client, which would see no zero byte in PostgreSQL either.
+    pub fn admit_empty_letters(&mut self) {
+        self.outputs.iter_mut().for_each(admit_empty_letter);
+    }
+}
+
+/// If `expr` [comes from a letter](comes_from_letter), lets that be the empty one.
+fn admit_empty_letter(expr: &mut Expr) {
+    if comes_from_letter(expr) {
+        if let Op::Cast(cast) = &mut expr.op {
+            *cast = Rc::new(cast.admitting_empty_letter());
+        }
+        expr.arguments.iter_mut().for_each(admit_empty_letter);
+    }
+}
+
 fn is_letter(expr: &Expr) -> bool {
     expr.ty == Type::BPCHAR && comes_from_letter(expr)
 }
@@ -49,12 +67,17 @@ impl Binder<'_> {
         let compares_letter = arguments.iter().any(is_letter)
             && Comparison::from_symbol(function.name).is_some()
             && function.arguments.iter().all(|ty| ty.category() == Category::String);
-        let coerce = |(mut argument, &ty): (Expr, _)| {
+        let coerce = |(argument, &ty): (Expr, _)| {
             let has_zero_byte = is_letter(&argument);
-            if has_zero_byte && !compares_letter && !UNAFFECTED.contains(&function.name) {
-                argument = through(Cast::refusing_empty_letter(), argument);
+            let mut argument = self.coerce_for(function, argument, ty)?;
+            if has_zero_byte && (compares_letter || UNAFFECTED.contains(&function.name)) {
+                // The coercion may have put a cast to another type around it.
+                match comes_from_letter(&argument) {
+                    true => admit_empty_letter(&mut argument),
+                    false => argument.arguments.iter_mut().for_each(admit_empty_letter),
+                }
             }
-            let argument = self.coerce_for(function, argument, ty)?.without_noop_casts();
+            let argument = argument.without_noop_casts();
             Ok(if compares_letter { through(Cast::ranking(ty, has_zero_byte), argument) } else { argument })
         };
         arguments.into_iter().zip(&function.arguments).map(coerce).collect()

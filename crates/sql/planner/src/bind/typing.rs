@@ -130,7 +130,7 @@ impl Binder<'_> {
         }
         let cast = cast.with_modifier(modifier).after_letter(comes_from_letter(&expr));
         if let Some(value) = expr.as_constant()
-            && let Some(value) = self.cast_now(&cast, value)?
+            && let Some(value) = self.cast_now(&cast.admitting_empty_letter(), value)?
         {
             self.note_literal(&expr, &value, to);
             let constant = Expr::constant(value, to);

@@ -131,7 +131,11 @@ impl Statement {
         let query = self.query().unwrap_or(&self.syntax);
         let (program, plan_bytes) =
             governor::measured(|| stoppable(|| bind::compile(query, parameters, context)));
-        let program = Rc::new(program?);
+        let mut program = program?;
+        if !matches!(self.syntax, Syntax::CreateTableAsStmt(_)) {
+            program.admit_empty_letters();
+        }
+        let program = Rc::new(program);
         context.services.cached_bytes.update(|bytes| bytes + plan_bytes);
         if context.rights.are_reduced() {
             return Ok(program);

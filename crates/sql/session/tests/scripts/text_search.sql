@@ -150,3 +150,13 @@ SELECT c, c::bpchar = '', c::char(3) = c::char(2), c::char > '', c::char < 'a', 
 SELECT ''::"char"::char(3) = '', 'r'::"char"::char(3) || 'x';
 --> ?column?:bool | ?column?:text
 --> f | rx
+-- PostgreSQL would go on with a zero byte, which no copy of the value could hold here.
+SELECT ''::"char"::bpchar = ANY ('{""}');
+--> ERROR 0A000
+SELECT copied = '' FROM (SELECT c::char AS copied FROM unnest('{""}'::"char"[]) c) s;
+--> ERROR 0A000
+CREATE TABLE copied_letters AS SELECT ''::"char"::char;
+--> ERROR 0A000
+SELECT copied = ANY ('{r}') FROM (SELECT c::char AS copied FROM unnest('{r}'::"char"[]) c) s;
+--> ?column?:bool
+--> t
