@@ -3,7 +3,6 @@
 A swap of unique values is sent by way of a NULL, or refused. One under an exclusion constraint is sent as two plain updates, of which the first overlaps the second's old row.
 The rows in Ledgerline are right. This describes release 0.4.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _subscriber import eventually, subscribe
 from rig import Session, expect, postgres, server

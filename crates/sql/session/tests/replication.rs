@@ -1086,6 +1086,24 @@ fn a_swap_of_keys_is_refused_while_a_publication_is_missing() {
 }
 
 #[test]
+fn rows_under_an_exclusion_constraint_are_sent_in_an_order_that_keeps_it() {
+    let mut world = World::new();
+    let mut writer = world.set_up(
+        "CREATE TABLE stays (id int PRIMARY KEY, n int, EXCLUDE USING gist (int4range(n, n + 2) WITH &&));
+         INSERT INTO stays VALUES (1, 2), (2, 4), (3, 6), (4, 8); CREATE PUBLICATION p FOR TABLE stays",
+    );
+    run_all(
+        &mut world,
+        &mut writer,
+        &[CREATE_SLOT, "UPDATE stays SET n = n + 1", "UPDATE stays SET n = n - 3"],
+    );
+    let changes = consume(&mut world).unwrap();
+    let ids = changes.iter().filter_map(|line| line.strip_prefix("stays: UPDATE: id:")?.chars().next());
+    assert_eq!(String::from_iter(ids), "43211234");
+    assert_eq!(world.ask(&mut writer, "UPDATE stays SET n = 6 - n"), "ERROR 23P01");
+}
+
+#[test]
 fn a_swap_of_keys_that_no_subscriber_is_owed_stops_no_stream() {
     let publish = "CREATE PUBLICATION p FOR TABLE t";
     let update = "UPDATE t SET n = 0";

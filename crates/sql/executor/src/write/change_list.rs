@@ -1,13 +1,13 @@
 //! Tells the transaction's [change list](transaction::ChangeList) what statements do, so that a consumer is sent just that.
 //!
-//! Invariant: after each step, the rows of a published table satisfy its unique indexes. A subscriber checks them
-//! row by row, whereas a statement here is checked at its end.
+//! Invariant: after each step, the rows of a published table satisfy its unique indexes and exclusion constraints. A
+//! subscriber checks them row by row, whereas a statement here is checked at its end.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use catalog::table_event::{Definition, TableEvent, Truncation};
-use catalog::{Catalog, Generated, Object, Oid, Table};
+use catalog::{Catalog, Deferral, Generated, Object, Oid, Table};
 use context::failure::Outcome;
 use context::replication::{TEST_DECODING, past};
 use context::{Context, pace};
@@ -16,6 +16,7 @@ use protocol::{Epoch, HashMap, Key, KeyRange, SlotScope, TableId};
 use transaction::{Following, Step, Transaction};
 use types::{Error, Result, Value, code};
 
+use super::exclusion::Excluder;
 use crate::catalog_change::difference::publishing_key;
 use crate::{Change, Changes, complete_row, unique_violation};
 
@@ -361,11 +362,17 @@ fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, row
 /// Most updates do, and that is quickly seen.
 fn keeps_unique_keys(layout: &Layout, change: &Change) -> bool {
     let [Some(old), Some(new)] = sides(change) else { return matches!(change, Change::Add { .. }) };
-    let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
+    let is_checked = |index: &catalog::Index| index.is_unique() || excludes_at_once(index);
+    let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| is_checked(it.1));
     unique.all(|(index, _)| {
         index.predicate.is_empty()
             && index.keys.iter().all(|key| key.as_slot().is_some_and(|it| old[it] == new[it]))
     })
+}
+
+/// Whether it is that of an exclusion constraint which a subscriber checks after each row.
+fn excludes_at_once(index: &catalog::Index) -> bool {
+    index.exclusion.as_ref().is_some_and(|rule| rule.deferral == Deferral::NotDeferrable)
 }
 
 /// The row before and after. A delta has neither, and changes no key.
@@ -426,7 +433,7 @@ impl Steps<'_> {
         row.map_or(Ok(Vec::new()), |row| unique_keys(self.context, self.layout, row, &mut self.scratch))
     }
 
-    /// A row that takes a unique value comes after the one that gives it up.
+    /// A row that takes a unique value, or room under an exclusion constraint, comes after the one that gives it up.
     fn add_in_order(&mut self) -> Result<()> {
         let (rows, mut givers, mut taken) = (self.rows, HashMap::default(), HashMap::default());
         for (place, change) in rows.iter().enumerate() {
@@ -436,6 +443,18 @@ impl Steps<'_> {
             givers.extend(old.iter().filter(|key| !new.contains(key)).map(|key| (key.clone(), place)));
             new.retain(|key| !old.contains(key));
             taken.extend(Some((place, new)).filter(|it| !it.1.is_empty()));
+        }
+        let layout = self.layout;
+        for (index, _) in layout.table.indexes.iter().enumerate().filter(|it| excludes_at_once(it.1)) {
+            let Some(excluder) = Excluder::new(self.context, self.transaction, layout, index) else {
+                continue;
+            };
+            for (taker, giver) in excluder.hand_overs(&Vec::from_iter(rows.iter().map(sides)))? {
+                // It stands for the room that the giver leaves.
+                let key = Key::new(0, layout.indexes[index].storage, &giver.to_be_bytes());
+                taken.entry(taker).or_default().push(key.clone());
+                givers.insert(key, giver);
+            }
         }
         let (mut is_begun, mut is_done, mut waiting) =
             (vec![false; rows.len()], vec![false; rows.len()], Vec::new());
@@ -465,6 +484,9 @@ impl Steps<'_> {
         let (layout, context) = (self.layout, self.context);
         let unparked = || sides(&self.rows[place])[0].map(<[Value]>::to_vec);
         let Some(row) = self.parked.get(&place).cloned().unwrap_or_else(unparked) else { return Ok(()) };
+        if layout.table.indexes[index_of(layout, key)].exclusion.is_some() {
+            return self.split(place, key, &row);
+        }
         let held = self.unique_keys(Some(&row))?;
         if !held.contains(key) {
             return Ok(());
@@ -482,10 +504,16 @@ impl Steps<'_> {
                 return Ok(());
             }
         }
+        self.split(place, key, &row)
+    }
+
+    /// Has `row` give `key` up by being deleted, and be inserted again in its turn.
+    fn split(&mut self, place: usize, key: &Key, row: &[Value]) -> Result<()> {
+        let (layout, context) = (self.layout, self.context);
         // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
         if !std::mem::replace(&mut self.has_split, true) {
             let table_event = split_updates(context, self.transaction, &layout.table)
-                .ok_or_else(|| refuse_swap(layout, key, &row, context))?;
+                .ok_or_else(|| refuse_swap(layout, key, row, context))?;
             self.transaction.add_step_before_write(TableId(layout.table.oid), &table_event);
         }
         self.add_change(place, None);
@@ -494,10 +522,23 @@ impl Steps<'_> {
     }
 }
 
+/// The place of the index that has `key`.
+fn index_of(layout: &Layout, key: &Key) -> usize {
+    let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
+    index.expect("the key is of one of the indexes")
+}
+
 /// PostgreSQL refuses every such statement.
 fn refuse_swap(layout: &Layout, key: &Key, row: &[Value], context: &Context) -> Error {
-    let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
-    unique_violation(layout, index.expect("the key is of one of the indexes"), row, context).with_hint(
+    let (table, index) = (&layout.table, index_of(layout, key));
+    if let catalog::Index { name, exclusion: Some(_), .. } = &table.indexes[index] {
+        let message = format!("conflicting key value violates exclusion constraint \"{name}\"");
+        let error = Error::new(code::EXCLUSION_VIOLATION, message).with_table(&table.name);
+        return error.with_constraint(name).with_hint(
+            "A subscriber cannot swap two rows' places in one step. Move one of them aside first.",
+        );
+    }
+    unique_violation(layout, index, row, context).with_hint(
         "A subscriber cannot swap unique values in one step. Give one of the rows an unused value first.",
     )
 }

@@ -182,6 +182,36 @@ impl<'a> Excluder<'a> {
         Ok(None)
     }
 
+    /// Of rows that are given as they were and as they become: each pair of places at which the first's new form clashes
+    /// with the second's old one. Whoever applies them one by one must begin with the second.
+    pub(super) fn hand_overs(self, rows: &[[Option<&[Value]>; 2]]) -> Result<Vec<(usize, usize)>> {
+        let (mut given_up, mut taken, mut pairs) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, sides) in rows.iter().enumerate() {
+            let [old, new] = sides.map(|row| row.map_or(Ok(None), |row| self.claim_of(row)));
+            let (old, new) = (old?, new?);
+            if old.as_ref().map(|it| &it.key) != new.as_ref().map(|it| &it.key) {
+                given_up.extend(old.map(|claim| (claim, place)));
+                taken.extend(new.map(|claim| (claim, place)));
+            }
+        }
+        given_up.sort_unstable_by(|one, other| one.0.key.columns().cmp(other.0.key.columns()));
+        for (claim, taker) in taken {
+            let split = given_up.partition_point(|it| it.0.key.columns() < claim.key.columns());
+            let sides: [&mut dyn Iterator<Item = &(Claim, usize)>; 2] =
+                [&mut given_up[..split].iter().rev(), &mut given_up[split..].iter()];
+            for side in sides {
+                for (other, giver) in side.take_while(|it| it.0.group == claim.group) {
+                    if self.clash(&claim, other)? {
+                        pairs.extend((taker != *giver).then_some((taker, *giver)));
+                    } else if self.only_neighbours_matter() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(pairs)
+    }
+
     fn only_neighbours_matter(self) -> bool {
         let equalities = self.rule.equalities();
         match (&self.rule.operators[equalities..], &self.layout.indexes[self.index].keys[equalities..]) {
