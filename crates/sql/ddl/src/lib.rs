@@ -400,16 +400,18 @@ impl<'a> Editor<'a> {
             .redefined
             .iter()
             .filter(is_table)
-            .for_each(|&oid| self.require_reads_of(before.table(oid)));
+            .for_each(|&oid| self.require_reads_of(before, before.table(oid)));
         share::charge(self.context, before, &self.catalog)?;
         self.order_publications_and_partitions(before);
         difference.write(self.transaction)
     }
 
     /// Keeps a write of `table` from falling between what the transaction reads there and its change of the table.
-    fn require_reads_of(&self, table: &Table) {
+    /// The rows of a partitioned table are those of its partitions.
+    fn require_reads_of(&self, before: &Catalog, table: &Table) {
         let own_storage = &self.context.state.borrow().staged.own_storage;
-        let storages = table.indexes.iter().map(|index| index.storage);
+        let indexes = before.family(table.oid).into_iter().flat_map(|member| &member.indexes);
+        let storages = indexes.map(|index| index.storage);
         let shared: Vec<_> = storages.filter(|it| !own_storage.contains(it)).map(TableId).collect();
         if !shared.is_empty() && !self.catalog.is_temporary(table.schema) {
             self.transaction.require_reads_of(TableId(table.oid), &shared);

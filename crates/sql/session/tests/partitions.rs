@@ -161,3 +161,28 @@ fn a_publication_of_schemas_leaves_no_partition_out() {
         a CREATE SCHEMA other; ALTER TABLE late SET SCHEMA other                                 => ERROR 0A000",
     );
 }
+
+#[test]
+fn a_new_foreign_key_and_a_deletion_from_a_partition_of_its_parent_do_not_both_commit() {
+    let add_key = "ALTER TABLE tickets ADD FOREIGN KEY (id, year) REFERENCES orders";
+    for [first, second] in [["a", "b"], ["b", "a"]] {
+        tell(
+            &format!("{SETUP}; CREATE TABLE tickets AS SELECT id, year FROM orders"),
+            &format!(
+                "a BEGIN; {add_key} \n b BEGIN; DELETE FROM early \n {first} COMMIT \n {second} COMMIT => ERROR 40001"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_partitioned_table_is_not_replaced_by_a_copy_that_lacks_a_write() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; CREATE TABLE copied AS TABLE orders; ALTER TABLE orders RENAME TO retired
+        b UPDATE orders SET total = 7
+        a ALTER TABLE copied RENAME TO orders
+        a COMMIT => ERROR 40001",
+    );
+}

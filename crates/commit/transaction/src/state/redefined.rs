@@ -33,12 +33,14 @@ impl Redefined {
 }
 
 impl State {
+    fn is_of_redefined_table(&self, storage: TableId) -> bool {
+        let table = self.redefined.tables.get(&storage);
+        table.is_some_and(|&table| self.writes.get(&guard_key(0, table)).is_some())
+    }
+
     /// Notes a read as required if it is of a redefined table, and otherwise gives its target back.
     pub(super) fn note_if_redefined(&mut self, reading: Reading, target: Target) -> Option<Target> {
-        let is_redefined = |storage: &TableId| {
-            let table = self.redefined.tables.get(storage);
-            table.is_some_and(|&table| self.writes.get(&guard_key(0, table)).is_some())
-        };
+        let is_redefined = |&storage: &TableId| self.is_of_redefined_table(storage);
         let Some(storage) = target.start().table().filter(is_redefined) else { return Some(target) };
         let columns = match reading {
             Reading::Columns(columns) => columns,
@@ -74,7 +76,12 @@ impl Transaction {
     pub fn require_reads_of(&self, table: TableId, storages: &[TableId]) {
         let is_too_much = {
             let state = &mut *self.state();
-            state.redefined.tables.extend(storages.iter().map(|&storage| (storage, table)));
+            for &storage in storages {
+                // A partition's storage is its parent's too. The earlier of their changes is the last to be undone.
+                if !state.is_of_redefined_table(storage) {
+                    state.redefined.tables.insert(storage, table);
+                }
+            }
             let is_there = |read: &Read| read.target.start().table().is_some_and(|it| storages.contains(&it));
             let count = state.reads.iter().filter(|read| !read.required && is_there(read)).count();
             if count <= MOST_EXACT_READS {

@@ -182,10 +182,12 @@ impl Difference {
                 foundations.extend(table.triggers.iter().map(|trigger| trigger.function));
                 for key in &table.foreign_keys {
                     foundations.insert(key.parent);
-                    // Those who write a parent must know of every key that refers to it.
+                    // Those who write a parent, or a partition of it, must know of every key that refers to it.
                     if before.references_to(key.parent).all(|(_, old)| old.oid != key.oid) {
-                        self.redefined.insert(key.parent);
-                        self.altered.extend(key_of_name(after, key.parent));
+                        for member in after.family(key.parent) {
+                            self.redefined.insert(member.oid);
+                            self.altered.extend(key_of_name(after, member.oid));
+                        }
                     }
                 }
             }
