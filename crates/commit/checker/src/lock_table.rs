@@ -111,6 +111,7 @@ struct Requester {
     /// The id of its newest lock request.
     last_question: u64,
     renewed: Time,
+    pauses: slow_gateways::Pauses,
     /// Whom it waits for, here or at another checker.
     chain: Vec<TransactionId>,
     /// A lock request whose reply is held back.
@@ -512,8 +513,8 @@ impl LockTable {
         self.silent.remove(&transaction);
         let newcomer = || Requester { lease_id: self.lease_id, renewed: now, ..Requester::default() };
         let requester = self.requesters.entry(transaction).or_insert_with(newcomer);
-        self.slow_gateways.hear(transaction, requester.renewed, now);
-        (requester.renewed, requester.last_question) = (now, id.max(requester.last_question));
+        self.slow_gateways.renew(transaction, requester, now);
+        requester.last_question = id.max(requester.last_question);
         requester
     }
 
@@ -713,8 +714,8 @@ impl LockTable {
     pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) {
         for (transaction, chain) in leases {
             if let Some(requester) = self.requesters.get_mut(&transaction) {
-                self.slow_gateways.hear(transaction, requester.renewed, now);
-                (requester.renewed, requester.chain) = (now, chain);
+                self.slow_gateways.renew(transaction, requester, now);
+                requester.chain = chain;
                 self.silent.remove(&transaction);
             }
         }

@@ -785,7 +785,40 @@ fn the_waiters_of_a_gateway_that_was_late_are_passed() {
 }
 
 #[test]
-fn but_not_one_that_has_been_promised_the_row() {
+fn a_holder_that_pauses_twice_in_a_row_loses_its_row_to_a_prompt_waiter() {
+    check(
+        "
+        claim S@10 x    => S turn
+        wait 300        =>
+        claim S@10 x    => S turn
+        wait 200        =>
+        claim a@10 x    => S wanted by a
+        wait 100        =>
+        claim S@10 x    => S turn
+        wait 100        => a turn
+    ",
+    );
+}
+
+#[test]
+fn a_holder_keeps_its_row_if_its_waiter_seems_to_pause_too() {
+    check(
+        "
+        claim S@10 x    => S turn
+        claim a@10 x    => S wanted by a
+        wait 300        =>
+        claim S@10 x    => S turn
+        claim a@10 x    => S wanted by a
+        wait 300        =>
+        claim S@10 x    => S turn
+        claim a@10 x    => S wanted by a
+        wait 100        =>
+    ",
+    );
+}
+
+#[test]
+fn a_late_waiter_that_has_been_promised_the_row_is_not_passed() {
     check(
         "
         claim a@10 x    => a turn

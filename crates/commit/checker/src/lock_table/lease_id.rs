@@ -33,7 +33,7 @@ impl LockTable {
     pub fn vouch_for(&mut self, transaction: TransactionId, now: Time) -> LockLeaseId {
         let Some(requester) = self.requesters.get_mut(&transaction) else { return self.lease_id };
         self.silent.remove(&transaction);
-        requester.renewed = now;
+        self.slow_gateways.renew(transaction, requester, now);
         requester.lease_id
     }
 
@@ -69,7 +69,9 @@ impl LockTable {
     pub(super) fn sweep(&mut self, intents: &Intents, now: Time) {
         let entries = self.requesters.values().map(|requester| requester.slots.len());
         self.entries_in_bulk = entries.filter(|&count| count > MOST_SWEPT).sum::<usize>() as u32;
-        let overdue = self.requesters.iter().filter(|(_, requester)| now - requester.renewed >= self.lease);
+        let overdue = self.requesters.iter().filter(|&(&transaction, requester)| {
+            now - requester.renewed >= self.lease || self.stalls_a_prompt_waiter(transaction, requester, now)
+        });
         self.silent = overdue.map(|(transaction, _)| *transaction).collect();
         if self.silent.is_empty() {
             return;
@@ -85,6 +87,8 @@ impl LockTable {
                 || now - requester.renewed >= LONGEST_SILENCE
                 || requester.slots.iter().take(MOST_SWEPT).any(is_wanted)
             {
+                // Its late renewal will find no requester, and so would go unnoticed.
+                self.slow_gateways.note_silence(transaction, requester.renewed, now);
                 self.evict(transaction);
             }
         }

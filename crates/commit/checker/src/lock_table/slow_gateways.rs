@@ -1,11 +1,11 @@
 //! Lets other waiters pass those of a gateway that is slow, but never silent for long enough to lose its locks.
 //!
 //! Each turn of such a gateway closes a row to everybody for most of a second. So while it stays slow, it gets a row only
-//! when no prompt gateway wants that. No lock is taken away.
+//! when no prompt gateway wants that. And a holder that has paused twice in a row counts as silent, once a prompt gateway waits for it.
 //!
 //! Invariant: an entry is moved back only if its transaction cannot have been told that the lock is, or will be, its own.
 
-use super::{LockTable, Queue};
+use super::{LockTable, Queue, Requester};
 use crate::keys::Slot;
 use protocol::message::check::QueueMode;
 use protocol::{HashMap, NodeId, Time, TransactionId, timing};
@@ -24,9 +24,31 @@ pub struct SlowGateways {
     pub passes: u64,
 }
 
+/// A requester's latest pauses, between which its gateway has run for less than a [`timing::HEARTBEAT`].
+#[derive(Default)]
+pub struct Pauses {
+    count: u32,
+    ended: Time,
+}
+
+impl Requester {
+    fn pauses_in_a_row(&self) -> u32 {
+        if self.renewed - self.pauses.ended < timing::HEARTBEAT { self.pauses.count } else { 0 }
+    }
+}
+
 impl SlowGateways {
-    /// `transaction` has been heard of, for the first time since `last`.
-    pub fn hear(&mut self, transaction: TransactionId, last: Time, now: Time) {
+    /// Renews the lease of `transaction`, and notes whether that comes late.
+    pub(super) fn renew(&mut self, transaction: TransactionId, requester: &mut Requester, now: Time) {
+        if now - requester.renewed >= LATE {
+            self.note_silence(transaction, requester.renewed, now);
+            requester.pauses = Pauses { count: requester.pauses_in_a_row() + 1, ended: now };
+        }
+        requester.renewed = now;
+    }
+
+    /// Nothing was heard of `transaction` between `last` and `now`.
+    pub fn note_silence(&mut self, transaction: TransactionId, last: Time, now: Time) {
         if now - last >= LATE {
             self.until.insert(transaction.gateway, now + timing::LINGER);
         }
@@ -42,6 +64,28 @@ impl SlowGateways {
 }
 
 impl LockTable {
+    /// Whether it has paused twice, which is longer than a lease, with a row that a prompt gateway waits for. If the
+    /// checker itself has paused, no gateway seems prompt.
+    pub(super) fn stalls_a_prompt_waiter(
+        &self,
+        holder: TransactionId,
+        requester: &Requester,
+        now: Time,
+    ) -> bool {
+        let is_prompt = |other: TransactionId| {
+            !self.slow_gateways.has(other)
+                && self.requesters.get(&other).is_some_and(|it| now - it.renewed < LATE)
+        };
+        let is_awaited = |slot: &Rc<Slot>| {
+            let queue = slot.queue.borrow();
+            let front = queue.entries.iter().take(queue.holders() + usize::from(requester.is_heir));
+            front.filter(|entry| entry.0 == holder).any(|&(_, held)| {
+                queue.entries.iter().any(|&(other, mode)| mode.conflicts_with(held) && is_prompt(other))
+            })
+        };
+        requester.pauses_in_a_row() >= 2 && requester.slots.iter().take(MOST_OTHER_ROWS).any(is_awaited)
+    }
+
     /// To be called before `waiter` is promised the row that it waits for.
     pub(super) fn pass_if_slow(&mut self, waiter: TransactionId) {
         if self.slow_gateways.has(waiter)
