@@ -5,10 +5,12 @@ use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::record::Record;
 use protocol::message::probe::LogPosition;
 use protocol::{Epoch, HashMap, HashSet, Key, KeyRange, KeySet, limits};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
+/// So many different keys are gathered from the log at once. A row that keeps changing is read once for all of them.
+const GATHERED_KEYS: usize = limits::LONG_QUEUE;
 /// Rewinding commits after about this much, which bounds its memory.
-const REWOUND_KEYS_PER_COMMIT: usize = limits::KEYS_PER_TURN;
 const REWOUND_BYTES_PER_COMMIT: usize = limits::BYTES_PER_TURN;
 
 /// The store as of one epoch, for any thread.
@@ -31,28 +33,35 @@ impl<S: Snapshot> Version<S> {
         }
         // The log does not tell of the deletion of a range that has moved away.
         let moved = self.held.without(&log.covered(epoch));
-        moved.ranges().iter().try_for_each(|keys| self.restore(keys, fork))?;
+        moved.ranges().iter().try_for_each(|keys| self.restore(keys, &later, fork))?;
 
         let (mut deletions, mut wiped) = (HashMap::<Key, usize>::default(), HashSet::<Key>::default());
+        // The buckets of tables in which this version has no row, so that none is looked for.
+        let mut empty = HashSet::<Key>::default();
         let mut next = Some(LogPosition::start_of(Epoch(epoch.0 + 1)));
         while let Some(from) = next.take() {
-            let mut changed = Vec::new();
+            let (mut changed, mut key_bytes) = (BTreeSet::new(), 0);
             change_log::walk(&later, &from, Epoch(u64::MAX), |epoch, key| {
-                if changed.len() == REWOUND_KEYS_PER_COMMIT {
+                if changed.len() == GATHERED_KEYS || key_bytes >= REWOUND_BYTES_PER_COMMIT {
                     next = Some(LogPosition { epoch, key: key.into() });
                     return Break(());
                 }
-                if !wiped.contains(table_prefix(key)) {
-                    changed.push(Key::from(key));
+                if !wiped.contains(table_prefix(key)) && changed.insert(Key::from(key)) {
+                    key_bytes += key.len();
                 }
                 Continue(())
             })?;
             let mut bytes = 0;
             for key in changed {
-                for table in self.held.within(KeyRange::emptied_by(&key)).ranges() {
-                    self.restore(table, fork)?;
+                if wiped.contains(table_prefix(&key)) {
+                    continue;
                 }
-                if let Some(row) = self.rows.get(&key)? {
+                for table in self.held.within(KeyRange::emptied_by(&key)).ranges() {
+                    self.restore(table, &later, fork)?;
+                }
+                if !empty.contains(table_prefix(&key))
+                    && let Some(row) = self.rows.get(&key)?
+                {
                     fork.put(&key, &row);
                     bytes += row.len();
                     if bytes >= REWOUND_BYTES_PER_COMMIT {
@@ -65,22 +74,27 @@ impl<S: Snapshot> Version<S> {
                 let prefix = Key::from(table_prefix(&key));
                 let count = deletions.entry(prefix.clone()).or_default();
                 *count += 1;
-                if *count == most_deleted_singly + 1 && KeyRange::emptied_by(&key).is_none() {
-                    let table = KeyRange::with_prefix(prefix.clone());
-                    if self.rows.first_keys(&table, 1)?.is_empty() {
-                        fork.delete_range(&table);
-                        wiped.insert(prefix);
-                    }
+                let table = KeyRange::with_prefix(prefix.clone());
+                if *count == most_deleted_singly.min(1) + 1 && self.rows.first_keys(&table, 1)?.is_empty() {
+                    empty.insert(prefix.clone());
+                }
+                if *count > most_deleted_singly
+                    && empty.contains(&prefix)
+                    && KeyRange::emptied_by(&key).is_none()
+                {
+                    fork.delete_range(&table);
+                    wiped.insert(prefix);
                 }
             }
             fork.commit()?;
         }
-        self.restore(&Record::all_but_log(), fork)
+        self.restore(&Record::all_but_log(), &later, fork)?;
+        fork.commit().map(drop)
     }
 
-    /// Gives `fork` this version's rows for `keys`, in place of its own.
-    fn restore(&self, keys: &KeyRange, fork: &mut impl Engine) -> Result<()> {
-        if !fork.commit()?.first_keys(keys, 1)?.is_empty() {
+    /// Gives `fork` this version's rows for `keys`, in place of those that it had `later`. The caller commits.
+    fn restore(&self, keys: &KeyRange, later: &impl Snapshot, fork: &mut impl Engine) -> Result<()> {
+        if !later.first_keys(keys, 1)?.is_empty() {
             fork.delete_range(keys);
         }
         let mut next = Some(keys.start.clone());
@@ -95,7 +109,9 @@ impl<S: Snapshot> Version<S> {
                 fork.put(key, row);
                 Continue(())
             })?;
-            fork.commit()?;
+            if bytes > 0 {
+                fork.commit()?;
+            }
         }
         Ok(())
     }
