@@ -3,6 +3,8 @@
 //! Invariant: in order, a row is handed out only when no unfinished range could still give one
 //! before it. Keys are compared without their bucket, which merges the buckets.
 
+mod gentle;
+
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -23,6 +25,7 @@ use smallvec::SmallVec;
 use transaction::{LockMode, Past, Reading, Transaction};
 use types::Value;
 
+use self::gentle::GENTLE_WAVE_ROWS;
 use super::first_rows::FirstRows;
 use super::skip::EntryFilter;
 use crate::locking::first_run::Renewal;
@@ -36,8 +39,6 @@ pub(super) const WAVE_BYTES: usize = 8 << 20;
 pub const FIRST_PIECE_KEYS: usize = 256;
 /// However many ranges share a wave, a page may take this much. A join would pay a round trip for each that is cut.
 pub const LEAST_PAGE_BYTES: usize = 16 << 10;
-/// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
-const GENTLE_WAVE_ROWS: usize = 256;
 const GENTLE_BATCH_RANGES: usize = 8;
 const PAGE_ROWS: usize = 4096;
 /// A statement that will lock no more rows than this requests their locks while it reads them.
@@ -112,6 +113,8 @@ pub struct Reader {
     is_bulk: bool,
     /// Its waves are small, even if there is no traffic.
     is_gentle: bool,
+    /// How many ranges a wave beside traffic may have, although that is more than a quick one would.
+    gentle_ranges: usize,
 }
 
 impl Reader {
@@ -147,6 +150,7 @@ impl Reader {
             waves: 0,
             is_bulk: false,
             is_gentle: false,
+            gentle_ranges: 0,
         }
     }
 
@@ -359,7 +363,10 @@ impl Reader {
         // In order, every range has to go on, or nothing could be handed out.
         let is_gentle = bulk && self.order.is_none() && (self.is_gentle || governor::is_beside_traffic());
         let limit = if is_gentle { limit.min(GENTLE_WAVE_ROWS as u32) } else { limit };
-        let rows = if is_gentle { self.wave_rows.min(GENTLE_WAVE_ROWS) } else { self.wave_rows };
+        // A build's wave is one commit, which must stay small to get past the table's writers.
+        let gentle_rows =
+            GENTLE_WAVE_ROWS.max(if self.is_gentle { 0 } else { self.gentle_ranges * limit as usize });
+        let rows = if is_gentle { self.wave_rows.min(gentle_rows) } else { self.wave_rows };
         let mut places = 0..if self.order.is_none() { rows / limit as usize } else { usize::MAX };
         let is_due = move |range: &mut KeyRange| {
             horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
@@ -443,7 +450,8 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     }
     let (reading, is_followed) =
         (readers[0].reading_of_index(), readers[0].indirect && readers[0].order.is_none());
-    let began = (scans.len() >= WIDE_RANGES && readers.len() == 1).then(|| transaction.now());
+    let (is_wide, is_bulk) = (scans.len() >= WIDE_RANGES, scans.first().is_some_and(|scan| scan.bulk));
+    let began = ((is_wide || is_bulk) && readers.len() == 1).then(|| transaction.now());
     let past = readers[0].past.clone();
     let get = || transaction.get_as_of(past.as_ref(), &keys, &[], reading);
     let scan = || transaction.scan_as_of(past.as_ref(), &scans, reading);
@@ -453,6 +461,9 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         _ => Box::pin(try_join(get(), scan())).await?,
     };
     let took = began.map_or(Duration::ZERO, |began| transaction.now() - began);
+    if began.is_some() {
+        readers[0].gentle_ranges = gentle::next_ranges(&pages, took);
+    }
     // Pages from the gateway's cache come without a wait, and may have passed over many rows.
     context::pace(
         PAGE_ROWS * usize::from(pages.iter().any(|page| page.rest.is_some() && page.rows.is_empty())),
@@ -474,7 +485,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             reader.groups.append(&mut page.groups);
             reader.ranges.extend(page.rest);
         }
-        reader.after_wave(points + scans, took, is_short);
+        reader.after_wave(points + scans, if is_wide { took } else { Duration::ZERO }, is_short);
     }
     if readers[0].stepping == Stepping::ByEntries {
         return Ok(());
