@@ -103,8 +103,11 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
     }
     let schema = Schema::of(database_name, &catalog_rows)?;
     // Parquet has no file without columns.
-    let is_exported =
-        |table: &&Rc<Table>| table.visible().next().is_some() && !schema.catalog.is_temporary(table.schema);
+    let is_exported = |table: &&Rc<Table>| {
+        table.visible().next().is_some()
+            && !schema.catalog.is_temporary(table.schema)
+            && !crate::schema::is_unfilled(table)
+    };
     let tables = match names {
         [] => schema.catalog.tables().filter(is_exported).cloned().collect(),
         _ => names.iter().map(|name| schema.table(name)).collect::<Result<Vec<_>>>()?,

@@ -35,6 +35,9 @@ impl Schema {
         let parsed =
             Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).map_err(plain)?;
         match self.catalog.find(catalog::Among::Relations, parsed, &["public".to_owned()]) {
+            Some(Object::Table(table)) if is_unfilled(table) => {
+                bail!("the materialized view {name} has not been populated")
+            }
             Some(Object::Table(table)) => Ok(table.clone()),
             _ => bail!("there is no table {name}"),
         }
@@ -78,6 +81,11 @@ impl Schema {
             }
         }
     }
+}
+
+/// Whether it is a materialized view `WITH NO DATA`. A copy without rows would pass for its query's answer.
+pub fn is_unfilled(table: &Table) -> bool {
+    table.materialized.as_ref().is_some_and(|view| !view.is_populated)
 }
 
 /// Where a table's rows are.
