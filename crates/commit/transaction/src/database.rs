@@ -386,6 +386,17 @@ impl Database {
         self.request(|parts, sender| parts.stream.await_schema(epoch, sender)).await.map(drop)
     }
 
+    /// For how long the stream has stood still.
+    pub fn silence_of_cluster(&self) -> Duration {
+        let parts = self.parts();
+        parts.stream.silence(parts.now)
+    }
+
+    /// See [`Topology::distance`].
+    pub fn distance(&self) -> Duration {
+        self.parts().stream.topology().distance.min(timing::STEP_TIMEOUT)
+    }
+
     pub(crate) fn hears_the_cluster(&self) -> bool {
         let parts = self.parts();
         parts.stream.is_flowing(parts.now)

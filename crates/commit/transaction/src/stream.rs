@@ -229,7 +229,11 @@ impl Stream {
     }
 
     pub fn is_flowing(&self, now: Time) -> bool {
-        self.position.is_some() && now - self.advanced < 10 * Cut::IDLE_INTERVAL
+        self.position.is_some() && self.silence(now) < 10 * Cut::IDLE_INTERVAL
+    }
+
+    pub fn silence(&self, now: Time) -> Duration {
+        now - self.advanced
     }
 
     pub fn await_fresh(

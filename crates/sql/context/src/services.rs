@@ -7,6 +7,7 @@ pub mod leases;
 mod next_number;
 pub(crate) mod oids;
 mod queues;
+pub mod retries;
 pub mod sequence_block;
 pub mod serials;
 pub mod statistics;
@@ -26,6 +27,7 @@ use transaction::{Database, Transaction};
 use types::Value;
 
 use self::leases::Leases;
+use self::retries::Retries;
 use self::sequence_block::SequenceBlocks;
 use crate::catalog_store;
 use crate::client::{BulkSizes, Host, Signal, Stride};
@@ -38,8 +40,6 @@ const LEAST_CATALOG_SHARE_BYTES: usize = 4 << 20;
 const MOST_CATALOG_LOADS: usize = 32;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
-/// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
-pub const TIMEOUTS: u32 = 15;
 
 pub struct Services {
     pub database: Database,
@@ -112,15 +112,21 @@ impl Services {
 
     /// Whether bulk work should go in small steps, for the sake of other sessions.
     pub fn must_be_gentle(&self) -> bool {
+        self.traffic.distance.set(self.database.distance());
         self.traffic.is_busy(self.database.now())
+    }
+
+    /// How long bulk work should rest after a step that took `step`.
+    pub fn rest_after(&self, step: Duration) -> Duration {
+        self.traffic.distance.set(self.database.distance());
+        self.traffic.rest_after(step, self.database.now())
     }
 
     /// Does one step of bulk work, and then rests for as long as the [`Traffic`] calls for.
     pub async fn step_and_rest<T>(&self, step: impl Future<Output = T>) -> T {
         let began = self.database.now();
         let outcome = step.await;
-        let now = self.database.now();
-        let rest = self.traffic.rest_after(now - began, now);
+        let rest = self.rest_after(self.database.now() - began);
         if !rest.is_zero() {
             self.database.sleep(rest).await;
         }
@@ -269,13 +275,15 @@ impl Services {
         mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
         is_in_doubt: &mut bool,
     ) -> Outcome<T> {
-        for _ in 0..TIMEOUTS {
+        let mut retries = Retries::default();
+        loop {
             match self.aside_noting_doubt(&mut work, is_in_doubt).await {
-                Err(failure) if failure.is_timeout() => self.database.sleep(Duration::from_millis(100)).await,
+                Err(failure) if failure.is_timeout() && retries.allow_another(&self.database) => {
+                    self.database.sleep(timing::STALL).await
+                }
                 done => return Ok(done?.0),
             }
         }
-        Ok(self.aside_noting_doubt(work, is_in_doubt).await?.0)
     }
 
     /// Waits before another attempt, unless there have been enough.

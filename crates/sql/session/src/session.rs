@@ -40,7 +40,7 @@ use std::rc::Rc;
 
 use context::activity::{Listing, shown_query};
 use context::failure::{Failure, Outcome};
-use context::services::TIMEOUTS;
+use context::services::retries::Retries;
 use context::settings::{Logged, REPORTED, Settings};
 use context::survey::{Runner, Status};
 use context::{Context, Mark, Termination};
@@ -341,6 +341,7 @@ impl Session {
         let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark, HeldCursors)>, 0, 0);
         // The statement that last met a conflict, and the time that it had left.
         let mut interrupted = None;
+        let mut retries = Retries::default();
         // Whether that transaction began with a Bind, which cannot be repeated, and what the names that it has given to statements stood for.
         let (mut had_portals, mut renamed) = (false, Vec::new());
         while let Some(statement) = statements.get(next) {
@@ -381,7 +382,9 @@ impl Session {
                 }
                 (Err(failure), &Some((first, position, ref beginning, ref held)))
                     if (self.has_lost(&failure, attempt)
-                        || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
+                        || failure.is_timeout()
+                            && statement.can_wait()
+                            && retries.allow_another(&self.context.services.database))
                         && statements[first..=next]
                             .iter()
                             .all(|it| run::can_repeat(it) && !(had_portals && uses_portals(it)))

@@ -12,7 +12,7 @@ use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
 use context::catalog_store::{object_key, retire};
 use context::failure::{Failure, Outcome};
 use context::sequence::overruled as overruled_sequences;
-use context::services::TIMEOUTS;
+use context::services::retries::Retries;
 use context::survey::{Answer, Question};
 use context::{Context, table_locks};
 use ddl::stage::{age, explain_loss};
@@ -30,14 +30,13 @@ const LEAST_WAIT_FOR_STORAGE: Duration = timing::IDLE_TIMEOUT;
 /// `before` is the committed catalog that the transaction has worked from.
 pub async fn commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
     context.state.borrow().staged.leases.iter().for_each(|lease| lease.stop_renewing());
-    let (database, mut tries) = (&context.services.database, 0);
+    let (database, mut retries) = (&context.services.database, Retries::default());
     // The only replica with its snapshot may be gone for good, and others wait for what the transaction holds.
     let give_up_on_storage = database.now() + age(context).max(LEAST_WAIT_FOR_STORAGE);
     let failure = loop {
-        tries += 1;
         match try_commit(context, transaction, before).await {
             Ok(()) => return Ok(()),
-            Err(failure) if tries > TIMEOUTS || !is_passing(&failure) => break failure,
+            Err(failure) if !is_passing(&failure) || !retries.allow_another(database) => break failure,
             Err(failure) if is_slow_storage(&failure) && database.now() >= give_up_on_storage => {
                 break failure;
             }

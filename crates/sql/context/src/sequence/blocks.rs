@@ -187,7 +187,7 @@ pub async fn next(context: &Context, transaction: &Transaction, sequence: &Seque
             position.last = if position.last == end { used } else { position.last };
         }
         let spent = if stock.is_recalled(&spent) { Block::default() } else { spent };
-        take_block(transaction, sequence, position, &spent, services.host.now_micros()).map(Visit::Done)
+        take_block(services, transaction, sequence, position, &spent).map(Visit::Done)
     });
     Ok(match taken.await? {
         Visit::Done(taken) => {
@@ -225,7 +225,7 @@ impl Services {
         let taken = self.aside(async |transaction| {
             let position = Position::read_for_update(transaction, sequence).await?;
             // After setval, the very next value belongs to whoever asks for it.
-            let take = || take_block(transaction, sequence, position, &low, self.host.now_micros());
+            let take = || take_block(self, transaction, sequence, position, &low);
             (position.lent && position.successor.is_none()).then(take).transpose()
         });
         let Some(taken @ Block { range: Some((first, end)), .. }) = taken.await? else { return Ok(()) };
@@ -249,13 +249,14 @@ impl Services {
 
 /// Moves the stored position past a block to follow `spent`. Its range runs from its first value to its last.
 fn take_block(
+    services: &Services,
     transaction: &Transaction,
     sequence: &Sequence,
     position: Position,
     spent: &Block,
-    now: i64,
 ) -> Outcome<Block> {
-    let pace = position.pace.after(spent, now);
+    let now = services.host.now_micros();
+    let pace = position.pace.after(spent, services.database.distance(), now);
     let numbers = position.take(sequence, spent.next_size(pace, now))?;
     let (first, last, size) = (numbers.first, numbers.last(), numbers.count.into());
     let (lent, lent_at) = if size > 1 { (true, now) } else { (position.lent, position.lent_at) };

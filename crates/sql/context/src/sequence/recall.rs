@@ -36,7 +36,8 @@ pub async fn ask_everyone(services: &Services, sequence: &Sequence, position: Po
         return true;
     }
     let question = Question::RecallBlocks { incarnation: sequence.incarnation, turn: position.turn };
-    let (survey, timeout) = (services.host.survey(&question), services.database.sleep(TIMEOUT_FOR_ANSWERS));
+    let survey = services.host.survey(&question);
+    let timeout = services.database.sleep(TIMEOUT_FOR_ANSWERS + 2 * services.database.distance());
     matches!(select(pin!(survey), pin!(timeout)).await, Either::Left((survey, _)) if survey.silent.is_empty())
         || services.host.now_micros() - position.lent_at >= SURELY_LAPSED_MICROS
 }

@@ -2,11 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use catalog::Sequence;
 use futures_util::lock::Mutex;
 use protocol::message::sequence::Shortage;
-use protocol::{Epoch, Generation, HashMap};
+use protocol::{Epoch, Generation, HashMap, timing};
 
 use super::next_number::RecentDraws;
 use crate::client::Signal;
@@ -24,8 +25,10 @@ const GROWTH: i64 = 8;
 /// So many values in a row must be taken briskly before blocks are: each this soon after the cluster's last…
 const BRISK_STREAK: i64 = 16;
 const BRISK_IN_CLUSTER_MICROS: i64 = 100_000;
-/// …or this soon after its own thread's last, on average.
-const BRISK_IN_THREAD_MICROS: i64 = 500_000;
+/// …or, on average, within this many times as long after its own thread's last.
+const BRISK_IN_THREAD: i64 = 5;
+/// Between regions, the commit that takes a value lasts for up to this many round trips, which are no lull.
+const ROUND_TRIPS_PER_TAKE: i64 = 8;
 /// The next block is fetched when one part in this many is left of a block, or of its life.
 const RESERVE_SHARE: i64 = 8;
 
@@ -159,15 +162,41 @@ impl Block {
 }
 
 impl Pace {
-    /// Once a thread has come back for more, having `spent` its last block.
-    pub fn after(self, spent: &Block, now: i64) -> Pace {
+    /// Once a thread has come back for more, having `spent` its last block. `distance` is the round trip between zones.
+    pub fn after(self, spent: &Block, distance: Duration, now: i64) -> Pace {
+        let brisk = BRISK_IN_CLUSTER_MICROS + ROUND_TRIPS_PER_TAKE * distance.as_micros() as i64;
+        // The longer each commit takes, the sooner blocks are worth their gaps.
+        let weight = 1 + distance.div_duration_f64(timing::JITTER) as i64;
         // Threads that hold blocks are silent for as long as those last.
-        let lull = if self.streak < BRISK_STREAK { BRISK_IN_CLUSTER_MICROS } else { BLOCK_MICROS };
+        let lull = if self.streak < BRISK_STREAK { brisk } else { BLOCK_MICROS };
         let is_brisk =
-            now - self.taken_at < lull || now - spent.taken_at < spent.used * BRISK_IN_THREAD_MICROS;
+            now - self.taken_at < lull || now - spent.taken_at < spent.used * BRISK_IN_THREAD * brisk;
         Pace {
-            streak: if is_brisk { self.streak.saturating_add(spent.used.max(1)) } else { 0 },
+            streak: if is_brisk { self.streak.saturating_add(spent.used.max(weight)) } else { 0 },
             taken_at: now,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many values are taken singly, `gap_millis` apart, before the first block. `None` if all are.
+    fn singles(gap_millis: i64, distance_millis: u64) -> Option<usize> {
+        let (mut pace, mut spent) = (Pace::default(), Block::default());
+        (1000..1100).position(|turn| {
+            let now = turn * gap_millis * 1000;
+            pace = pace.after(&spent, Duration::from_millis(distance_millis), now);
+            let size = spent.next_size(pace, now);
+            spent = Block { taken_at: now, size, used: 1, ..Block::default() };
+            size > 1
+        })
+    }
+
+    #[test]
+    fn blocks_begin_between_regions_although_each_draw_takes_a_second() {
+        assert_eq!([singles(10, 0), singles(1000, 0)], [Some(16), None]);
+        assert_eq!([singles(500, 30), singles(1000, 70), singles(10_000, 70)], [Some(4), Some(2), None]);
     }
 }

@@ -17,6 +17,8 @@ use protocol::{Time, timing};
 const WINDOW: Duration = Duration::from_millis(250);
 /// An answer that takes longer is late.
 const PROMPT: Duration = timing::JITTER;
+/// Between regions it has this many round trips more, which a commit needs however idle the cluster is.
+const PROMPT_ROUND_TRIPS: u32 = 5;
 /// A window with no more than these is late. So is one in which transactions begin and nothing is answered.
 const PROMPT_ANSWERS_PER_LATE_ONE: u64 = 20;
 /// Each return to full speed that makes answers late doubles the time until the next, up to this. Such tries then
@@ -44,6 +46,8 @@ pub struct Traffic {
     gentle_until: Cell<Time>,
     /// How far beyond a late window that time was last put.
     hold: Cell<Duration>,
+    /// The round trip between zones.
+    pub distance: Cell<Duration>,
 }
 
 impl Traffic {
@@ -55,7 +59,8 @@ impl Traffic {
     /// Notes that a client's statement has been answered after `time`.
     #[inline]
     pub fn count_answer(&self, time: Duration) {
-        let answers = if time <= PROMPT { &self.prompt_answers } else { &self.late_answers };
+        let is_prompt = time <= PROMPT || time <= PROMPT + PROMPT_ROUND_TRIPS * self.distance.get();
+        let answers = if is_prompt { &self.prompt_answers } else { &self.late_answers };
         answers.update(|count| count + 1);
     }
 

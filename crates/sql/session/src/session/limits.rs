@@ -37,7 +37,7 @@ impl governor::Host for Thread {
     }
 
     fn rest_after(&self, slice: Duration) -> Duration {
-        self.services.traffic.rest_after(slice, self.services.database.now())
+        self.services.rest_after(slice)
     }
 
     fn is_cancelled(&self) -> bool {
