@@ -9,7 +9,7 @@ use std::rc::Rc;
 use catalog::{Object, SEQUENCES, Sequence};
 use futures_util::future::join_all;
 use planner::plan::{IndexLayout, Layout};
-use protocol::{Epoch, Key, TableId};
+use protocol::{Epoch, Key, TableId, Time};
 use transaction::Transaction;
 use types::Value;
 
@@ -163,6 +163,7 @@ pub async fn next(context: &Context, transaction: &Transaction, sequence: &Seque
         return Ok(Visit::Done(value));
     }
     let (spent, known, version) = (stock.block.take(), version, newest(services, version));
+    let began = services.database.now();
     let taken = services.aside(async |transaction| {
         let stored = Position::read_for_update(transaction, sequence).await?;
         let mut position = match if_open(context, transaction, sequence, stored).await? {
@@ -187,7 +188,7 @@ pub async fn next(context: &Context, transaction: &Transaction, sequence: &Seque
             position.last = if position.last == end { used } else { position.last };
         }
         let spent = if stock.is_recalled(&spent) { Block::default() } else { spent };
-        take_block(services, transaction, sequence, position, &spent).map(Visit::Done)
+        take_block(services, transaction, sequence, position, &spent, began).map(Visit::Done)
     });
     Ok(match taken.await? {
         Visit::Done(taken) => {
@@ -222,10 +223,11 @@ impl Services {
             return owner::reserve_ahead(self, sequence, stock).await;
         }
         let Some(low) = Some(stock.block.get()).filter(|block| block.is_low) else { return Ok(()) };
+        let began = self.database.now();
         let taken = self.aside(async |transaction| {
             let position = Position::read_for_update(transaction, sequence).await?;
             // After setval, the very next value belongs to whoever asks for it.
-            let take = || take_block(self, transaction, sequence, position, &low);
+            let take = || take_block(self, transaction, sequence, position, &low, began);
             (position.lent && position.successor.is_none()).then(take).transpose()
         });
         let Some(taken @ Block { range: Some((first, end)), .. }) = taken.await? else { return Ok(()) };
@@ -254,9 +256,10 @@ fn take_block(
     sequence: &Sequence,
     position: Position,
     spent: &Block,
+    began: Time,
 ) -> Outcome<Block> {
     let now = services.host.now_micros();
-    let pace = position.pace.after(spent, services.database.distance(), now);
+    let pace = position.pace.after(spent, services.database.now() - began, now);
     let numbers = position.take(sequence, spent.next_size(pace, now))?;
     let (first, last, size) = (numbers.first, numbers.last(), numbers.count.into());
     let (lent, lent_at) = if size > 1 { (true, now) } else { (position.lent, position.lent_at) };

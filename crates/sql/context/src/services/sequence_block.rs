@@ -27,8 +27,8 @@ const BRISK_STREAK: i64 = 16;
 const BRISK_IN_CLUSTER_MICROS: i64 = 100_000;
 /// …or, on average, within this many times as long after its own thread's last.
 const BRISK_IN_THREAD: i64 = 5;
-/// Between regions, the commit that takes a value lasts for up to this many round trips, which are no lull.
-const ROUND_TRIPS_PER_TAKE: i64 = 8;
+/// Taking a value lasts up to this many times as long as the wait for the sequence's row does. None of that is a lull.
+const WAITS_PER_TAKE: i64 = 3;
 /// The next block is fetched when one part in this many is left of a block, or of its life.
 const RESERVE_SHARE: i64 = 8;
 
@@ -162,11 +162,12 @@ impl Block {
 }
 
 impl Pace {
-    /// Once a thread has come back for more, having `spent` its last block. `distance` is the round trip between zones.
-    pub fn after(self, spent: &Block, distance: Duration, now: i64) -> Pace {
-        let brisk = BRISK_IN_CLUSTER_MICROS + ROUND_TRIPS_PER_TAKE * distance.as_micros() as i64;
+    /// Once a thread has come back for more, having `spent` its last block. It has `waited` for the sequence's
+    /// row, which takes round trips and its rivals' commits, and so most of a second between regions.
+    pub fn after(self, spent: &Block, waited: Duration, now: i64) -> Pace {
+        let brisk = BRISK_IN_CLUSTER_MICROS + WAITS_PER_TAKE * waited.as_micros() as i64;
         // The longer each commit takes, the sooner blocks are worth their gaps.
-        let weight = 1 + distance.div_duration_f64(timing::JITTER) as i64;
+        let weight = (1 + waited.div_duration_f64(timing::HEARTBEAT) as i64).min(BRISK_STREAK / 2);
         // Threads that hold blocks are silent for as long as those last.
         let lull = if self.streak < BRISK_STREAK { brisk } else { BLOCK_MICROS };
         let is_brisk =
@@ -183,11 +184,11 @@ mod tests {
     use super::*;
 
     /// How many values are taken singly, `gap_millis` apart, before the first block. `None` if all are.
-    fn singles(gap_millis: i64, distance_millis: u64) -> Option<usize> {
+    fn singles(gap_millis: i64, waited_millis: u64) -> Option<usize> {
         let (mut pace, mut spent) = (Pace::default(), Block::default());
         (1000..1100).position(|turn| {
             let now = turn * gap_millis * 1000;
-            pace = pace.after(&spent, Duration::from_millis(distance_millis), now);
+            pace = pace.after(&spent, Duration::from_millis(waited_millis), now);
             let size = spent.next_size(pace, now);
             spent = Block { taken_at: now, size, used: 1, ..Block::default() };
             size > 1
@@ -197,6 +198,6 @@ mod tests {
     #[test]
     fn blocks_begin_between_regions_although_each_draw_takes_a_second() {
         assert_eq!([singles(10, 0), singles(1000, 0)], [Some(16), None]);
-        assert_eq!([singles(500, 30), singles(1000, 70), singles(10_000, 70)], [Some(4), Some(2), None]);
+        assert_eq!([singles(500, 150), singles(1000, 700), singles(10_000, 150)], [Some(4), Some(2), None]);
     }
 }
