@@ -31,7 +31,17 @@ To catch up with a million changes took the shipper 1.09 s of processor time, wh
 
 ### The cost of shipping
 
-On three crowded cores, `bench peak` gave 1,108, 1,329, 1,393 and 955 commits a second without a backup and 1,212, 969, 1,138 and 895 with one, which is too noisy to judge. An earlier try, with `bench cold` on b48e2c66, gave 18, 951 and 1,462 commits a second without a backup and 1,325 and 1,192 with one. The machine's load was 1,500, so that says nothing.
+**Shipping costs the peak about 3%.** `benchmarks/shipping` ran six turns of each kind on f78fcee7, with eight cores, and the data and the archive in memory:
+
+| | commits a second | µs of processor time for each | storage's part | the shipper's |
+|---|---|---|---|---|
+| Without a backup | 4,541 (3,841 to 5,099) | 1,233 (1,072 to 1,405) | 87 | |
+| With `backup --follow` | 4,401 (4,051 to 4,830) | 1,270 (1,151 to 1,360) | 111 | 14 |
+
+The turns differ by more than the means do. But only storage and the shipper have more work, and together they take a tenth of the whole, reads included.
+Five turns of each on three cores beside builds gave 1,481 to 3,792 µs without and 1,026 to 3,227 with, of which the shipper took 3%. Three pairs of fresh clusters there gave 1,321, 1,842 and 1,827 without, and 1,751, 2,409 and 1,789 with, while the machine's load was rising.
+
+Earlier, on three crowded cores, `bench peak` gave 1,108, 1,329, 1,393 and 955 commits a second without a backup and 1,212, 969, 1,138 and 895 with one, which is too noisy to judge. An earlier try, with `bench cold` on b48e2c66, gave 18, 951 and 1,462 commits a second without a backup and 1,325 and 1,192 with one. The machine's load was 1,500, so that says nothing.
 
 No scenario of the simulator has a standby. Its mutants are caught by the crate's own tests, which freeze an applier at every moment of a simulated cluster. The seal's mutant survived at first, because that test's commit had not yet been appended.
 

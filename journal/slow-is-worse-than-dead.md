@@ -25,7 +25,16 @@ It failed again on 8710be1a, with 1.48 s. On starved processors the slow gateway
 | Each sweep also notes who is silent, since an evicted waiter sends no late renewal | 0.69, 0.92, 1.18, 1.80 | 3 to 6 |
 
 [Neither is kept](patches/notice-a-slow-gateway-sooner.patch). The longest gaps did not shrink, and on eb215e4f the second failed the story `the_waiters_of_a_gateway_that_was_late_are_passed`.
-**The promise is still broken on starved processors.** We suspect that the sound gateway then counts as late too.
+We suspected that the sound gateway then counts as late too. But passing waiters cannot be enough. A turn has four or five steps, and a starved gateway makes about one between two pauses, so a single turn can take over a second.
+
+So a holder that has paused twice in a row now counts as silent, if a prompt gateway waits for its row. That is the first option above, made narrow: the two pauses are longer than a lease, and the gateway has run for under 50 ms between them.
+A holder with an intent is spared, as a silent one is. An evicted waiter also marks its gateway as slow.
+
+| three cores beside builds, at a load of 130 | longest gaps, s | the sound gateway's commits a second |
+|---|---|---|
+| f78fcee7 | 0.89 | 124 |
+| With that rule | 0.31, 0.69, 0.71, 0.71 | 150 to 208 |
+
 The reproduction takes 20 s and judges a time, so it is now in the slow set, which runs it alone. Its limit is the same.
 
 ## A client that vanishes
