@@ -234,6 +234,10 @@ impl<'a> Import<'a> {
             schema::trial::run(source, target, &mut statements, &[]).await?;
 
         schema::begin(target).await?;
+        // The last commit of an importer that was killed may have come through since, and made the trial's objects.
+        if sql::is_true(target, &relations).await? {
+            return Err(crate::passing("the target has got tables during the trial"));
+        }
         let now = statements.iter().filter(|statement| statement.stage == Stage::BeforeCopy);
         run_all(target, now.map(|statement| &statement.text)).await?;
         let (mut carried, mut skipped) = (Vec::new(), Vec::new());
