@@ -24,6 +24,9 @@ pub use self::text_only_sql::resolve_text_only_sql;
 use crate::failure::Outcome;
 use crate::services::oids::counter_in;
 
+const PAGE_ROWS: u32 = 4096;
+/// About a megabyte.
+const PAGES_WITHIN_ONE_LIMIT: usize = 4;
 /// Follows the oid in the key of a row of rights.
 const RIGHTS_SUFFIX: u8 = b'r';
 /// What the listings of retired rights start with. They may stay for long, so they come after all others.
@@ -43,6 +46,24 @@ pub async fn load_founder(transaction: &Transaction) -> Outcome<Role> {
         Some(Entry::Object(Object::Role(role))) => Ok(Role::clone(&role)),
         _ => Err(corrupt("the catalog lacks its first superuser").into()),
     }
+}
+
+/// The catalog's rows, for a statement that waits for them. The first pages share that statement's time limit. Each
+/// further one has what is left of that, or a very large catalog could never be loaded.
+pub(crate) async fn scan_for_statement(transaction: &Transaction) -> Outcome<BTreeMap<Key, Bytes>> {
+    let (mut rows, mut sharing_pages) = (BTreeMap::new(), 0..PAGES_WITHIN_ONE_LIMIT);
+    let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
+    while let Some(range) = rest.take() {
+        let scans = [Scan { limit: PAGE_ROWS, ..Scan::whole(range) }];
+        let scan = transaction.scan(&scans, Reading::Schema);
+        let pages =
+            if sharing_pages.next().is_some() { transaction.count_wait_for(scan).await } else { scan.await };
+        for page in pages? {
+            rows.extend(page.rows);
+            rest = page.rest;
+        }
+    }
+    Ok(rows)
 }
 
 /// All of one of the tables that have only the first bucket.
@@ -74,7 +95,7 @@ pub(crate) async fn scan_first_under(
     let mut rows = Vec::new();
     let mut rest = Some(KeyRange::with_prefix(prefix));
     while let Some(range) = rest.take().filter(|_| rows.len() < enough as usize) {
-        let scan = Scan { limit: enough.min(4096), ..Scan::whole(range) };
+        let scan = Scan { limit: enough.min(PAGE_ROWS), ..Scan::whole(range) };
         for page in transaction.scan(&[scan], reading).await? {
             rows.extend(page.rows);
             rest = page.rest;

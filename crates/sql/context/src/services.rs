@@ -202,17 +202,17 @@ impl Services {
             return Err(transaction::Error::Unavailable("the catalog").into());
         };
         let turn_came = self.database.now();
-        transaction.count_wait(turn_came - began);
+        let time_left = transaction.count_wait(turn_came - began);
         if let Some(catalog) = self.cached_catalog(version, database) {
             return Ok(catalog);
         }
-        let rows =
-            catalog_store::scan_rows(transaction, catalog::CATALOG, transaction::Reading::Schema).await?;
+        let rows = catalog_store::scan_for_statement(transaction).await?;
         let bytes: usize =
             rows.values().map(|row| size_of::<(protocol::Key, bytes::Bytes)>() + row.len()).sum();
         self.loading_turns.set((self.catalog_share_bytes() / bytes.max(1)).clamp(1, MOST_CATALOG_LOADS));
         let catalog = catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?;
-        transaction.count_wait(self.database.now() - turn_came);
+        let counted = time_left.saturating_sub(transaction.count_wait(Duration::ZERO));
+        transaction.count_wait((self.database.now() - turn_came).saturating_sub(counted));
         Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes() / 2))
     }
 

@@ -6,7 +6,7 @@
 //! Storage may also cut a page short after a few long rows. Whether three or a million follow shows only at the
 //! scan's end, so until then the statement is treated as a long one.
 
-use crate::state::State;
+use crate::state::{State, Transaction};
 use protocol::message::read::{Answer, Page, Scan};
 use protocol::{KeyRange, Time, limits};
 use std::ops::Range;
@@ -38,6 +38,17 @@ impl ShortRead {
 
     fn has_become_long(&self) -> bool {
         self.exchanges > MOST_EXCHANGES || self.rows > MOST_ROWS || self.unfinished.len() > limits::SHORT_LIST
+    }
+}
+
+impl Transaction {
+    /// Counts the wait for a `lookup` that precedes the statement against its timeout, but for the time in which rows arrive.
+    pub async fn count_wait_for<T>(&self, lookup: impl Future<Output = T>) -> T {
+        let arriving = || self.state().inflow.borrow().time;
+        let (began, arriving_before) = (self.database.now(), arriving());
+        let answer = lookup.await;
+        self.count_wait((self.database.now() - began).saturating_sub(arriving() - arriving_before));
+        answer
     }
 }
 
