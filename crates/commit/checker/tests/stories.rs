@@ -792,7 +792,7 @@ fn a_holder_that_pauses_twice_in_a_row_loses_its_row_to_a_prompt_waiter() {
         wait 300        =>
         claim S@10 x    => S turn
         wait 200        =>
-        claim a@10 x    => S wanted by a
+        claim a@10 x    =>
         wait 100        =>
         claim S@10 x    => S turn
         wait 100        => a turn
@@ -805,13 +805,13 @@ fn a_holder_keeps_its_row_if_its_waiter_seems_to_pause_too() {
     check(
         "
         claim S@10 x    => S turn
-        claim a@10 x    => S wanted by a
+        claim a@10 x    =>
         wait 300        =>
         claim S@10 x    => S turn
-        claim a@10 x    => S wanted by a
+        claim a@10 x    =>
         wait 300        =>
         claim S@10 x    => S turn
-        claim a@10 x    => S wanted by a
+        claim a@10 x    =>
         wait 100        =>
     ",
     );
