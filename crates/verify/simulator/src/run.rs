@@ -60,6 +60,8 @@ pub enum Scenario {
     Scores,
     /// That on-sale, among bookings that must not overlap, deferred constraints and rows that move between partitions
     Venues,
+    /// That on-sale, among promoters who share a table under row security
+    Tenants,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// One loss, with the settings as shipped: commits must resume within a second
@@ -104,6 +106,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 | Scenario::Gates
                 | Scenario::Scores
                 | Scenario::Venues
+                | Scenario::Tenants
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Failover => run.fail_over(),
@@ -169,6 +172,7 @@ impl Run {
             | Scenario::Gates
             | Scenario::Scores
             | Scenario::Venues
+            | Scenario::Tenants
             | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
@@ -214,6 +218,7 @@ impl Run {
                 Scenario::Gates => Some(Rc::new(Sale::among_gates())),
                 Scenario::Scores => Some(Rc::new(Sale::among_scores())),
                 Scenario::Venues => Some(Rc::new(Sale::among_venues())),
+                Scenario::Tenants => Some(Rc::new(Sale::among_tenants())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,

@@ -99,6 +99,11 @@ fn a_revoked_right_stops_working_under_any_fault() {
 }
 
 #[test]
+fn policies_hold_while_rows_change_hands() {
+    check(Scenario::Tenants, 0..6);
+}
+
+#[test]
 fn stamps_and_rival_indexes_keep_the_books() {
     check(Scenario::Gates, 0..12);
 }

@@ -11,6 +11,7 @@ mod rewrites;
 mod rights;
 mod scores;
 mod serials;
+mod tenants;
 mod venues;
 
 use super::{Connection, Engines, Rows, engine_with};
@@ -81,6 +82,7 @@ enum Errand {
     Gates,
     FollowTheMatch,
     Venues,
+    PromoteShows,
 }
 
 const ERRANDS: &[Errand] = {
@@ -156,6 +158,10 @@ impl Sale {
 
     pub fn among_venues() -> Sale {
         Sale { speciality: Some(Errand::Venues), ..Sale::default() }
+    }
+
+    pub fn among_tenants() -> Sale {
+        Sale { speciality: Some(Errand::PromoteShows), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -249,6 +255,7 @@ impl Buyer {
             Some(Errand::Gates) => gates::SCHEMA,
             Some(Errand::FollowTheMatch) => scores::SCHEMA,
             Some(Errand::Venues) => venues::SCHEMA,
+            Some(Errand::PromoteShows) => tenants::SCHEMA,
             _ => "",
         };
         match self.say(&format!("{special}{SCHEMA}")).await {
@@ -274,6 +281,7 @@ impl Buyer {
             Errand::Gates => self.tend_gates().await,
             Errand::FollowTheMatch => self.follow_the_match().await,
             Errand::Venues => self.tend_venues().await,
+            Errand::PromoteShows => self.promote_shows().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,
@@ -501,7 +509,10 @@ impl Buyer {
 
     /// Tells the session that it has waited for its client, as a gateway does. Rights and the order of numbers rest on that.
     fn pause_session(&mut self) {
-        if self.sale.has_serials() || self.sale.has_guests() {
+        if matches!(
+            self.sale.speciality,
+            Some(Errand::NumberStubs | Errand::VisitOrRevoke | Errand::PromoteShows)
+        ) {
             self.connection.session.pause();
         }
     }
