@@ -31,7 +31,7 @@ const READ_LIMIT_MICROSECONDS: u64 = 2_500_000;
 /// The promised second, less the journey.
 const DRAIN_MICROSECONDS: u64 = 900_000;
 
-/// As listed in `docs/promises.md`.
+/// As listed in this crate's `README.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     Durable,

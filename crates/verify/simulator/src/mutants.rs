@@ -27,6 +27,8 @@ pub struct Mutant {
     pub scenario: Scenario,
     /// Or else the crate whose own tests should, because no scenario runs that code or judges that rule.
     pub tested_by: Option<&'static str>,
+    /// Only its tests whose names contain this are run.
+    pub test_filter: Option<&'static str>,
     /// Each is a file under `crates/`, some text in it, and what replaces that text.
     edits: Vec<(&'static str, &'static str, &'static str)>,
 }
@@ -46,7 +48,10 @@ impl Mutant {
                 ("" | "#", _) => {}
                 ("*", _) => mutants.push(Mutant { name: rest, ..Mutant::default() }),
                 ("under", Some(mutant)) => mutant.scenario = Scenario::from_str(rest, false).expect(line),
-                ("by", Some(mutant)) => mutant.tested_by = Some(rest),
+                ("by", Some(mutant)) => {
+                    let mut words = rest.split(' ');
+                    (mutant.tested_by, mutant.test_filter) = (words.next(), words.next());
+                }
                 ("in", _) => file = rest,
                 ("-", _) => text = rest,
                 ("+", Some(mutant)) => mutant.edits.push((file, text, rest)),

@@ -1,11 +1,17 @@
 //! Plants the bugs of `mutants/` in a scratch copy of the workspace, switches them on one at a time, and
 //! expects the simulator to catch each, with a seed that passes without the bug.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use simulator::Mutant;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::{Mutex, mpsc};
+
+/// Most mutants fail within this many seeds, so for those each gets one thread. The others then get all threads in turn.
+const FIRST_SEEDS: u64 = 100;
 
 /// Shows that the simulator catches planted bugs.
 #[derive(Parser)]
@@ -31,29 +37,52 @@ struct Catch {
     place: String,
 }
 
+/// A program of tests, and the folder of their crate.
+struct Suite {
+    program: PathBuf,
+    folder: PathBuf,
+}
+
+/// No seed failed. It holds what the simulator said.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Survival(String);
+
 fn main() -> Result<()> {
-    let arguments = Arguments::parse();
+    let Arguments { names, seeds, threads, scratch } = Arguments::parse();
     let mut mutants = Mutant::all();
-    build(&mutants, &arguments.scratch)?;
-    let names = &arguments.names;
+    let suites = build(&mutants, &scratch)?;
     mutants.retain(|mutant| names.is_empty() || names.iter().any(|name| mutant.name.contains(name)));
     let (mut missed, mut by_assertions) = (0, 0);
-    for mutant in &mutants {
-        let catch = match mutant.tested_by {
-            Some(package) => test(mutant, package, &arguments.scratch),
-            None => hunt(mutant, &arguments),
-        };
-        match catch {
-            Ok(Catch { seed, failure, place }) => {
-                by_assertions += usize::from(mutant.tested_by.is_none() && !place.starts_with("verify/"));
-                println!("{:82} seed {seed:5}  {failure:30.30}  {place}", mutant.name);
-            }
-            Err(error) => {
-                missed += 1;
-                println!("{:82} NOT CAUGHT: {error}", mutant.name);
+    let mut report = |mutant: &Mutant, catch: Result<Catch>| match catch {
+        Ok(Catch { seed, failure, place }) => {
+            by_assertions += usize::from(mutant.tested_by.is_none() && !place.starts_with("verify/"));
+            println!("{:82} seed {seed:5}  {failure:30.30}  {place}", mutant.name);
+        }
+        Err(error) => {
+            missed += 1;
+            println!("{:82} NOT CAUGHT: {error}", mutant.name);
+        }
+    };
+    let (tested, simulated): (Vec<_>, Vec<_>) = mutants.iter().partition(|mutant| mutant.tested_by.is_some());
+    let threads = threads.unwrap_or(std::thread::available_parallelism()?.get());
+    let (first_seeds, mut elusive) = (seeds.min(FIRST_SEEDS), Vec::new());
+    let (queue, (sender, catches)) = (Mutex::new(simulated.into_iter()), mpsc::channel());
+    let (next, scratch) = (|| queue.lock().expect("no thread panics").next(), &scratch);
+    std::thread::scope(|scope| {
+        for sender in vec![sender; threads] {
+            let send = move |mutant| sender.send((mutant, hunt(mutant, 0..first_seeds, 1, scratch)));
+            scope.spawn(move || std::iter::from_fn(next).try_for_each(send).is_ok());
+        }
+        for (mutant, catch) in catches {
+            match catch {
+                Err(error) if error.is::<Survival>() && seeds > first_seeds + 1 => elusive.push(mutant),
+                catch => report(mutant, catch),
             }
         }
-    }
+    });
+    tested.into_iter().for_each(|mutant| report(mutant, test(mutant, &suites)));
+    elusive.into_iter().for_each(|mutant| report(mutant, hunt(mutant, first_seeds..seeds, threads, scratch)));
     let caught = mutants.len() - missed;
     println!(
         "{caught} mutants were caught, {by_assertions} of them first by an assertion in production code"
@@ -62,7 +91,7 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn build(mutants: &[Mutant], scratch: &Path) -> Result<()> {
+fn build(mutants: &[Mutant], scratch: &Path) -> Result<Vec<Suite>> {
     let (workspace, crates) =
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
     std::fs::create_dir_all(scratch)?;
@@ -72,24 +101,41 @@ fn build(mutants: &[Mutant], scratch: &Path) -> Result<()> {
     for (file, source) in Mutant::plant(mutants, &crates).map_err(|error| anyhow!(error))? {
         std::fs::write(crates.join(file), source)?;
     }
-    let cargo = "build --quiet --release --offline --package simulator --bin simulator --target-dir target";
-    run(Command::new(env!("CARGO")).args(cargo.split(' ')).current_dir(scratch))
+    std::fs::remove_dir_all(crates.join("verify/simulator/tests"))?;
+    // In one command, or each crate would have its dependencies built again with other features.
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args("build --quiet --release --offline --bins --tests --target-dir target".split(' '));
+    cargo.arg("--message-format=json-render-diagnostics").current_dir(scratch);
+    let packages = BTreeSet::from_iter(mutants.iter().map(|mutant| mutant.tested_by.unwrap_or("simulator")));
+    let messages = run(cargo.args(packages.iter().map(|package| format!("--package={package}"))))?;
+    let suite = |line| {
+        let message: serde_json::Value = serde_json::from_str(line).ok()?;
+        let program = message["executable"].as_str().filter(|_| message["profile"]["test"] == true)?.into();
+        Some(Suite { program, folder: Path::new(message["manifest_path"].as_str()?).parent()?.into() })
+    };
+    Ok(messages.lines().filter_map(suite).collect())
 }
 
-fn hunt(mutant: &Mutant, arguments: &Arguments) -> Result<Catch> {
+fn hunt(mutant: &Mutant, seeds: Range<u64>, threads: usize, scratch: &Path) -> Result<Catch> {
     let simulator = |planted: &str, first_seed: u64| {
-        let mut simulator = Command::new(arguments.scratch.join("target/release/simulator"));
+        let mut simulator = Command::new(scratch.join("target/release/simulator"));
         simulator.env(Mutant::VARIABLE, planted).arg(first_seed.to_string());
         simulator.arg(format!("--scenario={}", mutant.scenario));
         simulator
     };
-    let mut search = simulator(mutant.name, 0);
-    search.args(["--failures", "1", "--seeds", &arguments.seeds.to_string()]);
-    search.args(arguments.threads.map(|threads| format!("--threads={threads}")));
+    let mut search = simulator(mutant.name, seeds.start);
+    search.args([
+        "--failures",
+        "1",
+        "--seeds",
+        &seeds.count().to_string(),
+        "--threads",
+        &threads.to_string(),
+    ]);
     let output = String::from_utf8(search.output()?.stdout)?;
     let failures = output.lines().filter_map(|line| line.strip_prefix("seed ")?.split_once(": "));
     let failures = failures.filter_map(|(seed, failure)| Some((seed.parse().ok()?, failure)));
-    let (seed, failure) = failures.min().with_context(|| output.trim().to_owned())?;
+    let (seed, failure) = failures.min().ok_or_else(|| Survival(output.trim().to_owned()))?;
     ensure!(simulator("", seed).output()?.status.success(), "seed {seed} fails without it too");
     // A seed that is run alone says where it panicked.
     let story = String::from_utf8(simulator(mutant.name, seed).output()?.stderr)?;
@@ -98,19 +144,25 @@ fn hunt(mutant: &Mutant, arguments: &Arguments) -> Result<Catch> {
     Ok(Catch { seed, failure: failure.split(':').next().unwrap_or(failure).to_owned(), place })
 }
 
-/// Runs a crate's tests, which must pass without the mutant. They have no seed.
-fn test(mutant: &Mutant, package: &str, scratch: &Path) -> Result<Catch> {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args("test --tests --release --offline --target-dir target --package".split(' ')).arg(package);
-    run(cargo.current_dir(scratch))?;
-    let output = String::from_utf8(cargo.env(Mutant::VARIABLE, mutant.name).output()?.stdout)?;
-    let failed = output.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
-    let place = failed.context("every test passes")?.to_owned();
-    Ok(Catch { seed: 0, failure: format!("a test of {package}"), place })
+/// Runs a crate's tests until one fails, which must pass without the mutant. They have no seed.
+fn test(mutant: &Mutant, suites: &[Suite]) -> Result<Catch> {
+    let package = mutant.tested_by.context("it names no crate")?;
+    for Suite { program, folder } in suites.iter().filter(|suite| suite.folder.ends_with(package)) {
+        let mut tests = Command::new(program);
+        tests.current_dir(folder).env(Mutant::VARIABLE, mutant.name).args(mutant.test_filter);
+        let output = String::from_utf8(tests.output()?.stdout)?;
+        let failed = output.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+        if let Some(name) = failed {
+            run(Command::new(program).current_dir(folder).args(["--exact", name]))?;
+            return Ok(Catch { seed: 0, failure: format!("a test of {package}"), place: name.to_owned() });
+        }
+    }
+    bail!("every test passes")
 }
 
-fn run(command: &mut Command) -> Result<()> {
+/// Returns what it has printed.
+fn run(command: &mut Command) -> Result<String> {
     let output = command.output()?;
     ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
+    Ok(String::from_utf8(output.stdout)?)
 }
