@@ -70,6 +70,9 @@ pub struct Tuning {
     /// Compress large messages to other machines, which makes loads quicker on a slow network
     #[arg(long)]
     pub compress: bool,
+    /// The threads that run each gateway's sessions. Fewer and busier ones take less processor time for the same work [default: half of the cores beside storage, and three quarters otherwise]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub gateway_threads: Option<u16>,
     /// The most memory that each gateway may use [default: they share half of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(256..))]
     pub gateway_memory: Option<u32>,
@@ -121,6 +124,7 @@ impl Default for Tuning {
             router_memory: (router::Config::default().memory_bytes >> 20) as u32,
             pin: false,
             compress: false,
+            gateway_threads: None,
             gateway_memory: None,
             gateway_cache: None,
             beat: None,

@@ -94,7 +94,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 client_listener,
                 balancer_listener,
                 local_listener: local_listener.inspect_err(|error| tracing::info!("{error:#}")).ok(),
-                workers: share.gateway_workers,
+                workers: site.tuning.gateway_threads.map_or(share.gateway_workers, usize::from),
                 memory_bytes: site
                     .tuning
                     .gateway_memory
