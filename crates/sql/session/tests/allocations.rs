@@ -53,8 +53,8 @@ const SHOP: &str = "
 const STATEMENTS: &[(&str, usize)] = &[
     ("SELECT balance FROM wallets WHERE id = $1", 6),
     ("SELECT place, buyer IS NULL FROM seats WHERE event = 1 AND place BETWEEN $1 AND $1 + 9", 9),
-    ("SELECT id, total FROM orders WHERE wallet = $1", 16),
-    ("SELECT total, balance FROM orders o JOIN wallets w ON w.id = wallet WHERE o.id = $1", 12),
+    ("SELECT id, total FROM orders WHERE wallet = $1", 14),
+    ("SELECT total, balance FROM orders o JOIN wallets w ON w.id = wallet WHERE o.id = $1", 11),
     ("BEGIN", 3),
     (
         "UPDATE seats SET buyer = 7 WHERE event = 1 AND place BETWEEN 2 * $1 AND 2 * $1 + 1 RETURNING place",

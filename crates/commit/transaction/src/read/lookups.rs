@@ -16,8 +16,8 @@ use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
 use protocol::{
-    Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Timeline, Topology, limits,
-    timing,
+    Context, Epoch, HashMap, Key, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Timeline, Topology,
+    limits, timing,
 };
 use rand::Rng;
 use smallvec::SmallVec;
@@ -51,6 +51,9 @@ pub struct Reads {
     has_room: Option<fn(usize) -> bool>,
     /// Bounded by the number of transactions, each of which has a bounded number in flight.
     pending: HashMap<u64, Box<Pending>>,
+    /// The boxes of finished reads, for the next ones to use. Those beyond the most are freed.
+    #[expect(clippy::vec_box, reason = "the allocations are what is kept")]
+    free_boxes: Vec<Box<Pending>>,
     /// The latest pending read with each hash of snapshot and lookup.
     by_hash: HashMap<u64, u64>,
     /// New reads, and those that a replica has just turned down.
@@ -215,7 +218,14 @@ impl Reads {
             waiters,
             asks,
         };
-        self.pending.insert(self.last_id, Box::new(read));
+        let read = match self.free_boxes.pop() {
+            Some(mut free) => {
+                *free = read;
+                free
+            }
+            None => Box::new(read),
+        };
+        self.pending.insert(self.last_id, read);
         self.by_hash.insert(hash, self.last_id);
         self.to_send.push(self.last_id);
     }
@@ -643,6 +653,11 @@ impl Reads {
         let last = read.waiters.pop().expect("a read has a waiter");
         read.waiters.drain(..).for_each(|waiter| waiter.send(result.clone()));
         last.send(result);
+        if self.free_boxes.len() < limits::SHORT_QUEUE {
+            // A scan may carry a large condition, which must not stay in memory.
+            read.lookup = Lookup::Key(Key::default());
+            self.free_boxes.push(read);
+        }
     }
 
     pub fn metrics(&self) -> [(&'static str, u64); 4] {
