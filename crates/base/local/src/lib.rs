@@ -46,8 +46,21 @@ pub async fn connect(path: impl AsRef<Path>) -> io::Result<UnixStream> {
 }
 
 impl AsyncRead for Stream {
-    fn poll_read(mut self: Pin<&mut Self>, task: &mut Context, room: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(task, room)
+    fn poll_read(self: Pin<&mut Self>, task: &mut Context, room: &mut ReadBuf) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.socket.poll_read_ready(task))?;
+            let mut read = Err(io::ErrorKind::WouldBlock.into());
+            // A short read has emptied the socket. Tokio cannot know that of a pipe, and would make another call to find out.
+            let _ = self.socket.try_io(|| {
+                read = self.socket.try_read_buf(room);
+                let is_emptied = matches!(read, Ok(1..)) && room.remaining() > 0;
+                if is_emptied { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+            match read {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => return Poll::Ready(read.map(drop)),
+            }
+        }
     }
 }
 
@@ -94,6 +107,16 @@ mod tests {
         let send = async { near.write_all(&sent).await.and(near.shutdown().await) };
         tokio::try_join!(send, far.read_to_end(&mut received)).unwrap();
         assert!(received == sent);
+    }
+
+    #[tokio::test]
+    async fn a_short_read_hides_neither_the_next_bytes_nor_the_end() {
+        let ((mut near, mut far), mut room) = (pair(), [0; 4]);
+        near.write_all(b"first").await.unwrap();
+        assert_eq!([far.read(&mut room).await.unwrap(), far.read(&mut room).await.unwrap()], [4, 1]);
+        near.write_all(b"end").await.unwrap();
+        drop(near);
+        assert_eq!([far.read(&mut room).await.unwrap(), far.read(&mut room).await.unwrap()], [3, 0]);
     }
 
     #[tokio::test]
