@@ -26,7 +26,7 @@ use planner::expression::Expr;
 use planner::optimize;
 use planner::plan::{Layout, Node, Plan, Program};
 use protocol::row::Columns;
-use protocol::{HashSet, KeyRange, TableId};
+use protocol::{HashSet, KeyRange, Node as _, TableId, timing};
 use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
@@ -35,6 +35,9 @@ use crate::stage::{Buffer, Record, Stage};
 
 /// How many parts of a table an online task scans at once.
 const PARALLEL_SCANS: usize = 8;
+/// Beside other clients, each part commits the entries of so many rows at once. A fresh read waits until storage has
+/// applied every earlier commit, which for all parts together then takes a few milliseconds.
+const ROWS_BESIDE_CLIENTS: usize = 512;
 /// After a batch has met a writer, so many protect their entries one by one.
 const BATCHES_AFTER_CONFLICT: u32 = 16;
 /// A batch that has lost more often than this takes fewer rows.
@@ -321,6 +324,12 @@ impl Task {
         let takes_few = is_contested || inverted.is_some();
         let batches = match loaded_index {
             _ if takes_few || context.services.must_be_gentle() => Batches::Gentle { losses },
+            _ if matches!(self, Task::Fill { .. }) && context.services.traffic.has_clients() => {
+                // Between regions, clients wait longer anyway, and so does each batch.
+                let distance = context.services.database.topology().distance;
+                let multiple = 1 + distance.div_duration_f64(timing::ROUND_TRIP / 2) as usize;
+                Batches::Small { rows: ROWS_BESIDE_CLIENTS.saturating_mul(multiple) }
+            }
             Some(_) => Batches::Large,
             None => Batches::Usual,
         };

@@ -24,6 +24,8 @@ const PROMPT_ANSWERS_PER_LATE_ONE: u64 = 20;
 /// Each return to full speed that makes answers late doubles the time until the next, up to this. Such tries then
 /// take under a hundredth of the time.
 const LONGEST_HOLD: Duration = Duration::from_secs(32);
+/// Each window in which full speed has done no harm takes this fraction off that time.
+const HOLD_DECAY: u32 = 8;
 /// Fewer than this are an operator's, or the bulk work's own.
 const BUSY_TRANSACTIONS_PER_SECOND: f64 = 10.0;
 /// Beside so many, a rest is as long as its step.
@@ -74,17 +76,25 @@ impl Traffic {
         if now - self.window.get().0 >= WINDOW {
             self.close_window(now);
         }
-        self.per_second.get() >= BUSY_TRANSACTIONS_PER_SECOND && now < self.gentle_until.get()
+        self.has_clients() && now < self.gentle_until.get()
+    }
+
+    /// Whether other clients are at work, however promptly they are answered. [`Self::is_busy`] keeps it current.
+    pub fn has_clients(&self) -> bool {
+        self.per_second.get() >= BUSY_TRANSACTIONS_PER_SECOND
     }
 
     fn close_window(&self, now: Time) {
         let (opened, begun_before) = self.window.replace((now, self.begun.get()));
         self.per_second.set((self.begun.get() - begun_before) as f64 / (now - opened).as_secs_f64());
         let is_late = self.prompt_answers.take() <= self.late_answers.take() * PROMPT_ANSWERS_PER_LATE_ONE;
-        if !is_late || self.per_second.get() < BUSY_TRANSACTIONS_PER_SECOND {
+        let (ended, hold) = (self.gentle_until.get(), self.hold.get());
+        if !is_late || !self.has_clients() {
+            if opened >= ended {
+                self.hold.set(hold - hold / HOLD_DECAY);
+            }
             return;
         }
-        let (ended, hold) = (self.gentle_until.get(), self.hold.get());
         if now >= ended {
             let hold = if now - ended < LONGEST_HOLD { 2 * hold } else { Duration::ZERO };
             self.hold.set(hold.clamp(2 * WINDOW, LONGEST_HOLD));
@@ -142,6 +152,13 @@ mod tests {
         assert_eq!(windows_at_full_speed(&traffic, 100, |_| 2), 100);
         assert!(windows_at_full_speed(&traffic, 100, |_| 50) <= 1);
         assert!(windows_at_full_speed(&traffic, 100, |_| 0) >= 98);
+    }
+
+    #[test]
+    fn a_late_window_now_and_then_does_not_keep_long_work_gentle() {
+        let windows = Cell::new(0);
+        let late = |_| if windows.replace(windows.get() + 1) % 12 == 0 { 50 } else { 0 };
+        assert!(windows_at_full_speed(&Traffic::default(), 1200, late) >= 1000);
     }
 
     #[test]

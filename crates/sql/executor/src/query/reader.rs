@@ -603,6 +603,10 @@ pub enum Batches {
     Gentle {
         losses: u32,
     },
+    /// About so many rows, from all of its buckets.
+    Small {
+        rows: usize,
+    },
     Usual,
     /// For an index's entries, which cost storage less the more of them come in one sorted batch.
     Large,
@@ -649,6 +653,7 @@ impl TableReader {
                 let most = GENTLE_BATCH_RANGES.checked_shr(losses).unwrap_or(0).max(1);
                 self.reader.page = GENTLE_WAVE_ROWS / ranges.min(most);
             }
+            Batches::Small { rows } => self.reader.page = (rows / ranges).clamp(1, PAGE_ROWS),
             Batches::Usual => {}
             Batches::Large => self.reader.page = (WAVE_ROWS / 2 / ranges).min(PAGE_ROWS),
         }
