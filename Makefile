@@ -1,14 +1,20 @@
 # All that needs RocksDB uses the release profile, so that it is compiled only once.
 
-.PHONY: build dist demo test test-sql test-slow-bugs check-promises lint audit simulate mutants
+.PHONY: build dist train demo test test-sql test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
 	cargo build --release --locked --workspace
 
-# The binary to deploy, target/dist/ledgerline. It needs Python, pgbench, and the llvm-profdata of rustc's LLVM.
-dist: build
-	scripts/optimize
+# The binary to deploy, target/dist/ledgerline.
+dist:
+	@scripts/install-packages build
+	scripts/build
+
+# Records anew the profile that guides scripts/build.
+train:
+	@scripts/install-packages bugs
+	scripts/train
 
 demo: build
 	target/release/ledgerline demo
