@@ -1,15 +1,16 @@
-# All that needs RocksDB uses the release profile, so that it is compiled only once.
+# All tests that need RocksDB use the release profile, so that it is compiled only once.
+
+TARGET = $(or $(CARGO_TARGET_DIR),target)
 
 .PHONY: build dist train demo test test-sql test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
-	cargo build --release --locked --workspace
-
-# The binary to deploy, target/dist/ledgerline.
-dist:
-	@scripts/install-packages build
 	scripts/build
+	install -D "$(TARGET)/dist/ledgerline" "$(TARGET)/release/ledgerline"
+
+# The same binary is in target/dist.
+dist: build
 
 # Records anew the profile that guides scripts/build.
 train:
