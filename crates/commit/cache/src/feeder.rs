@@ -12,7 +12,7 @@ use flow::ReplicaSelector;
 use protocol::message::read::{Answer, Lookup, Page, Read, ReadReply, Scan};
 use protocol::{
     Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation, Report, Role,
-    TableId, Time, Topology, limits, timing,
+    TableId, Time, Topology, timing,
 };
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,11 +25,6 @@ const MOST_FILLS: usize = 128;
 /// A fill is given up after this long, or once this much of the stream has gone by. The next miss starts another.
 const FILL_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 const MOST_RECENT_BYTES: u64 = 8 << 20;
-/// Old versions are kept for this many times the retention while there is room. A crowd's transactions are slow, and
-/// if that sent their reads to storage they would stay slow.
-const RETENTIONS_WITH_ROOM: u32 = 16;
-/// There is room while the old versions are no more than this, and the cache is [small](Contents::roomy_bytes).
-const MOST_VERSIONS_WITH_ROOM: usize = limits::LONG_QUEUE;
 
 /// The node that keeps a [`Cache`] current. It is a visitor, with a thread of its own.
 pub struct Feeder {
@@ -61,20 +56,9 @@ struct Contents {
     /// A little over the capacity, so that as a rule the next review chooses what is to go. Beyond this, nothing is
     /// brought in, and a part that changes is emptied.
     most_bytes: usize,
-    /// Below this, old versions cannot make the policy find a table too large.
-    roomy_bytes: usize,
 }
 
 impl Contents {
-    /// The next key whose versions before the epoch that comes with it are to be forgotten.
-    fn take_expired(&mut self, position: Epoch, retention: Duration) -> Option<(Epoch, Key)> {
-        let has_room = self.to_trim.len() <= MOST_VERSIONS_WITH_ROOM && self.size_bytes < self.roomy_bytes;
-        let oldest = position.before(if has_room { retention * RETENTIONS_WITH_ROOM } else { retention });
-        let (epoch, key) = self.to_trim.pop_front_if(|(epoch, _)| *epoch <= oldest)?;
-        // A hot row's versions go many at a time, since all that stay have to be moved.
-        Some((if has_room { epoch.after(retention) } else { epoch }, key))
-    }
-
     fn edit(&mut self, part: &mut Part, edit: impl FnOnce(&mut Part)) {
         self.size_bytes -= part.size_bytes;
         edit(part);
@@ -123,7 +107,7 @@ impl Feeder {
             selector: ReplicaSelector::default(),
             recent: VecDeque::new(),
             recent_bytes: 0,
-            contents: Contents { to_trim: VecDeque::new(), size_bytes: 0, most_bytes, roomy_bytes: 0 },
+            contents: Contents { to_trim: VecDeque::new(), size_bytes: 0, most_bytes },
             changes_applied: 0,
             rows_filled: 0,
         }
@@ -164,8 +148,8 @@ impl Feeder {
     }
 
     fn trim(&mut self) {
-        let (position, retention) = (self.cache.position(), self.cache.config().retention);
-        while let Some((epoch, key)) = self.contents.take_expired(position, retention) {
+        let oldest = self.cache.position().before(self.cache.config().retention);
+        while let Some((epoch, key)) = self.contents.to_trim.pop_front_if(|(epoch, _)| *epoch <= oldest) {
             let mut bucket = self.cache.bucket_mut(key.bucket());
             if let Some(part) = key.table().and_then(|table| bucket.get_mut(&table)) {
                 self.contents.edit(part, |part| part.trim(&key, epoch));
@@ -186,7 +170,6 @@ impl Feeder {
             "the cache has lost count of its size"
         );
         let gateways = self.subscriber.topology().nodes_in(Role::Gateway).count().max(1);
-        self.contents.roomy_bytes = self.cache.config().capacity_bytes / gateways.pow(2) / 2;
         self.policy.review(&sizes, gateways as u64, self.cache.config(), now);
         if !self.policy.followed().eq(self.tables.iter().copied()) {
             self.subscribe(newest);

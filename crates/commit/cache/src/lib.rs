@@ -37,7 +37,7 @@ pub struct Config {
     pub subscriber: subscriber::Config,
     /// When the rows take more than this, the table that is least worth its memory is dropped.
     pub capacity_bytes: usize,
-    /// How long a row's older versions are kept at least. An older snapshot reads what has changed from storage.
+    /// How long a row's older versions are kept. An older snapshot reads what has changed from storage.
     pub retention: Duration,
     /// How often the choice of tables is reviewed. A count fades over about eight reviews.
     pub review_interval: Duration,
