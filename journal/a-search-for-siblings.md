@@ -30,6 +30,7 @@ Stores had 32 MB, and every few seconds a process was stopped or killed. Each ru
 | Loads, a slot, and damaged files | 792 | |
 | Changes of schema, a queue and a slot, with `scale` and without | 1,677 and 1,717 | |
 | Two shards | 573 | A PostgreSQL subscriber |
+| Changes of schema, a queue, a slot, and faults of every role, on an optimised build of 58fb45a3 | 1,099 | |
 
 No read differed from its model, the replicas agreed, and no process died by itself.
 
