@@ -78,9 +78,16 @@ impl Passwords for ConsolePassword {
 
     fn keep_current(&self) -> LocalBoxFuture<'_, std::convert::Infallible> {
         Box::pin(async {
+            while !self.is_known.get() {
+                self.refresh().await;
+                tokio::time::sleep(FRESH_FOR).await;
+            }
+            // Each read costs the routers a few milliseconds. Machines that started together must not read together, or
+            // in a large cluster the stream would stall.
+            tokio::time::sleep((READ_EVERY - FRESH_FOR).mul_f64(rand::random())).await;
             loop {
                 self.refresh().await;
-                tokio::time::sleep(if self.is_known.get() { READ_EVERY } else { FRESH_FOR }).await;
+                tokio::time::sleep(READ_EVERY).await;
             }
         })
     }
