@@ -2,6 +2,7 @@
 //! blocks of sequence values and the upkeep of advisory locks.
 
 pub mod advisory;
+mod catalog_loads;
 mod catalogs;
 pub mod leases;
 mod next_number;
@@ -14,9 +15,10 @@ pub mod statistics;
 mod traffic;
 
 use std::cell::{Cell, RefCell};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use catalog::{Catalog, Oid};
@@ -37,7 +39,6 @@ use crate::settings::Settings;
 /// A role's definitions may take one part in this many of a thread's memory, and in any case the least.
 const CATALOG_SHARE: usize = 16;
 const LEAST_CATALOG_SHARE_BYTES: usize = 4 << 20;
-const MOST_CATALOG_LOADS: usize = 32;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
 
@@ -69,11 +70,7 @@ pub struct Services {
     pub scratch: Cell<Vec<u8>>,
     catalogs: RefCell<catalogs::Catalogs>,
     known_rows: RefCell<catalog_store::Memory>,
-    /// After a change of schema, one session loads the catalog while the others wait. Each version has one of these
-    /// turns. With a single one, changes that come faster than storage answers would make an endless queue.
-    loading: [Mutex<()>; MOST_CATALOG_LOADS],
-    /// How many of those are in use, so that the rows of a large catalog are not held many times over.
-    loading_turns: Cell<usize>,
+    loading: catalog_loads::CatalogLoads,
     /// Those that the last session to log in started with.
     last_settings: RefCell<Option<Rc<Settings>>>,
     /// The last row id: a time that only rises, and this engine's own random number.
@@ -105,7 +102,6 @@ impl Services {
             catalogs: RefCell::default(),
             known_rows: RefCell::default(),
             loading: Default::default(),
-            loading_turns: Cell::new(1),
             last_settings: RefCell::default(),
         })
     }
@@ -196,20 +192,25 @@ impl Services {
     ) -> Outcome<Rc<Catalog>> {
         let began = self.database.now();
         let timeout = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
-        let place = BuildHasherDefault::<DefaultHasher>::new().hash_one((version, database)) as usize;
-        let turn = self.loading[place % self.loading_turns.get()].lock();
-        let Either::Left((_turn, _)) = select(turn, timeout).await else {
+        let turn = poll_fn(|task| match self.cached_catalog(version, database) {
+            Some(catalog) => Poll::Ready(Either::Left(catalog)),
+            None => self.loading.poll_begin((version, database), task).map(Either::Right),
+        });
+        let Either::Left((turn, _)) = select(turn, timeout).await else {
             return Err(transaction::Error::Unavailable("the catalog").into());
         };
         let turn_came = self.database.now();
         let time_left = transaction.count_wait(turn_came - began);
-        if let Some(catalog) = self.cached_catalog(version, database) {
-            return Ok(catalog);
-        }
+        let _load = match turn {
+            Either::Left(catalog) => return Ok(catalog),
+            Either::Right(load) => load,
+        };
         let rows = catalog_store::scan_for_statement(transaction).await?;
         let bytes: usize =
             rows.values().map(|row| size_of::<(protocol::Key, bytes::Bytes)>() + row.len()).sum();
-        self.loading_turns.set((self.catalog_share_bytes() / bytes.max(1)).clamp(1, MOST_CATALOG_LOADS));
+        self.loading
+            .most_besides
+            .set((self.catalog_share_bytes() / bytes.max(1)).min(protocol::limits::SHORT_LIST));
         let catalog = catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?;
         let counted = time_left.saturating_sub(transaction.count_wait(Duration::ZERO));
         transaction.count_wait((self.database.now() - turn_came).saturating_sub(counted));
