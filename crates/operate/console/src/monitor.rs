@@ -36,6 +36,7 @@ pub(crate) struct State {
     pub topology: Arc<Topology>,
     pub contacts: BTreeMap<NodeId, Contact>,
     scope: Scope,
+    idle_scope: Scope,
     next_round: Time,
     next_survey: Time,
     /// When to ask the sequencers, if nobody else is being asked.
@@ -80,6 +81,7 @@ impl Monitor {
             topology: seed,
             contacts: BTreeMap::new(),
             scope,
+            idle_scope: scope,
             next_round: Time::ZERO,
             next_survey: Time::ZERO,
             next_follow: Time::ZERO,
@@ -88,6 +90,15 @@ impl Monitor {
 
     pub fn set_scope(&self, scope: Scope) {
         self.0.borrow_mut().scope = scope;
+    }
+
+    /// For while nobody visits the console. At first it is the scope that the monitor was made with.
+    pub fn set_idle_scope(&self, scope: Scope) {
+        self.0.borrow_mut().idle_scope = scope;
+    }
+
+    pub(crate) fn idle_scope(&self) -> Scope {
+        self.0.borrow().idle_scope
     }
 
     pub fn scope(&self) -> Scope {

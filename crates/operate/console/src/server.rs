@@ -66,7 +66,7 @@ struct Console {
     last_visit: Cell<Option<Instant>>,
 }
 
-/// Serves until it is dropped. Between visits, `monitor` goes back to the scope that it came with.
+/// Serves until it is dropped. Between visits, `monitor` goes back to its [idle scope](Monitor::set_idle_scope).
 pub async fn serve(
     monitor: Monitor,
     listener: std::net::TcpListener,
@@ -74,7 +74,6 @@ pub async fn serve(
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let idle_scope = monitor.scope();
     let console =
         Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
     let mut connections = JoinSet::new();
@@ -93,7 +92,7 @@ pub async fn serve(
             Some(_) = connections.join_next() => {}
             _ = seconds.tick() => {
                 if console.last_visit.get().is_none_or(|visit| visit.elapsed() > ATTENTION_SPAN) {
-                    console.monitor.set_scope(idle_scope);
+                    console.monitor.set_scope(console.monitor.idle_scope());
                 }
                 if console.monitor.scope() == Scope::Everyone {
                     console.activity.borrow_mut().sample(&console.monitor);

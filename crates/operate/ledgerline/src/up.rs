@@ -8,9 +8,13 @@ use crate::directory::{Directory, Place, Site, Tuning};
 use crate::plan::Counts;
 use crate::{machine, node, ports, scale};
 use anyhow::{Result, ensure};
-use console::Monitor;
-use protocol::{Role, Topology};
+use console::{Monitor, Scope};
+use protocol::{Node, Role, Topology};
 use std::net::{Ipv4Addr, TcpListener};
+
+/// In a cluster of up to so many nodes, the console has a history ready for its first visitor. To ask more than that
+/// every second would be much of an idle cluster's work.
+const MOST_ALWAYS_WATCHED: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,7 +36,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let is_whole = !directory.unfinished_restore().exists();
     ensure!(is_whole, "a restore into {} did not finish; run it again", directory.path().display());
-    serve(arguments, async |directory, _| {
+    serve(arguments, async |directory, monitor| {
+        if monitor.topology().nodes.len() > MOST_ALWAYS_WATCHED {
+            monitor.set_idle_scope(Scope::Topology);
+        }
         let running = directory.running()?;
         println!("ready {}", running.urls.into_values().collect::<Vec<_>>().join(" "));
         eprintln!("The console is at {}", running.console);
