@@ -146,6 +146,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
+- [Starved stores](starved-stores.md): which starved role costs the p99 most, and leaving a machine's stores together
 - [Two questions for real machines](two-questions-for-real-machines.md): what a beat costs a round trip, and whether steering settles
 - [The REVOKE waits](the-revoke-waits.md): a lease in epochs, so that an ordinary role's writes ask nobody
 - [The last waits of a checkout](the-last-waits-of-a-checkout.md): an older tentative snapshot, the less busy of two journals, and a slow checker

@@ -83,10 +83,18 @@ We take the growth for the forks' write buffers in glibc's arenas. After a resta
 
 A commit now leaves its lane before it reads again. **That did not end it:** four minutes later there were 53 held snapshots, the oldest of 59 s. The change has no test of its own.
 
+A store that is behind [now puts off saving](bugs/lagging-stores-kept-saving-snapshots.md).
+
+### Full disks
+
+We later filled the disks of all three replicas at once, on small file systems in memory: storage's, a journal's and the sequencer's with other files, and the first two with their own data.
+Each process stops, and is started again every 5 s. Commits get 40001, or one 40003, and reads go on unless storage or the sequencer is down.
+Once there was room the cluster was healthy within 9 to 35 s, unaided. No acknowledged commit was lost, no refused one appeared, and `verify` agreed.
+[A reproduction](../tests/bugs/operate/no_commit_is_lost_when_the_disks_of_all_replicas_fill.py) keeps it so. A journal's disk of 60 MB carried 324 MB of commits without filling.
+
 ### Still open
 
-- A store that is behind makes commits old, and old commits make it fork and rewind. A commit that only waits should not have its snapshot saved.
-- Nothing bounds a store's memory while it does so.
+- Nothing refuses writes before the stores' disks are full. After that no `DROP TABLE` can be relied on to free them, so the disks have to grow.
 - Checkers are sent whole rows, which is a quarter of what routers send.
 - 256 buckets on 100 trios give some stores half as much again as others.
 - Shrinking to the sale's layout after the load had not ended in 75 s, and one replica of the sequencer did not answer for a while. We do not know why.
