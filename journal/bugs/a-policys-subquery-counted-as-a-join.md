@@ -12,7 +12,8 @@ A changed row gets no new partner in a join, and an `IN` counts as one because P
 ## Fix
 
 A subquery remembers that it is part of a policy, and its `IN` is then an ordinary condition.
+Later pairs showed the same for a write through a view with a security barrier, and for `IN (VALUES …)`, which PostgreSQL 18 turns into a list. Both are treated alike now.
 
-## Test
+## Tests
 
-`a_waiter_keeps_a_row_that_its_policy_allows_for_another_reason_now`, in the session's `tenants.rs`.
+`a_waiter_keeps_a_row_that_its_policy_allows_for_another_reason_now` and `a_waiter_keeps_a_row_that_is_still_within_a_barrier_or_a_list_of_values`, in the session's `tenants.rs`.

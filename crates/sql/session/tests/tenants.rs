@@ -122,3 +122,24 @@ fn a_waiter_keeps_a_row_that_its_policy_allows_for_another_reason_now() {
         }
     }
 }
+
+#[test]
+fn a_waiter_keeps_a_row_that_is_still_within_a_barrier_or_a_list_of_values() {
+    let setup = format!(
+        "{SETUP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+        CREATE TABLE partners AS SELECT promoter FROM events;
+        CREATE VIEW shared WITH (security_barrier) AS SELECT * FROM events WHERE promoter IN (TABLE partners)"
+    );
+    for waiter in [
+        "UPDATE shared SET sold = 1",
+        "UPDATE events SET sold = 1 WHERE promoter IN (VALUES ('ann'), ('bob'))",
+    ] {
+        tell_at(
+            "READ COMMITTED",
+            &setup,
+            &format!(
+                "a BEGIN; UPDATE events SET promoter = 'bob' \n b {waiter} => … \n a COMMIT \n b … => UPDATE 2"
+            ),
+        );
+    }
+}

@@ -460,7 +460,7 @@ impl Binder<'_> {
             output,
             volatile,
             keeps_answer: false,
-            is_in_policy: !self.open_policies.is_empty(),
+            is_in_policy: false,
         };
         let mut subquery = Expr::new(Op::Subquery(Box::new(subquery)), outer, ty);
         self.once_for_each_run(&mut subquery);

@@ -208,9 +208,16 @@ impl Binder<'_> {
 }
 
 /// Gives these conditions to the scan within `plan` whose slots begin at `first`.
-pub(super) fn hide_unless(plan: &mut Plan, first: Slot, conjuncts: Vec<Expr>) {
+pub(super) fn hide_unless(plan: &mut Plan, first: Slot, mut conjuncts: Vec<Expr>) {
     if conjuncts.is_empty() {
         return;
+    }
+    for conjunct in &mut conjuncts {
+        conjunct.rewrite(&mut |part| {
+            if let Op::Subquery(subquery) = &mut part.op {
+                subquery.is_in_policy = true;
+            }
+        });
     }
     let mut conjuncts = Some(conjuncts);
     plan.walk(&mut |plan| match &mut plan.node {

@@ -204,7 +204,7 @@ pub struct Subquery {
     pub volatile: bool,
     /// Although it is volatile, its answer holds until one of its arguments changes.
     pub keeps_answer: bool,
-    /// It is part of a policy of row security.
+    /// It is part of a policy, or of the conditions of a security barrier that is written through.
     pub is_in_policy: bool,
 }
 
@@ -453,10 +453,12 @@ impl Expr {
         (is_equality && is_set && set.arguments.is_empty() && !value.is_volatile()).then_some(value)
     }
 
-    /// The same, if PostgreSQL makes a join of that `IN`. It does so everywhere but in a policy.
+    /// The same, if PostgreSQL makes a join of that `IN`. It does not in a policy, or for a list of `VALUES`.
     pub fn joined_to_subquery(&self) -> Option<&Expr> {
         let value = self.sought_in_subquery()?;
-        matches!(&self.arguments[1].op, Op::Subquery(set) if !set.is_in_policy).then_some(value)
+        let Op::Subquery(set) = &self.arguments[1].op else { return None };
+        let is_list = matches!(set.plan.node, super::Node::Values { .. });
+        (!set.is_in_policy && !is_list).then_some(value)
     }
 
     pub fn has_subquery(&self) -> bool {
