@@ -68,3 +68,27 @@ Two more faults showed once the recorder kept the metrics of a cluster that is u
 
 Three of those five were changes of schema at the gateway that was cut off for 60 s. They try again after a timeout, and `outages` allows for that while `zones` does not. Two were calls of `nextval` on sequences that other clients restart all the time.
 They probably keep arriving too late for each incarnation, which is not traced. And the zone's own gateway took ten seconds to serve again, while its stream replayed the minute.
+
+### The whole course at 70 ms
+
+`check zones --seconds 330 --seed 688095370 --round-trip 70` **failed,** shortly before 0a880a3c, on eight cores that were 65% busy. It lost two zones in turn. No answer was wrong, and no commit lost.
+
+| broken | how | cause |
+|---|---|---|
+| D6 and D8, twice each | Gaps of 1.99 to 2.59 s, where 1.7 are allowed. None came as a zone was lost | Not traced. That build loaded one catalog at a time, and some gaps came while writes were held back for storage |
+| D9, twice | A store was not ready 90 s after its zone's return | It caught up at 0.7 MB/s, one page at a time, and then did the same with the row log. A peer's pages now grow by their own size for each 20 ms of distance |
+| D9 | A statement that draws 40 numbers had no answer after 40 s | Not traced. Its sequence is restarted every two seconds, mostly with `CACHE 1` |
+| B6, twice | Rows of 1 MB took 3.0 and 4.0 s to read | Probably a circuit's window, which is 256 KiB at any distance |
+| D76 | A slot's consumer had not caught up 120 s after the load | Probably the same, and one page at a time |
+
+No change of schema hung. A window that follows the distance is the next thing to try.
+
+### More limits that ignored the distance
+
+- **Blocks of a sequence** began after 16 draws within 100 ms of each other, and a draw took a second. We first added the topology's distance to that limit. With seed 338475867 the longest statement still took 40.1 s, because that course's machines are far apart and have no zones.
+  The limit now follows how long the draw itself has waited, and a slow draw counts for up to eight. The longest statement then took 10.5 s with `CACHE 32`, and 20.2 s on the sequence that mostly has `CACHE 1`. There were 661 statements, where there had been 382.
+- **Long work** took every answer of over 10 ms for a late one, and so was always gentle. It now allows five round trips more.
+- **A gentle scan** took [a round trip for each bucket](reads-beside-copies.md), which is 18 s at 70 ms.
+- **A recall of blocks** waited 200 ms for the gateways' answers. It now waits for two round trips more.
+
+The cache still gives a fill 250 ms, and the lease on the schema is 500 ms at any distance.
