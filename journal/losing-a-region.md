@@ -76,12 +76,26 @@ They probably keep arriving too late for each incarnation, which is not traced. 
 | broken | how | cause |
 |---|---|---|
 | D6 and D8, twice each | Gaps of 1.99 to 2.59 s, where 1.7 are allowed. None came as a zone was lost | Not traced. That build loaded one catalog at a time, and some gaps came while writes were held back for storage |
-| D9, twice | A store was not ready 90 s after its zone's return | It caught up at 0.7 MB/s, one page at a time, and then did the same with the row log. A peer's pages now grow by their own size for each 20 ms of distance |
+| D9, twice | A store was not ready 90 s after its zone's return | It caught up at 0.7 MB/s, one page at a time, and then did the same with the row log. [A patch](patches/larger-pages-for-distant-peers.patch) lets a peer's pages grow with the distance. It compiles, and has not been run |
 | D9 | A statement that draws 40 numbers had no answer after 40 s | Not traced. Its sequence is restarted every two seconds, mostly with `CACHE 1` |
 | B6, twice | Rows of 1 MB took 3.0 and 4.0 s to read | Probably a circuit's window, which is 256 KiB at any distance |
 | D76 | A slot's consumer had not caught up 120 s after the load | Probably the same, and one page at a time |
 
 No change of schema hung. A window that follows the distance is the next thing to try.
+
+At 30 ms the same build and seed lost all three zones in turn, and **failed** only D6, once: a gap of 1.86 s, where 1.3 are allowed. The other two outages had 1.02 and 1.12 s.
+That gap, and the longest at 70 ms, came 20 s after zone a's return, just after all three journals had begun to take their replicas back together. They should probably take turns too.
+
+### The checkout's latency
+
+`bench peak --rate 30 --seconds 15`, on nine machines and that build, with no fault. Every audit was clean.
+
+| processors | 30 ms: checkout and read, p50 / p99 in ms | 70 ms |
+|---|---|---|
+| Eight, with the rest of the machine at a load of 150 | 126 / 210 and 39 / 64 | 333 / 614 and 91 / 162 |
+| Three, beside the simulator and builds | 253 / 435 and 70 / 122 | 696 / 2,017 and 158 / 306 |
+| Three, starved by builds | 321 / 1,618 and 93 / 379 | 1,423 / 4,383 and 2,007 / 3,195 |
+| Three, on an earlier build of 0.4 | 105 / 165 and 33 / 50 | 275 / 428 and 77 / 127 |
 
 ### More limits that ignored the distance
 

@@ -1,7 +1,7 @@
 # Reads beside copies
 
 The recorder's `copies` (seed 165815660) has faults beside backups, imports and loads, on eight full processors. Reads took up to 8 s there, and commits stopped for up to 4 s.
-We had blamed its rows of 40 MB. A profile of the whole run, and a reading of the slowest query's path, found four other causes.
+We had blamed its rows of 40 MB. A profile of the whole run, and a reading of the slowest query's path, found four other causes. **With those mended, the course still fails.**
 
 ## A scan took a round trip for each bucket
 
@@ -37,6 +37,7 @@ Each is `check copies --seconds 200 --seed 165815660`, once. No answer was wrong
 |---|---|
 | f78fcee7 | **Failed** B6 four times (up to 4.07 s), D6 (1.46 s), D36 twice, D39 five times and D114 twice. The recorder also hung in a `COPY` whose gateway was killed, so the record is not whole |
 | With the first two changes | **Failed** B6 four times (up to 3.24 s) and D6 (1.12 s). Three of those reads met a stall of storage of over 2 s, while a replaced machine caught up. Most probes that failed had waited for the catalog |
+| e2ce7619, with all four, rests between saved snapshots, and loads of the catalog that overlap | **Failed** B6 once (3.20 s, just after a machine was replaced), D6 once (1.77 s) and D27 once. The gap came while writes were held back, because two replicas of a range had fallen behind at a commit of 70 MB. The other two are not traced. One try at a cut-over found no unfinished import, which broke no rule |
 
-The imports finished in both. Why two had not in an earlier run is not proved, since its record is gone.
-A replaced machine still takes over a minute to be ready, for 30 MB of rows and their log.
+The imports finished in all three. Why two had not in an earlier run is not proved, since its record is gone.
+A replaced machine took about 65 and 70 s to be ready, for some 30 MB of rows and their log. **In the third run it took 120 s, where D9 allows 90.** The judge did not count that: `replace` waits 90 s, leaves out its second half without a complaint, and is then given 90 s more.
