@@ -51,3 +51,4 @@ There were 1.058 and 1.041 lookups for each read. At so low a rate it takes long
 
 With round trips of 20 ms, an ordinary role's checkout counted **4.9** on ba29fec8, where 4.5 is the aim and [4.3 had been measured](the-revoke-waits.md). That was on three cores of a machine with a load of 100.
 Its traces still show four trips, each of 21 to 28 ms, and the quickest checkout of another run took 89 ms. With trips of 60 ms, in a cluster that had not been told of that distance, it counted 7.5, which we did not trace.
+A run on e2ce7619, on still busier cores, counted 5.2, and 2.6 for a read. The scale model needs quiet cores, and was not repeated.

@@ -79,6 +79,11 @@ In the wide run the builds that held with `--beat 0` differed in other ways too.
 An idle store woke eight times a second, for three batches. Timers rang for deadlines that had moved, and each of 444 processes measured the one host's lateness every second.
 With those mended, `idle.py` gave 0.69 / 0.59 / 0.61 cores, against e0bd83f0's 1.56 / 2.04 / 1.79. **The medians' ratio is 0.34, and the goal was a third.** A dozing store's stride has since gone from 300 ms to 375, which was not timed.
 
+Later single runs on three busy cores gave 1.96 for e0bd83f0, 0.73 for f78fcee7, and 0.66 for ba29fec8 with a profile-guided build: 0.37 and 0.34.
+`up` was also asking every node for its metrics each second. Beyond 64 nodes it now does so only while the console has visitors, and so notices a new topology up to 0.9 s later at this width. No failover waits for that.
+Sixty idle stores then took 0.065 cores, against 0.087 after a visit. But one pair of `idle.py` on lightly optimized builds, under a rising load, gave 0.97 before and 0.98 after, and nine more runs did not end within their 45 to 60 s.
+**So a third is not shown.**
+
 ## Ten times the memory, and compaction
 
 [`beyond_memory.py`](../benchmarks/onsale/beyond_memory.py) sells 2,000 commits a second for 30 s, on three stores of 32 MB with a million past orders. The files fit in the page cache, so this says nothing of a slow disk.

@@ -18,6 +18,8 @@ All waiters are woken when a load ends. Different versions and databases are loa
 
 The context's `versions_are_loaded_side_by_side_and_all_waiters_wake_at_once`.
 
+In a calm run of 50 s, the longest wait for the catalog fell from 1,677 ms to 307. That build was lightly optimized and its host overloaded, so probes still took up to 1.19 s, spread over all their stages.
+
 ## A wrong guess
 
 That the loads themselves queued, each for its trip to storage. With a mutex for each version, two calm runs of 50 s on a lightly optimized build still had probes of 1.5 and 2.0 s. The second's trace showed 1.7 s for the catalog.
