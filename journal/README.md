@@ -120,6 +120,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Pages in order](pages-in-order.md): stripes, merges and guesses in place of 256 scans
 - [Other spellings](other-spellings.md): casts of times, skip scans, outer joins and rankings
 - [Applications on eight cores](applications-on-eight-cores.md): eleven workloads beside PostgreSQL 18, and why most are behind
+- [Applications on 32 cores](applications-on-32-cores.md): the same beside the last release, each interface, and what is still behind
+- [Old snapshots in the cache](old-snapshots-in-the-cache.md): forgetting by key, and why versions are not kept for longer
 - [One way to spill](one-way-to-spill.md): whatever does not fit is sorted
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change

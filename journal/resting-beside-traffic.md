@@ -53,3 +53,26 @@ That index, on eight cores, in seconds:
 
 The aim is twice the time alone, and without the cache the median is 3.6 times. We take it that full speed itself makes answers late for a window or two. We did not trace why the middle gear was so much worse.
 The sale's p99 beside long work has not been measured again under this rule.
+
+## Small batches beside prompt clients
+
+At full speed, eight batches of 32,768 entries were under way. A fresh read waits until storage has applied every earlier commit, and storage looks ahead only of an epoch above 4 MiB.
+We tried other sizes with the rests switched off, on eight cores of a busy machine. Each row is one cluster, with two builds beside the reads.
+
+| batches under way, and their rows | alone, s | beside the reads, s | the readers' p90, ms | their p99 |
+|---|--:|--:|--:|--:|
+| 8 of 32,768, as before | 1.5 | 2.9, 2.9 | 138, 147 | 285, 312 |
+| 4 of 1,024 | 2.6 | 4.4, 4.4 | 6.6, 5.2 | 16, 11 |
+| 2 of 2,048 | 2.9 | 5.1, 5.1 | 5.7, 5.0 | 14, 14 |
+| 4 of 512 | 3.2 | 4.7, 5.0 | 5.5, 5.1 | 14, 13 |
+| Looking ahead from 256 KiB on: 8 of 32,768 | 1.5 | 2.7, 2.4 | 20, 12 | 62, 93 |
+| The same, with 4 of 8,192 | 2.1 | 3.7, 4.4 | 14, 6.1 | 47, 41 |
+| The same, with 2 of 32,768 | 1.2 | 4.6, 4.8 | 4.7, 4.4 | 27, 18 |
+
+Beside any clients, a build now has eight batches of 512 rows, or more rows between regions. Alone it is as it was. Each prompt window at full speed also takes an eighth off the next pause.
+Without that, a late window now and then doubles it up to 32 s, which may be what ruined the middle gear above.
+
+With both changes and the rests, on eight quiet cores, the index took 1.0 to 1.3 s alone, and 6.2, 3.5, 2.5, 3.8 and 10.1 s beside the reads. In the first two of those, the readers' p99 was 10 and 8 ms.
+So the stall is gone, but **the median is 3.5 times the time alone, and the aim of two is missed.** e0bd83f0 had not finished after 12 s, and its readers' p99 was under 3 ms.
+
+Looking ahead sooner is the one to try next. We left it, because it would send many more of a sale's epochs down the path that had just [doubled a delta](bugs/a-delta-was-applied-twice.md).
