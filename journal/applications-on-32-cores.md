@@ -9,7 +9,7 @@
 ## The eleven workloads
 
 One round, on an otherwise idle virtual machine with 32 cores (AMD EPYC), which also ran the clients. PostgreSQL 18 had three copies. The role was an ordinary one, and every audit was clean.
-All builds on this page are plain `cargo build --release`, with no profile. [The results](../benchmarks/results/applications-0.4.csv) have the latencies.
+All builds on this page are plain `cargo build --release`, with no profile. 30f5bef2 is fb4e1496 with the patch of e2ce7619. [The results](../benchmarks/results/applications-0.4.csv) have the latencies.
 
     benchmarks/applications/run postgres old=BINARY new=BINARY --more benchmarks/applications/held-out -c usual --reuse --crowd new --warmup 3 -s 4
 
@@ -31,7 +31,7 @@ All builds on this page are plain `cargo build --release`, with no profile. [The
 
 **Nearly every statement waits for another process.** On three busy cores, a transaction of `sysbench` found all its 430 rows in the gateway's cache. It still waited for the sequencer 14 times, since [no row is shown before a `REVOKE` is ruled out](the-revoke-waits.md).
 `box-office` waited 11,041 times in 12,741 statements, many with a hot row locked. The first superuser is spared that question. As that user, 30f5bef2 made 1,128 in `box-office`, 18,571 in `auctionmark` and 5,816 in `sysbench`.
-That is 10 to 26% more, in single runs, so giving up the guarantee would not close the gap.
+That is 10 to 26% more, in single runs, so giving up the guarantee would not close the gap. `storefront` was slower, which we lay to [a change that was then reverted](old-snapshots-in-the-cache.md).
 
 **A range of ids is a lookup for each.** In a sum of a hundred cached rows, searching the cache's trees and copying take half of the worker's time.
 
