@@ -72,7 +72,7 @@ The rest is outside those processes, and includes the machines' tunnels. A bare 
 | [24](../benchmarks/results/99-faults.json) | 99, 112,000 | A storage machine loses power, the cut, the leader | None | 112, 110, 45 |
 | [26](../benchmarks/results/99-faults-recorded.json) | 99, 104,000 | A followers' machine loses power, the cut, the leader | No promise broken in 78,778 operations. The longest gap was 659 ms | 168, 183, 64 |
 
-In run 24 the cut cost one second a p99 of 527 ms, and the leader one of 127 ms. But after the storage machine's loss the p99 rose from about 75 ms to between 100 and 125 **for a minute**, probably while its stores replayed.
+In run 24 the cut cost one second a p99 of 527 ms, and the leader one of 127 ms. But after the storage machine's loss the p99 crept up from about 75 ms for a minute. It was **mostly between 100 and 125 for the last 37 s of that**, and reached 234, probably while its stores replayed.
 The report's own measure of recovery misses that slow rise: it gives 0 s for the loss of power, 15 s for the cut and 0.6 s for the leader.
 
 Beside the recorder, the p99 was over the limit between the faults as well: about 130 ms in run 13. Snapshots took twice as long, probably for the recorder's changes of schema. Its logical consumer fell two to three minutes behind.
