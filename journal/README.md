@@ -48,6 +48,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The beat](the-beat.md): batches, cuts and snapshots that wait for company, a sequencer of sixty gateways, and nodes that doze
 - [Cold caches](cold-caches.md): why a statement costs what it does, and the three of twelve remedies that stayed
 - [A recorded profile](a-recorded-profile.md): an optimised build that needs no training, and fewer threads in a gateway
+- [Three versions, and PostgreSQL](three-versions.md): the figures of 0.4 on one machine, beside 037626a, e0bd83f0 and PostgreSQL 18
 - [What a commit costs](what-a-commit-costs.md): every run beside version 0.3 and PostgreSQL 18, and the aims that they miss
 - [The conveyor](the-conveyor.md): a thread's connections in batches, and why the size of a batch matters more than anything in it
 - [Short statements](short-statements.md): lowered queries, and reads without a transaction

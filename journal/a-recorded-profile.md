@@ -39,4 +39,4 @@ We guessed wrongly that one unit would hide behind RocksDB's compilation. The la
 A function that has changed is compiled without a profile, so an old profile costs only speed. Names include a hash of the compiler, the platform, the version and the dependencies. After a change of any of those, or on another
 processor than x86-64, little or nothing matches. `size -A target/dist/ledgerline` shows that: `.text.hot` has about 3 MB while the profile fits.
 
-The profile of 0.4 was recorded before `scripts/train` had its part on one machine, so it has seen no reports and little bulk work.
+The profile of 0.4 was recorded before `scripts/train` had its part on one machine, so it has seen no reports and little bulk work. Those have not been timed with it.
