@@ -462,6 +462,19 @@ mod tests {
     }
 
     #[test]
+    fn a_sharer_passes_the_commit_of_a_sharer_but_not_of_an_exclusive_holder() {
+        let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
+        let slot = keys.slot(&Key::new(0, TableId::FIRST_FOR_SQL, b"row"));
+        let shared = Access { reads: Columns::NONE, adds: Columns::ALL, exclusive: false };
+        history.record(Epoch(10), &slot, Operation::Touch, 0);
+        history.record(Epoch(20), &slot, Operation::SharedTouch, 0);
+        assert_eq!(
+            [9, 10].map(|snapshot| slot.record.borrow().disturbs(shared, Epoch(snapshot))),
+            [true, false]
+        );
+    }
+
+    #[test]
     fn a_summary_hides_no_change_however_old() {
         let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
         let key = |table, number: u64| Key::new(0, TableId(table), &number.to_be_bytes());

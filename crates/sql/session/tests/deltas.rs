@@ -158,3 +158,17 @@ fn those_who_read_a_list_or_a_range_and_write_it_back_come_to_queue() {
         assert!(retries < 40, "{retries} retries for 200 commits of {rows}");
     }
 }
+
+#[test]
+fn a_counter_that_was_replaced_meanwhile_is_held_to_its_new_value() {
+    tell(
+        &format!("{STOCK}; INSERT INTO stock VALUES (2, 10)"),
+        "
+        a BEGIN; UPDATE stock SET n = n - 1 WHERE id = 1
+        b UPDATE stock SET n = 1
+        a SELECT n FROM stock WHERE id = 2 FOR UPDATE   => 1
+        b UPDATE stock SET n = n - 1 WHERE id = 1       => UPDATE 1
+        a COMMIT                                        => ERROR 40001
+        b SELECT n FROM stock WHERE id = 1              => 0",
+    );
+}

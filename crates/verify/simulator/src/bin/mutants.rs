@@ -102,9 +102,12 @@ fn build(mutants: &[Mutant], scratch: &Path) -> Result<Vec<Suite>> {
         std::fs::write(crates.join(file), source)?;
     }
     std::fs::remove_dir_all(crates.join("verify/simulator/tests"))?;
-    // In one command, or each crate would have its dependencies built again with other features.
+    // In one command, or each crate would have its dependencies built again with other features. Without RocksDB.
     let mut cargo = Command::new(env!("CARGO"));
-    cargo.args("build --quiet --release --offline --bins --tests --target-dir target".split(' '));
+    cargo.args(
+        "build --quiet --release --offline --bins --tests --no-default-features --target-dir target"
+            .split(' '),
+    );
     cargo.arg("--message-format=json-render-diagnostics").current_dir(scratch);
     let packages = BTreeSet::from_iter(mutants.iter().map(|mutant| mutant.tested_by.unwrap_or("simulator")));
     let messages = run(cargo.args(packages.iter().map(|package| format!("--package={package}"))))?;
