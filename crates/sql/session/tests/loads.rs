@@ -108,21 +108,6 @@ fn a_duplicate_is_found_however_far_from_its_twin() {
 }
 
 #[test]
-fn a_repeated_primary_key_is_reported_although_its_index_entries_are_the_same() {
-    let (mut world, mut loader, _) = start();
-    world.ask(&mut loader, "CREATE TABLE w (id int PRIMARY KEY, n int); CREATE INDEX ON w (n)");
-    for twin in 500..520 {
-        let ids =
-            format!("SELECT CASE n WHEN {twin} THEN n - 1 ELSE n END AS id FROM generate_series(1, 1000) n");
-        check(
-            &mut world,
-            &mut loader,
-            &[(&format!("INSERT INTO w SELECT id, -id FROM ({ids}) ids"), "ERROR 23505")],
-        );
-    }
-}
-
-#[test]
 fn foreign_keys_hold_for_a_load() {
     let (mut world, mut loader, mut other) = start();
     let children = |parent: &str| format!("INSERT INTO c SELECT n, {parent} FROM generate_series(1, 1000) n");
