@@ -48,3 +48,30 @@ They run in production. Of 219 mutants, 15 met an assertion or a panic outside t
 A storm's profile is flat. Copying, comparing and allocating memory are a fifth of it, and the agenda's heap 6%. The scenarios with changes of schema were another matter: up to
 73% of their time went to the oracle, which looked for each key among a subscriber's 256 ranges one by one. It now searches them by halves, and checks just the same.
 In processor time on a busy machine, a turn of a storm then cost 7 to 11% less, and one of `migrations` 43% less. Link-time optimisation took off only 4 to 7% more for storms, and is not used.
+
+## Release 0.4
+
+All 351 mutants were run on the code of b42cfd46. Each seed that catches one passes without it.
+
+| caught by | mutants |
+|---|--:|
+| One of the first 100 seeds | 273 |
+| One of the first 1,000 | 38 |
+| One of the first 2,000 | 4 |
+| A test of their crate | 34 |
+| Nothing | 2 |
+
+**Two survive.** One is "a refresh passes changes of schema that the gateway has not heard of". It passed 2,000 seeds of `migrations`, and the tests of changes of schema.
+By reading, it needs a snapshot that moves past such a change while its gateway's stream is behind, and then a statement that the old definition misleads. No ambush aims at that.
+The other is "a batch has the same index entry twice", in about 240 seeds of `loads`. It needs two rows with one primary key, whose index entries share a batch while the rows do not.
+Such a load fails anyway, so the rule only keeps the stream well formed. A new test did not catch it, and was dropped. Two seeds seemed to, but they [fail without it too](earlier-checks.md#release-04).
+
+Eleven are new, for row security. The new scenario `tenants` catches them within a few seeds.
+
+**Nineteen moved from the simulator to a test of their crate.** Each had survived 100 to 1,000 seeds, and nobody waits for the 50,000 that are allowed. Seventeen failed a test that was already there.
+Two failed none that was tried, and have a new one: "a shared lock passes the commit of an exclusive one", and "a counter keeps its old value across a replacement".
+The price is that nothing shows any more whether the simulator reaches those rules.
+
+**The cost** is about 50 minutes of processor time for the build, 100 for the first hundred seeds of each, and as much again for the rest. A storm takes 0.17 s, and a seed of `loads` about 4 s.
+The runner now gives each mutant one thread for its first hundred seeds, since most fail at once and the other threads only waited. It also builds all tests in one command, since each crate's features had caused another build.
+An incremental build that had been interrupted no longer linked, so the last one was made afresh.

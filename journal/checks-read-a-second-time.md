@@ -81,3 +81,8 @@ These verdicts are by reading alone.
 | 8f8c4c24: with `--buyers` and `--steer`, a fan whose event is sold out at his part draws another | **No easier.** The event on sale keeps its quarter of the checkouts, and a second draw crowds the others onto fewer events. It begins after about 10,800 cold checkouts for each event, times the buyers' share of the parts. The check of stock lets such a run have about a quarter fewer events |
 | The same: a part's share of the fans may now be nothing | **As strict, with an older hole.** Each part thins its own arrivals by the weights that it has heard. If the parts disagree, or one is at its cap, some fans are nobody's and get no outcome. A round passes by its p99s alone. So a result is the commits and reads that were *served*, and never the offered rate. The three runs at 19,000 served 98.7% of the commits and all the reads |
 | 55d8c395: a client of the recorder gives up its row if its helper has no connection | **As strict.** It had held that row while it waited for a dead gateway, so the loop's wait was the recorder's own doing. No rule or limit has changed. A round that is given up is not judged for its rows, as before |
+| 10a10945: the recorder ends a `COPY` whose connection has closed | **As strict,** by another reader than its author. It is recorded as lost, and the limit on patience still counts as giving up |
+| a3d2e64e: the benchmark counts the fans who draw again | **Stricter.** Its old test builds the same catalogue by a helper |
+| 25491c1a: the story of a half-written epoch slows its flushes, where it held them | **As strict.** Its assertion is unchanged. The simulator now has slow flushes too, and catches that story's mutant |
+| A story of the checker is renamed, and two reproductions lose their marks | **As strict.** Their bodies are unchanged |
+| Nineteen mutants are now caught by a test of their crate | See [the mutants](all-mutants-in-one-build.md#release-04). Their edits are unchanged. Nobody but its author has read this change |

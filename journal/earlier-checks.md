@@ -1,8 +1,71 @@
 # Earlier checks
 
-What the recorders, the simulator and the fuzzers found on earlier commits.
+What the recorders, the simulator and the fuzzers found, newest first.
 
 ## The promises
+
+### Release 0.4
+
+This is the check after the last fix, on b42cfd46 as `make build` builds it. **Every promise held in every run of the recorder. Five seeds of the simulator failed.** [The verdicts](../docs/promises.md#the-last-check) are in the manual.
+
+Each course ran once, with its data in memory. Up to three ran side by side, each on eight cores of its own, which its load kept 89 to 98% busy. The simulator had the other cores.
+One more thread of tests shared the courses' cores as they began. All seeds are fresh but that of run 190, which had failed on the builds before.
+
+| run | `check …` | seed | faults | operations | longest gap, s | longest read, s |
+|--:|---|--:|--:|--:|--:|--:|
+| 180 | `--seconds 700` | 414437037 | 72 | 675,668 | under 0.5 | 2.06 |
+| 181 | `gaps --seconds 330` | 107708245 | 46 | 400,360 | 0.89 | 1.98 |
+| 182 | `outages --seconds 240` | 369710685 | 6 | 279,470 | under 0.5 | 0.61 |
+| 183 | `scale --seconds 150` | 614137012 | 37 | 204,704 | under 0.5 | under 0.5 |
+| 184 | `large --seconds 150` | 34563367 | 0 | 193,933 | under 0.5 | 0.63 |
+| 185 | `wide --seconds 150 --slowness 4` | 433134821 | 3 | 85,946 | 0.56 | 1.00 |
+| 186 | `copies --seconds 240` | 697326597 | 23 | 129,716 | 0.99 | 2.02 |
+| 187 | `damage --seconds 240` | 180971703 | 19 | 348,202 | under 0.5 | 1.96 |
+| 188 | `zones --seconds 330` | 598751040 | 9 | 489,522 | under 0.5 | 2.05 |
+| 189 | `--seconds 120 --storage-memory 32` | 790031602 | 18 | 186,245 | 0.55 | 1.97 |
+| 190 | `copies --seconds 200` | 165815660 | 21 | 372,427 | 0.67 | 2.02 |
+| 191 | `spares --seconds 120` | 161619533 | 18 | 180,638 | under 0.5 | 2.00 |
+
+Two passes were narrow. In run 186 a gap took 0.99 s of its second. In run 190 a `scale` within a flurry of faults took 184 s in all, and the command is allowed 180.
+No run exercised D41. None had regions, over three gateways, TLS, a standby or a real disk.
+
+**The simulator** ran 20,000 storms from seed 43,000,000, in about an hour of processor time, and 24 seeds of each of its 19 other scenarios from 44,000,000. Three storms fail. The hunt for a mutant also found two among the first 250 seeds of `loads`. **None is mended, and none has a marked test.** `simulator SEED -v -s SCENARIO` replays each.
+
+| seed | what happens | likely cause, by reading |
+|--:|---|---|
+| 43005202 | A machine is destroyed with sequencer replica n2, which is not replaced in the next 30 s. Commits go on | 100 ms later, placement replaces n1, whose disk had stalled. With n2 dead that change never counts as settled, and no other seems to begin until it does |
+| 43008241, 43017991 | All three stores lose power, and one its disk. Thirty seconds later none is ready. The one that reports is about ten seconds behind the stream, and answers reads by looking ahead | These seeds have the new slow flushes, and write buffers of 2 KB. The stores apply more slowly than the clients write. Writers are slowed by what a store has foreseen, which may run 16 MiB ahead of what it has applied |
+| `loads` 238 and 243 | The clients of two or three gateways do not finish in time | Not traced. Both have slow flushes, and buffers of 8 KB or less. In the first, a gateway has waited 19 s in all for its commits' receipts |
+
+[The mutants](all-mutants-in-one-build.md#release-04) have a page of their own.
+
+### The last fixes of 0.4
+
+No run of the recorder lost a commit or gave a wrong answer. **Runs 172, 173 and 175 failed,** by delays and needless 40001s. Each had its data in memory, and eight cores but for run 175. The machine's other cores were building.
+
+| run | commit | `check …` | seed | faults | operations | broken |
+|--:|---|---|--:|--:|--:|---|
+| 170 | f78fcee7 | `wide --seconds 150 --slowness 4` | 647523436 | 3 | 83,310 | None. The longest gap was 0.94 s, and 1.01 s with no fault |
+| 171 | f78fcee7 | `large --seconds 150` | 280594794 | 0 | 166,335 | None |
+| 172 | f78fcee7 | `outages --seconds 240` | 888953919 | 6 | 232,381 | B6 twice |
+| 173 | f78fcee7 | `gaps --seconds 330` | 744742715 | 46 | 291,043 | D7 once |
+| 174 | f78fcee7 | `--seconds 700` | | | | Called off before it began |
+| 175 | f78fcee7 | `--only calm,freeze:storage --seconds 60 --storage-memory 32 --slowness 2`, on three shared cores | 47934453 | 3 | 29,026 | B6, D6, D9, D28, D36, D37, D39, D40, D59, D62 |
+| 176 | 837b046e | `damage --seconds 100` | 171041013 | 9 | 126,757 | None |
+| 177 | 837b046e | `scale --seconds 150` | 330157759 | 33 | 119,280 | None |
+| 178 | 837b046e | `--seconds 200 --storage-memory 32` | 89678682 | 18 | 161,168 | None |
+| 179 | fb4e1496 | `--seconds 400` | 63796278 | 27 | 363,808 | None |
+
+- **Run 172.** Two reads of six tables took 3.3 s, at snapshots of 46 and 51 s, while ranges were copied and a second machine was off. The likely cause is a scan that went one bucket at a time beside late traffic, which is mended.
+- **Run 173.** One gateway's two probes took 1.29 s to commit, from a second after an isolated machine had come back. Its other commits fell to a quarter, and the next gateway's did not.
+  The likely cause is the queue for the catalog, which add3066a mends. Neither cause was proved from these records.
+- **Run 175** was overloaded before its first fault. It was a try at the bug below, and did not show it.
+- More failed runs of those builds are with their fixes: [three of `copies`](reads-beside-copies.md#runs), and [those between regions](losing-a-region.md#the-whole-course-at-70-ms). On 9897f7fe, 2,000 storms from 42,000,000 passed.
+- **Runs 176 and 177** repeat the seeds of two failures after their fixes: [a row that was missed between partitions](bugs/a-move-between-partitions-outlived-its-undo.md), and [a pipeline that a new checker failed](bugs/a-new-checker-failed-a-lone-pipeline.md).
+
+**The recorder and the simulator both missed a bug that damaged data.** Up to 3e50cf8d, a store could [add part of an epoch's deltas twice](bugs/a-delta-was-applied-twice.md), so replicas differed. `ledgerline faults` found it beside a sale, with stores of 32 MB.
+It takes a full write buffer behind a running flush. The recorder's stores had 256 MB, and the simulator's flushes ended at once. Now the first has `--storage-memory`, and the second has slow flushes.
+They also missed the wrong answers that tests of pairs of features found beside the missed row, with partitions, policies and barrier views. No client of theirs sends those statements.
 
 ### After partitions, row security and the batches
 
