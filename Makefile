@@ -29,6 +29,7 @@ test-sql:
 
 # The reproductions that take long, judge a time, take gigabytes or depend on a race. Give them an idle machine.
 test-slow-bugs: build
+	cargo build --release --locked --package simulator --bin simulator
 	tests/bugs/run --slow
 
 PROMISES = --seconds 700

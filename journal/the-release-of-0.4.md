@@ -34,4 +34,6 @@ Collations under which different strings are equal stay refused. Equality, hashi
 | change | verdict |
 |---|---|
 | A quarter of the simulator's seeds have slow flushes | As strict. The new settings are drawn last, and no rule changed. A pinned seed may take another path, as after any change to a role |
+| The mutants' runner hunts side by side | As strict. A catch still counts only if its seed or its test passes without the mutant |
+| Nineteen mutants name a crate's test | Each must still be caught, but these no longer say anything about the simulator |
 | The recorder judges two more waits for health | Stricter. Both used to end the run in silence |
