@@ -4,12 +4,12 @@
 
 **Decision.** Keep the question about rights that each later query of a transaction asks, and keep ordered ids.
 
-**The number.** The four shops make 0.88 of PostgreSQL's rate, from 0.67. **The aim was 2, and is missed.**
+**The number.** The four shops make 0.95 of PostgreSQL's rate, from 0.67. **The aim was 2, and is missed.**
 
 ## The eleven workloads
 
 One round, on an otherwise idle virtual machine with 32 cores (AMD EPYC), which also ran the clients. PostgreSQL 18 had three copies. The role was an ordinary one, and every audit was clean.
-All builds on this page are plain `cargo build --release`, with no profile. 30f5bef2 is fb4e1496 with the patch of e2ce7619. [The results](../benchmarks/results/applications-0.4.csv) have the latencies.
+But for [the release](#the-release), all builds on this page are plain `cargo build --release`, with no profile. 30f5bef2 is fb4e1496 with the patch of e2ce7619. [The results](../benchmarks/results/applications-0.4.csv) have the latencies.
 
     benchmarks/applications/run postgres old=BINARY new=BINARY --more benchmarks/applications/held-out -c usual --reuse --crowd new --warmup 3 -s 4
 
@@ -76,6 +76,42 @@ These are of 30f5bef2 in such a lane, with a million rows and `--gateway-cache 0
 | A checkout that counts a fan's orders, over its rate without the second index | four fifths | 0.87 and 0.97 |
 | [An index beside light traffic](resting-beside-traffic.md#small-batches-beside-prompt-clients), over its time alone | 2 at most | 2.1 to 7.8 |
 
+## The release
+
+b42cfd46 came from `make build`, and had one round on another such machine. Every audit was clean. The shops' geometric mean is 0.95, where f78fcee7 had 0.88.
+
+    benchmarks/applications/run postgres new=BINARY --more benchmarks/applications/held-out -c usual --reuse --crowd new --crowd-warmup 4 --warmup 2 -s 3
+
+| a second | PostgreSQL | b42cfd46 | over PostgreSQL | kept with ten times the clients |
+|---|--:|--:|--:|--:|
+| `box-office` | 1,775 | 1,076 | 0.61 | 92% |
+| `storefront` | 2,077 | 2,466 | 1.19 | 90% |
+| `festival-passes` (held out) | 4,375 | 4,720 | 1.08 | 83% |
+| `reserved-seating` (held out) | 2,952 | 3,106 | 1.05 | 101% |
+| `auctionmark` | 21,447 | 18,335 | 0.85 | 127% |
+| `seats` | 20,204 | 33,935 | 1.68 | 94% |
+| `smallbank` | 19,888 | 28,644 | 1.44 | 72% |
+| `sysbench` | 8,881 | 5,245 | 0.59 | 11% |
+| `select-only` | 191,070 | 471,554 | 2.47 | 73% |
+| `simple-update` | 24,551 | 33,414 | 1.36 | 142% |
+| `tpcb-like` | 4,859 | 29,220 | 6.01 | 132% |
+
+PostgreSQL's `sysbench` was a fifth slower than in the first round. Against that round the ratio is 0.47.
+
+Then four lanes of eight cores ran at once, and the host became busy: the cores waited for it 278 s in all, where before they had waited 2. Three lanes had pretix, with eight buyers of an ordinary role, and its audits passed.
+
+| pretix | PostgreSQL | e0bd83f0 | b42cfd46 |
+|---|--:|--:|--:|
+| Its migrations, s | 112 | 135 | 130 |
+| Paid orders a second, in two sales of 60 tickets | 3.79, 3.04 | 2.06, 1.46 | 1.99, 1.45 |
+
+**That is half of PostgreSQL's rate, and no gain on e0bd83f0.** We have not traced why it is below the 0.73 of eight idle cores. Our first sale sold 61, which pretix's own counting [allows](../tests/applications/pretix/work.py).
+
+The fourth lane repeated the short queries. The slowest took 31, then 14, and then 8 times a read by key, with four, two and none above ten. Pages made 0.34 to 0.52, and the checkout 0.86 and 0.98.
+The index took 1.5, 1.4 and 1.2 s alone, and 8.7, 4.2 and 5.7 beside the reads.
+
 ## Runs that failed
 
-pretix ran on all three systems, but our script lost its output.
+- In the first try, pretix ran on all three systems, but our script lost its output.
+- `benchmarks/applications/run postgres new=BINARY -w tpcc -c usual --reuse --warmup 6 -s 8` on b42cfd46 was stopped at our limit of 240 s, and its output was lost with it.
+  The cores had waited 998 s for their host. We do not know which system or step it was in. So TPC-C has no newer figure than 0.41, and that harness has never finished with 20 warehouses.
