@@ -13,9 +13,14 @@ The binary of f78fcee7 made the recordings. No encoded type has changed since, a
 | commit | load average | outcome |
 |---|--:|---|
 | 837b046e | 110 to 190 | All 74 parts passed |
-| e2ce7619 | about 300 | **Two tests of real clusters failed.** Stocking 48 journals and 300 subscribers got 40003. And the check of 0.4's killed directory printed a warning first, that a gateway had not answered in time |
+| e2ce7619 | about 300 | **Two tests of real clusters failed.** Stocking 48 journals and 300 subscribers got 40003. And the check of 0.4's killed directory printed a warning first |
+| b5a9bfa5, a clean clone | about 90 | **That warning came again** |
 
-Two optimised builds ran beside the second, one of them at a higher priority. Both failures are what the documents say of a machine that stalls, but neither was traced. No test was changed.
+Two optimised builds ran beside the second, one of them at a higher priority. The 40003 was not traced, and did not recur.
+
+All answers after the warning were right. It was first taken for a silent gateway's, and a second review showed that this query cannot give that one. By elimination it is the first superuser's login, which warns
+where it would get 40001 for the catalog. Stopping storage and the sequencer for 2.6 s gives the same output. It did not show in 22 starts by hand, only while the other tests start their clusters, one of them with 500 processes.
+So the machine probably stalled, but **why the catalog was late is not known.** The test already began again after a 40001. It now does so too after that warning, if it comes first and every answer is right, as a second review asked.
 
 ## PostgreSQL's regression scripts
 
