@@ -30,7 +30,10 @@ impl ClusterVersion {
     /// The oldest at which this release can run beside others. An older cluster is stopped whole, and opens at this one.
     pub const OLDEST: ClusterVersion = ClusterVersion(8);
     /// That of a new cluster, and the one to which `ledgerline upgrade` raises an old one.
-    pub const NEWEST: ClusterVersion = ClusterVersion(8);
+    pub const NEWEST: ClusterVersion = Self::V9;
+
+    /// That of release 0.4.1.
+    pub const V9: ClusterVersion = ClusterVersion(9);
 
     pub const fn format(self) -> u16 {
         self.0
