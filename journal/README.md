@@ -16,7 +16,7 @@ Every *review* on these pages was made by a language model, separately from the 
 
 ## The fixes since 0.3
 
-- [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../docs/known-issues.md)
+- [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)
 - [The fixes of 0.3, one by one](the-fixes-of-0.3.md): each change of behaviour, and its price
 - [What the fixes cost](what-the-fixes-cost.md): the on-sale before and after
 - [What the fixes of 0.4 cost](what-the-fixes-of-0.4-cost.md): the on-sale and the four shops, as an ordinary role

@@ -60,7 +60,7 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 
 ## What is left
 
-- **Nobody who saw the commits survives.** That takes three faults: one machine is out of touch, a second is put back with its memory, and the third dies. It is a [known issue](../docs/known-issues.md).
+- **Nobody who saw the commits survives.** That takes three faults: one machine is out of touch, a second is put back with its memory, and the third dies. It is a [known issue](../README.md#known-issues).
   Images of *all* machines look the same if none holds a later cut than the sequencer's: the cluster then serves that earlier moment, whole.
 - **The journals' images are a few seconds later than all others.** A journal's cut reaches its disk only with a trim, and there may have been none. Its entries prove nothing: a sound cluster that loses its power also leaves
   entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. An alarm from those could stop a sound cluster. To log each notice would cost every idle journal a sync each second,

@@ -100,7 +100,7 @@ They also missed the wrong answers that tests of pairs of features found beside 
 
 ### After the fixes of release 0.3
 
-Several of the reproductions below have since been mended. [The known issues](../docs/known-issues.md) are those that remain.
+Several of the reproductions below have since been mended. [The known issues](../README.md#known-issues) are those that remain.
 
 [The second recorder](../tests/promises) ran against fd00f39a: 6 runs, with 189 faults and 2,417,427 operations.
 **No acknowledged commit was lost, and no answer was wrong. One run failed,** since a `CREATE INDEX` had no answer after 40 s. The longest gap in commits was 0.69 s.
@@ -110,7 +110,7 @@ The ids are those of [the full list of promises](../tests/promises/PROMISES.md),
 Three fixes of loads and scans followed. So the default scenario was run once more, on d2cb5c53, with 57 faults and 963,428 operations, and **every promise that it exercised held.**
 Its longest gap was 0.63 s, and its longest read 2.03 s. It did not exercise B10, B12 or B14, whose verdicts are of fd00f39a alone.
 
-A promise counts as broken if a reproduction breaks it, although it held in the records. Those reproductions are [the known issues](../docs/known-issues.md).
+A promise counts as broken if a reproduction breaks it, although it held in the records. Those reproductions are [the known issues](../README.md#known-issues).
 
 | promise | verdict on fd00f39a and d2cb5c53 |
 |---|---|

@@ -11,7 +11,7 @@ Of the 117 in 15.19, 30 give the same output, among them all 26 that did before 
 | `insert-conflict-do-update-3` | After a wait for a key that a rival is inserting, the whole `INSERT` sees the newer snapshot. PostgreSQL looks again only at the row that it waited for. |
 | `alter-table-1`, `alter-table-2`, `alter-table-3`, `create-trigger` | Every change of a table keeps its writers and row lockers out. PostgreSQL has weaker locks for foreign keys and triggers. |
 | `deadlock-simple` | The youngest transaction in a deadlock is its victim, whatever `deadlock_timeout` says, and it waits a moment first. |
-| `deadlock-soft-2` | PostgreSQL ends such a cycle by reordering a queue. Here one side gets 40P01, which is a [known issue](../docs/known-issues.md). |
+| `deadlock-soft-2` | PostgreSQL ends such a cycle by reordering a queue. Here one side gets 40P01, which is a [known issue](../README.md#known-issues). |
 | `deadlock-soft` | Some runs are the same. In others both sharers in the cycle pass their waiters, where PostgreSQL lets one. The tester then waits for another order, and stalls. |
 | `truncate-conflict` | A query takes no lock. |
 | `tuplelock-upgrade-no-deadlock` | Queues are fair: a shared lock waits behind an exclusive one that is itself waiting. |

@@ -34,7 +34,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | [Isolation specs](isolation-specs.md) | Stronger levels say 40001 at other times. Queries and upkeep take no lock, a change of a table keeps all writers out, queues are fair, and the youngest is a deadlock's victim |
 | [Shortfalls](../docs/promises.md#known-shortfalls) | A new snapshot waits for a cut that may be committed |
 
-**With a marked test,** and so among the [known issues](../docs/known-issues.md). Those also list bugs that came from no lead.
+**With a marked test,** and so among the [known issues](../README.md#known-issues). Those also list bugs that came from no lead.
 
 | what | in `tests/bugs` |
 |---|---|
