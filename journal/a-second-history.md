@@ -25,7 +25,7 @@ A `CutId` is an epoch, a *timeline* and a digest.
 | router | Its newest cut | In each report, and when it asks where to start |
 | storage | The cut of its last batch, which is on disk with its rows | In each subscription. A router passes on any that it does not know |
 | checker, gateway | Likewise in memory, and the cuts by which a gateway acknowledges | The same |
-| journal | The cut of its last notice, which goes to disk with each trim | To the sequencer, once a second and to each new leader |
+| journal | The cut of its last notice, which goes to disk after new entries and with each trim | To the sequencer, once a second and to each new leader |
 | sequencer's replica | The cut that its disk had, and its newest | To its peers, once a second |
 | supervisor | The cut that brought in the topology on its disk | To the sequencer's leader, after each start, until that answers |
 
@@ -62,9 +62,8 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 
 - **Nobody who saw the commits survives.** That takes three faults: one machine is out of touch, a second is put back with its memory, and the third dies. It is a [known issue](../README.md#known-issues).
   Images of *all* machines look the same if none holds a later cut than the sequencer's: the cluster then serves that earlier moment, whole.
-- **The journals' images are a few seconds later than all others.** A journal's cut reaches its disk only with a trim, and there may have been none. Its entries prove nothing: a sound cluster that loses its power also leaves
-  entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. An alarm from those could stop a sound cluster. To log each notice would cost every idle journal a sync each second,
-  and would still miss the last second. So the cluster serves the earlier moment, whole, as it does if all images are of that moment.
+- **The journals' images are under a second later than all others.** A journal hears of a cut once a second, and [writes it](bugs/later-journals-were-dropped-in-silence.md). Its entries prove nothing: a sound cluster that loses its power also leaves
+  entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. So the cluster serves the earlier moment, whole, as it does if all images are of that moment.
 - **The only witness is away.** The cluster serves the earlier moment, and takes commits, until the witness is heard. To wait for every store would let one dead machine stop it.
 - **A journal's positions have no digest.** If its leader is put back with its memory and goes on leading, or an election that was lost is repeated beside a router that has missed it, the log may reach the lost position in the same term before any other router's tail arrives.
 - **A sequencer's leader that goes on in its timeline** is told apart only by a router or a leader that still has the digest. A router that has just started has none for older cuts.

@@ -370,7 +370,7 @@ def force_rejoin_at_a_loss(site, sale):
         machine.boot_from_image()
     behind.start()
     time.sleep(10)
-    behind.do("force-rejoin", *listed(behind, "rejoining"))
+    behind.do("force-rejoin", "--trust-disks", *listed(behind, "rejoining"))
     sale.await_orders()
     for what in ("that comes back", "that is started again"):
         away.start()

@@ -29,7 +29,7 @@ with fleet(ALL + ", router = 1", ALL + ", router = 1", ALL) as f:
     f[0].start()
     f[2].start()
     time.sleep(3)
-    f[0].do("force-rejoin", *[it["node"] for it in f.processes() if it["state"] == "rejoining"]).check_returncode()
+    f[0].do("force-rejoin", "--trust-disks", *[it["node"] for it in f.processes() if it["state"] == "rejoining"]).check_returncode()
     time.sleep(4)
     assert answer_at(f[0].url, "INSERT INTO orders VALUES (100)") == 1
 

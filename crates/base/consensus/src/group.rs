@@ -165,11 +165,11 @@ impl Group {
 
     /// An operator's override, for a restarted replica whose peer is gone for good: it rejoins on
     /// the word of those who answer. It has no effect on one that [`Self::has_forgotten`]. An old disk that cannot
-    /// tell may lose commits by it.
+    /// tell may lose commits by it. It lapses after a second in which too few answer.
     pub fn stop_waiting_for_peers(&mut self) {
         if let Some(recovery) = &mut self.recovery {
             tracing::warn!("rejoining without word from every peer, as an operator asked");
-            recovery.overridden = true;
+            recovery.stop_waiting();
         }
     }
 
@@ -448,6 +448,12 @@ impl Group {
         }
     }
 
+    /// Replaces [`Self::base_state`] and trims nothing, for an owner whose state is no summary of the entries.
+    /// The commit index reaches the disk with it.
+    pub fn restate(&mut self, state: Bytes) {
+        self.raft.mut_store().restate(state);
+    }
+
     /// The entries from index `from` on, committed or not: the first, and as many more as fit in
     /// `limit_bytes`. Empty if the log does not hold that index.
     pub fn read(&self, from: u64, limit_bytes: u64) -> Result<Vec<(Position, Bytes)>, Fatal> {
@@ -491,6 +497,11 @@ impl Group {
     /// Whether it has yet to rejoin, and knows that its disk is empty or is not the last that stood for it.
     pub fn has_forgotten(&self) -> bool {
         self.recovery.is_some() && (self.is_superseded() || self.last().index == 0)
+    }
+
+    /// For one that has yet to rejoin: how far its log seems to have gone, if damage has cut it short.
+    pub fn end_before_damage(&self) -> Option<Position> {
+        self.recovery.as_ref().and_then(|_| self.log().end_before_damage())
     }
 
     /// Whether this is a voter that has caught up with a leader, in a group with the wanted members.
@@ -561,6 +572,7 @@ impl Group {
     }
 
     pub fn metrics(&self) -> Vec<(String, u64)> {
+        let damaged = self.end_before_damage().unwrap_or_default();
         let metrics = [
             ("raft_term", self.term()),
             ("raft_base_index", self.base().index),
@@ -573,6 +585,9 @@ impl Group {
             (Report::DISK_HANGS, self.disk_hangs.into()),
             (Report::SYNC_TIME, self.sync_timer.mean().as_micros() as u64),
             ("raft_last_index", self.last().index),
+            ("raft_last_term", self.last().term),
+            ("raft_damaged_index", damaged.index),
+            ("raft_damaged_term", damaged.term),
             ("raft_syncs_total", self.counters.syncs),
             ("raft_written_bytes_total", self.log().written()),
             ("raft_elections_won_total", self.counters.elections_won),

@@ -9,6 +9,7 @@ mod segments;
 
 pub use record::{Ballot, Incarnations};
 
+use crate::group::recency;
 use crate::{Config, Disk, Operation, Witness};
 use bytes::Bytes;
 use index::Index;
@@ -158,6 +159,10 @@ impl Log {
         }
     }
 
+    pub fn end_before_damage(&self) -> Option<Position> {
+        self.segments.end_before_damage().filter(|end| recency(*end) > recency(self.last()))
+    }
+
     fn has_unsynced_incarnations(&self) -> bool {
         self.synced_incarnations != self.index.incarnations
     }
@@ -271,6 +276,11 @@ impl Log {
         let members = self.members_at(index).clone();
         self.write(&Record::Trim(Base { position: Position { index, term }, members, state }));
         self.cache.drain(..self.cache.len().saturating_sub((self.last().index - index) as usize));
+    }
+
+    pub fn restate(&mut self, state: Bytes) {
+        self.write(&Record::Trim(Base { state, ..self.base().clone() }));
+        self.write(&Record::State { ballot: self.ballot(), commit: self.commit() });
     }
 
     pub fn install(&mut self, base: Base) {

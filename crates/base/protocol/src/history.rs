@@ -7,7 +7,7 @@
 //! the log has forgotten it. The argument is in journal/a-second-history.md.
 
 use crate::message::cut::ToSequencer;
-use crate::{Context, Epoch, Era, NodeId, Time, limits, timing};
+use crate::{Context, Epoch, Era, NodeId, Report, Time, Topology, limits, timing};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -43,6 +43,16 @@ pub struct CutId {
     pub timeline: Timeline,
     pub epoch: Epoch,
     pub digest: u32,
+}
+
+impl CutId {
+    /// As a node's [`Report::SEEN_EPOCH`]. A cut that an override has dropped proves nothing any more.
+    pub fn metric(self, topology: &Topology) -> (&'static str, u64) {
+        (
+            Report::SEEN_EPOCH,
+            if topology.has_lost(self.timeline.era(), self.epoch) { 0 } else { self.epoch.0 },
+        )
+    }
 }
 
 impl Timeline {

@@ -45,7 +45,7 @@ number! {
 }
 
 number! {
-    /// One assignment of keys to checkers, named after the epoch whose cut began it.
+    /// One assignment of keys to checkers, named after the cut that began it. A later one is greater.
     Generation(u64), "g"
 }
 
@@ -112,8 +112,24 @@ impl Era {
 }
 
 impl Generation {
+    /// From here on, a generation is an epoch followed by a lot. Below, it is a bare epoch, as in version 8.
+    const FIRST_WITH_LOT: u64 = 1 << 62;
+    /// This leaves room for a century of epochs.
+    const LOT_BITS: u32 = 22;
+
+    /// The one that begins at `epoch`. Two starts from one image use the same epochs, and neither may take the other's
+    /// entries for its own. So the name has a part of `lot`, which the sequencer's leader has drawn.
+    pub fn new(epoch: Epoch, lot: u32, version: crate::ClusterVersion) -> Generation {
+        if version < crate::ClusterVersion::V9 {
+            return Generation(epoch.0);
+        }
+        Generation(
+            Self::FIRST_WITH_LOT + (epoch.0 << Self::LOT_BITS) + u64::from(lot % (1 << Self::LOT_BITS)),
+        )
+    }
+
     pub fn first_epoch(self) -> Epoch {
-        Epoch(self.0)
+        Epoch(self.0.checked_sub(Self::FIRST_WITH_LOT).map_or(self.0, |rest| rest >> Self::LOT_BITS))
     }
 }
 

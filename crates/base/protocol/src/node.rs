@@ -162,6 +162,8 @@ impl Report {
     pub const DISK_HANGS: &str = "raft_disk_hangs";
     /// The metric that says how long a replica's syncs have lately taken, on average.
     pub const SYNC_TIME: &str = "raft_sync_microseconds";
+    /// The metric that gives the newest cut that a node has heard of, which it may not have applied.
+    pub const SEEN_EPOCH: &str = "seen_epoch";
     /// The metric that says how often the process has lately stood still for longer than [`timing::STALL`].
     pub const STALLS: &str = "process_recent_stalls";
     /// The metric that says how many of a node's processes in a row have ended unasked, each before it had settled.

@@ -44,7 +44,7 @@ pub use listener::{listen, register};
 pub use metrics::{note_crashes, resident_bytes, watch_disk};
 pub use nearby::Nearby;
 pub use protocols::NoCommonProtocol;
-pub use security::{Certificates, Pem, Security, Tls};
+pub use security::{Certificates, Pem, Revocations, Security, Tls};
 pub use switch::{Switch, SwitchAddress};
 pub use vanished::hang_up_if_vanished;
 

@@ -2,12 +2,15 @@
 //! [`Security::NODE_NAME`], and has not revoked that.
 
 mod renewal;
+mod revocation;
 
+use self::revocation::Verifier;
 use crate::transport::Stream;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -18,6 +21,7 @@ use std::time::{Duration, SystemTime};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub use self::renewal::Certificates;
+pub use self::revocation::Revocations;
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
@@ -28,7 +32,7 @@ pub struct Security {
 }
 
 /// The texts that a node's TLS is made from.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Pem {
     /// All that are trusted.
     pub authorities: String,
@@ -71,33 +75,31 @@ impl TimeProvider for Calendar {
 impl Tls {
     pub fn new(pem: &Pem) -> Result<Tls, Error> {
         let mut roots = RootCertStore::empty();
-        sections(&pem.authorities)?.into_iter().try_for_each(|authority| roots.add(authority))?;
+        let revocations = Revocations::from_pem(&pem.revoked)?;
+        let authorities = sections::<CertificateDer>(&pem.authorities)?.into_iter();
+        authorities.filter(|it| !revocations.covers(it)).try_for_each(|authority| roots.add(authority))?;
         let (roots, provider) = (Arc::new(roots), provider());
         let chain: Vec<CertificateDer> = sections(&pem.chain)?;
         let (own, intermediates) = chain.split_first().ok_or("the node has no certificate")?;
         let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())?;
-        let revoked: Vec<CertificateRevocationListDer> = sections(&pem.revoked)?;
-        // An authority that has no list has revoked nothing.
-        let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(revoked.clone())
-            .allow_unknown_revocation_status()
-            .build()?;
-        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
-            .with_crls(revoked)
-            .allow_unknown_revocation_status()
-            .build()?;
-        let as_callee = callees.verify_server_cert(own, intermediates, &node_name(), &[], Calendar::now());
-        let flaw = as_callee.and(callers.verify_client_cert(own, intermediates, Calendar::now())).err();
+        let verifier = Arc::new(Verifier {
+            callees: WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?,
+            callers: WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?,
+            revocations,
+        });
+        let as_callee = verifier.verify_server_cert(own, intermediates, &node_name(), &[], Calendar::now());
+        let flaw = as_callee.and(verifier.verify_client_cert(own, intermediates, Calendar::now())).err();
         let channel_binding = channel_binding(own);
         let to_peers = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
-            .with_webpki_verifier(callees)
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let server = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_safe_default_protocol_versions()?;
         let from_peers = server
             .clone()
-            .with_client_cert_verifier(callers)
+            .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         let from_clients = server.with_no_client_auth().with_single_cert(chain, key)?;
         Ok(Tls {

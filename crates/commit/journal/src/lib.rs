@@ -23,8 +23,8 @@ use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
 use protocol::{
-    Context, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology, codec,
-    limits, timing,
+    Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology,
+    codec, limits, timing,
 };
 use report::Reporter;
 use std::sync::Arc;
@@ -94,8 +94,11 @@ pub struct Journal {
     /// The term in which the intake and the outlet last saw this replica lead.
     leading: Option<u64>,
     continuity: Continuity,
-    /// The newest goes to the disk with each trim, so a journal that is newer than the sequencer shows that.
+    /// The newest goes to the disk after new entries and with each trim, so a journal that is newer than the sequencer
+    /// shows that.
     seen: CutsSeen,
+    /// The commit index when each of the last two cuts was heard of, the latest first.
+    committed_when_seen: [u64; 2],
     intake: Intake,
     outlet: Outlet,
     reporter: Reporter,
@@ -125,6 +128,7 @@ impl Journal {
         let mut journal = Journal {
             continuity: Continuity::default(),
             seen,
+            committed_when_seen: [group.committed(); 2],
             topology: seed.clone(),
             id: None,
             group,
@@ -177,7 +181,7 @@ impl Journal {
             }
             (ToJournal::Fetch(fetch), id) => self.outlet.fetch(router, fetch, id, context),
             (ToJournal::Notice { topology_version, trim, cut }, _) => {
-                self.seen.note(cut);
+                self.note_cut(cut);
                 self.trim.unwanted = self.trim.unwanted.max(trim.unwanted);
                 self.trim.unneeded = self.trim.unneeded.max(trim.unneeded);
                 self.intake.forget_through(cut.epoch);
@@ -193,6 +197,16 @@ impl Journal {
                     self.group.rouse(context);
                 }
             }
+        }
+    }
+
+    /// The first cut after an entry may be too early to cover it, so the second is written too. An idle journal writes none.
+    fn note_cut(&mut self, cut: CutId) {
+        self.seen.note(cut);
+        let ([latest, earlier], committed) = (self.committed_when_seen, self.group.committed());
+        self.committed_when_seen = [committed, latest];
+        if committed > earlier && self.group.has_rejoined() {
+            self.group.restate(codec::encode(&self.seen.newest()).into());
         }
     }
 
@@ -309,7 +323,10 @@ impl Node for Journal {
 
     fn report(&self) -> Report {
         let own = self.intake.metrics().into_iter().chain(self.outlet.metrics());
-        let own = own.chain([("journal_log_bytes", self.group.bytes_after(0))]);
+        let own = own.chain([
+            ("journal_log_bytes", self.group.bytes_after(0)),
+            self.seen.newest().metric(&self.topology),
+        ]);
         Report {
             ready: self.group.is_ready() && self.id.is_some(),
             leader: self.leading.is_some(),

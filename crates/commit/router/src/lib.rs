@@ -378,6 +378,7 @@ impl Node for Router {
         let live = self.live.as_ref();
         let of_live = |measure: fn(&Live) -> u64| live.map_or(0, measure);
         let metrics = [
+            self.uplink.seen.metric(&self.topology),
             ("router_sessions", self.sessions.len() as u64),
             ("router_laggards", live.map_or(0, |live| self.sessions.laggards(&live.ring).count() as u64)),
             ("router_ring_bytes", of_live(|live| live.ring.size_bytes)),

@@ -16,8 +16,8 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    Context, CutId, Difference, Epoch, Era, Fatal, Generation, JournalId, NodeId, PartitionOwner, Position,
-    RangeMap, Relation, Role, Time, Topology, timing,
+    Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap,
+    Relation, Role, Time, Topology, timing,
 };
 use rand::Rng;
 use std::sync::Arc;
@@ -414,11 +414,7 @@ impl Leader {
             self.next_topology.get_or_insert_with(|| Topology::clone(current));
         }
         let topology = self.next_topology.take().map(|mut next| {
-            proposal::stamp(&mut next, current, era, epoch);
-            next.timeline = self.continuity.timeline;
-            if voids_entries {
-                next.generation = Generation(epoch.0);
-            }
+            proposal::stamp(&mut next, current, self.continuity.timeline, epoch, voids_entries);
             next.succession = self.assignment.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.checkers != current.checkers {

@@ -1,7 +1,7 @@
 //! Changes of topology: which are allowed, and what the sequencer fills in.
 
 use protocol::message::cut::Cut;
-use protocol::{Epoch, Era, Generation, NodeId, Role, Slot, Topology};
+use protocol::{Epoch, Generation, NodeId, Role, Slot, Timeline, Topology};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A proposal that is older than this many changes of slots is refused.
@@ -101,14 +101,17 @@ pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
     next.checkers != current.checkers || has_new_slot_scope
 }
 
-/// Makes `next` the version that follows `current` from `epoch` on.
-pub fn stamp(next: &mut Topology, current: &Topology, era: Era, epoch: Epoch) {
+/// Makes `next` the version that follows `current` from `epoch` on. If it `voids_entries`, it begins a generation in any case.
+pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch: Epoch, voids_entries: bool) {
     assert!(current.since < epoch, "a topology of {epoch} would follow one of {}", current.since);
-    next.version = (current.version + 1).max(era.first_number());
+    next.version = (current.version + 1).max(timeline.era().first_number());
     next.past_eras.extend(&current.past_eras);
-    next.since = epoch;
+    (next.timeline, next.since) = (timeline, epoch);
     next.spent = current.highest_ids();
-    next.generation = if begins_generation(next, current) { Generation(epoch.0) } else { current.generation };
+    next.generation = match voids_entries || begins_generation(next, current) {
+        true => Generation::new(epoch, timeline.nonce, current.cluster_version),
+        false => current.generation,
+    };
     for (name, slot) in &mut next.slots {
         if current.slots.get(name).is_none_or(|old| old.id != slot.id) {
             slot.after = epoch;
@@ -126,6 +129,23 @@ pub fn stamp(next: &mut Topology, current: &Topology, era: Era, epoch: Epoch) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_starts_from_one_image_share_no_generation() {
+        let image = Topology {
+            cluster_version: protocol::ClusterVersion::V9,
+            generation: Generation(70),
+            ..Topology::empty(1)
+        };
+        let start = |nonce, epoch| {
+            let mut next = image.clone();
+            stamp(&mut next, &image, Timeline { term: 3, since: Epoch(99), nonce }, Epoch(epoch), true);
+            assert_eq!(next.generation.first_epoch(), Epoch(epoch));
+            next.generation
+        };
+        assert_ne!(start(1, 100), start(2, 100));
+        assert!(image.generation < start(u32::MAX, 100) && start(u32::MAX, 100) < start(0, 101));
+    }
 
     #[test]
     fn a_plan_passes_changes_of_slots_and_no_others() {

@@ -160,6 +160,23 @@ impl Process {
         self.metrics.get("raft_forgotten") == Some(&1)
     }
 
+    /// It is rejoining, and damage has cut its log short of this term and index.
+    pub fn end_before_damage(&self) -> Option<(u64, u64)> {
+        let metric = |name| self.metrics.get(name).copied();
+        metric("raft_damaged_term").zip(metric("raft_damaged_index").filter(|index| *index > 0))
+    }
+
+    /// It knows how far the sequencer had got, and not just from a disk.
+    pub fn remembers_cuts(&self) -> bool {
+        match self.role {
+            Role::Sequencer => {
+                self.epoch.is_some() && self.group.is_some() && self.state != Condition::Rejoining
+            }
+            Role::Router => self.metrics.get(Report::SEEN_EPOCH) > Some(&0),
+            Role::Gateway | Role::Checker | Role::Journal | Role::Storage => false,
+        }
+    }
+
     /// Nothing depends on it. It may be new, or on a dead machine that has been relieved.
     pub(crate) fn is_spare(&self, topology: &Topology) -> bool {
         match self.role {

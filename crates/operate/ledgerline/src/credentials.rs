@@ -21,7 +21,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer, KeyIdMethod,
     KeyPair, KeyUsagePurpose, RevokedCertParams, date_time_ymd,
 };
-use runtime::{Certificates, Pem, Security, Tls};
+use runtime::{Certificates, Pem, Revocations, Security, Tls};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs;
@@ -38,6 +38,7 @@ const PASSWORD: &str = "password";
 /// Opens the console's `/metrics`, and nothing else.
 const METRICS_TOKEN: &str = "metrics-token";
 const REVOCATION_LIST: &str = "revoked.pem";
+const END_OF_LIST: &str = "-----END X509 CRL-----";
 /// Those by which clients know the cluster, one on each line.
 const NAMES: &str = "names";
 const MACHINES: &str = "machines";
@@ -85,6 +86,29 @@ impl Authority {
         parameters.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
         Ok((key.serialize_pem(), parameters.signed_by(&key, &self.issuer)?.pem() + &self.intermediates))
+    }
+
+    fn revocation_list(&self, certificates: &[String]) -> Result<String> {
+        // Like the certificates it is valid at any date, so a wrong clock can neither cut a machine off nor let one in.
+        let (always, never) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
+        let mut revoked_certs = Vec::new();
+        for certificate in certificates {
+            revoked_certs.push(RevokedCertParams {
+                serial_number: serial_number(certificate)?.into(),
+                revocation_time: always,
+                reason_code: None,
+                invalidity_date: None,
+            });
+        }
+        let list = CertificateRevocationListParams {
+            this_update: always,
+            next_update: never,
+            crl_number: (revoked_certs.len() as u64 + 1).into(),
+            issuing_distribution_point: None,
+            revoked_certs,
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        Ok(list.signed_by(&self.issuer).context("the authority cannot sign a revocation list")?.pem()?)
     }
 }
 
@@ -220,41 +244,41 @@ impl Credentials {
         self.write(CERTIFICATE, &chain)
     }
 
-    /// Moves the certificate of `holder` among those that the revocation list is made from.
-    fn revoke(&self, holder: &Credentials) -> Result<()> {
-        let certificate = holder.read(CERTIFICATE)?;
-        let name: String = serial_number(&certificate)?.iter().map(|byte| format!("{byte:02x}")).collect();
-        Credentials(self.0.join(REVOKED)).write(&format!("{name}.pem"), &certificate)?;
-        Ok(durable::remove_file(&holder.0.join(CERTIFICATE))?)
-    }
-
-    fn write_revocation_list(&self, authority: &Authority) -> Result<()> {
-        // Like the certificates it is valid at any date, so a wrong clock can neither cut a machine off nor let one in.
-        let (always, never) = (date_time_ymd(1975, 1, 1), date_time_ymd(4096, 1, 1));
-        let mut revoked_certs = Vec::new();
-        for name in self.entries(REVOKED)? {
-            revoked_certs.push(RevokedCertParams {
-                serial_number: serial_number(&self.read(&format!("{REVOKED}/{name}"))?)?.into(),
-                revocation_time: always,
-                reason_code: None,
-                invalidity_date: None,
-            });
-        }
-        let list = CertificateRevocationListParams {
-            this_update: always,
-            next_update: never,
-            crl_number: (revoked_certs.len() as u64 + 1).into(),
-            issuing_distribution_point: None,
-            revoked_certs,
-            key_identifier_method: KeyIdMethod::Sha256,
+    /// Moves the certificates of `holders` among the revoked ones, and writes the list of those. It changes nothing if
+    /// that list would not count for one of them.
+    fn revoke(&self, holders: &[Credentials], authority: &Authority) -> Result<()> {
+        let folder = Credentials(self.0.join(REVOKED));
+        let earlier = self.entries(REVOKED)?.into_iter().map(|name| folder.read(&name));
+        let certificates: Vec<_> =
+            holders.iter().map(|it| it.read(CERTIFICATE)).chain(earlier).collect::<Result<_>>()?;
+        let mut lists = authority.revocation_list(&certificates)?;
+        let parse = |list: &str| {
+            Revocations::from_pem(list).map_err(|error| anyhow!("cannot use {REVOCATION_LIST}: {error}"))
         };
-        self.write(
-            REVOCATION_LIST,
-            &list
-                .signed_by(&authority.issuer)
-                .context("the authority cannot sign a revocation list")?
-                .pem()?,
-        )
+        let revocations = parse(&lists)?;
+        for (holder, certificate) in holders.iter().zip(&certificates) {
+            ensure!(
+                revocations.covers(&parse_x509_pem(certificate.as_bytes())?.1.contents),
+                "only the authority that issued {} can revoke it. Add that authority's list to {REVOCATION_LIST}, \
+                 remove the certificate, and run this again without --renew or --revoke. No key was revoked",
+                holder.0.join(CERTIFICATE).display()
+            );
+        }
+        // An earlier authority's, and any that an operator has added.
+        for list in self.read_if_there(REVOCATION_LIST)?.unwrap_or_default().split_inclusive(END_OF_LIST) {
+            if !revocations.includes(&parse(list)?) {
+                lists = format!("{lists}{}\n", list.trim());
+            }
+        }
+        for certificate in &certificates[..holders.len()] {
+            let name: String = serial_number(certificate)?.iter().map(|byte| format!("{byte:02x}")).collect();
+            folder.write(&format!("{name}.pem"), certificate)?;
+        }
+        self.write(REVOCATION_LIST, &lists)?;
+        for holder in holders.iter().filter(|holder| holder.has(CERTIFICATE)) {
+            durable::remove_file(&holder.0.join(CERTIFICATE))?;
+        }
+        Ok(())
     }
 
     fn entries(&self, folder: &str) -> Result<Vec<String>> {
@@ -288,13 +312,11 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
     let earlier = out.read_if_there(NAMES)?.unwrap_or_default();
     let names = Vec::from_iter(earlier.lines().map(str::to_owned).chain(names).collect::<BTreeSet<_>>());
     out.write(NAMES, &names.join("\n"))?;
-    for host in renew.iter().chain(&revoke) {
-        out.revoke(&if known.contains(host) { out.machine(host) } else { out.clone() })?;
-    }
+    let holder = |host: &String| if known.contains(host) { out.machine(host) } else { out.clone() };
+    out.revoke(&Vec::from_iter(renew.iter().chain(&revoke).map(holder)), &authority)?;
     for host in &revoke {
         fs::remove_dir_all(out.machine(host).0)?;
     }
-    out.write_revocation_list(&authority)?;
     // Whoever has a revoked key has had these too.
     let has_revoked = !(renew.is_empty() && revoke.is_empty());
     for secret in [PASSWORD, METRICS_TOKEN].into_iter().filter(|secret| has_revoked || !out.has(secret)) {
@@ -333,4 +355,50 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn certificates(out: &Credentials, renew: &[&str]) -> Result<Pem> {
+        let renew = renew.iter().map(|it| it.to_string()).collect();
+        run(Arguments { out: out.clone(), file: None, names: Vec::new(), renew, revoke: Vec::new() })?;
+        out.pem()
+    }
+
+    #[test]
+    fn a_key_is_refused_whichever_list_names_it_and_whoever_has_signed_that() {
+        let folder = tempfile::tempdir().unwrap();
+        let [office, new] = ["office", "new"].map(|name| Credentials(folder.path().join(name)));
+        let (leaked, fresh) = (certificates(&office, &[]).unwrap(), certificates(&new, &[]).unwrap());
+        office.write(AUTHORITY, &(fresh.authorities + &leaked.authorities)).unwrap();
+        office.write(AUTHORITY_KEY, &new.read(AUTHORITY_KEY).unwrap()).unwrap();
+        let renewed = certificates(&office, &[OPERATOR]).unwrap();
+        let is_refused = |pem: &Pem| {
+            let revoked = leaked.revoked.clone() + &renewed.revoked;
+            Tls::new(&Pem { revoked, ..pem.clone() }).unwrap().flaw.is_some()
+        };
+        assert_eq!([&leaked, &renewed].map(is_refused), [true, false]);
+    }
+
+    #[test]
+    fn a_short_serial_number_is_revoked_only_by_its_own_authority_whose_list_is_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let office = Credentials(folder.path().to_owned());
+        certificates(&office, &[]).unwrap();
+        let issuer = Issuer::new(CertificateParams::default(), KeyPair::generate().unwrap());
+        let mut parameters = CertificateParams::default();
+        parameters.serial_number = Some(7.into());
+        let theirs = parameters.signed_by(&KeyPair::generate().unwrap(), &issuer).unwrap();
+        office.write(CERTIFICATE, &theirs.pem()).unwrap();
+        let refusal = certificates(&office, &[OPERATOR]).err().unwrap().to_string();
+        assert!(refusal.contains("only the authority that issued") && office.has(CERTIFICATE), "{refusal}");
+
+        let company = Authority { issuer, intermediates: String::new() };
+        office.write(REVOCATION_LIST, &company.revocation_list(&[theirs.pem()]).unwrap()).unwrap();
+        assert!(
+            Revocations::from_pem(&certificates(&office, &[]).unwrap().revoked).unwrap().covers(theirs.der())
+        );
+    }
 }

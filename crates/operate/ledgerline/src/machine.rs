@@ -93,8 +93,9 @@ fn take_directory(directory: &Directory, file: &ClusterFile, host: &str, site: &
     directory.ensure_address(&address)?;
     ensure!(
         !directory.has_mark(Mark::Replaced),
-        "{path} was replaced, or has commits that `force-rejoin` lost; to use this machine again, empty the directory"
+        "{path} was replaced; to use this machine again, move the directory aside, and keep it until the cluster is healthy"
     );
+    directory.ensure_nothing_is_forked()?;
     if let Err(error) = directory.topology() {
         if directory.has_cluster() {
             tracing::warn!("{error:#}; asking the other machines for it");

@@ -7,6 +7,7 @@ mod credentials;
 mod demo;
 mod directory;
 mod durable;
+mod force_rejoin;
 mod joining;
 mod machine;
 mod maintenance;
@@ -57,7 +58,7 @@ enum Command {
     /// Say that a machine will be down on purpose, so that nothing of it is rebuilt elsewhere
     Maintenance(maintenance::Arguments),
     /// Let a restarted replica vote although a peer is gone for good. Read docs/runbook.md first
-    ForceRejoin(restart::ForceRejoin),
+    ForceRejoin(force_rejoin::Arguments),
     /// Copy all the data to a directory or an S3-compatible store, once or continuously
     Backup(backups::Backup),
     /// Load a backup, as of any moment, into a new cluster, or one of its tables into a running one
@@ -111,7 +112,7 @@ fn main() -> ExitCode {
         Command::Restart(arguments) => restart::restart(arguments),
         Command::Upgrade(directory) => upgrade::run(&directory),
         Command::Maintenance(arguments) => maintenance::run(arguments),
-        Command::ForceRejoin(arguments) => restart::force_rejoin(arguments),
+        Command::ForceRejoin(arguments) => force_rejoin::run(arguments),
         Command::Backup(arguments) => backups::backup(arguments),
         Command::Restore(arguments) => backups::restore(arguments),
         Command::Promote(arguments) => backups::standby::promote(arguments),

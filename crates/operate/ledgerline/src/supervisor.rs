@@ -159,13 +159,20 @@ impl Supervisor {
 
     /// Fails if the way in which a child has ended shows that the whole machine is outdated.
     async fn reap(&mut self, name: &Name) -> Result<()> {
-        let ended =
-            self.children.iter_mut().filter_map(|(node, child)| child.reap(*node).then_some(child.exits));
-        for exits in Vec::from_iter(ended) {
+        let ended = self
+            .children
+            .iter_mut()
+            .filter_map(|(node, child)| child.reap(*node).then_some((*node, child.role, child.exits)));
+        for (node, role, exits) in Vec::from_iter(ended) {
             let is_outdated = match exits {
                 // On loopback the others are on pretend machines of their own. Such a replica only goes on failing there.
                 _ if matches!(self.running.site.place, Place::Loopback(_)) => false,
-                [Some(FORKED), _] | [Some(REPLACED), Some(REPLACED)] => true,
+                [Some(FORKED), _] => {
+                    self.children.clear();
+                    self.directory.mark_forked(role, node)?;
+                    return self.directory.ensure_nothing_is_forked();
+                }
+                [Some(REPLACED), Some(REPLACED)] => true,
                 [Some(SUPERSEDED | REPLACED), _] => name.is_lost(&self.topology).await,
                 _ => false,
             };
@@ -176,7 +183,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Stops all processes, which would disturb their successors, or answer with lost rows.
+    /// Stops all processes, which would disturb their successors.
     fn give_way(&mut self, is_for_good: bool) -> Result<()> {
         self.children.clear();
         let host = self.running.site.host();

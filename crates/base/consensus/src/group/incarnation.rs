@@ -65,7 +65,7 @@ impl Group {
         let (roll_sum, others) = match roll {
             Roll::Sum(sum) => (sum, Vec::new()),
             Roll::Whole { others, overrides } => {
-                overrides.iter().for_each(|it| self.raft.mut_store().note_override(*it));
+                overrides.iter().for_each(|it| self.hear_of_override(*it));
                 (
                     sum(others.iter().map(|(_, incarnation)| *incarnation).chain([incarnation]), &overrides),
                     others,
@@ -82,6 +82,15 @@ impl Group {
                 self.recovery.iter_mut().for_each(|recovery| recovery.forget(replica));
             }
         }
+    }
+
+    fn hear_of_override(&mut self, forced: Override) {
+        let (last, committed) = (self.last(), self.committed());
+        let is_news = !self.log().incarnations().overrides.contains(&forced);
+        if is_news && recency(last) > recency(forced.end) && last.term < forced.term {
+            tracing::warn!(?last, committed, ?forced.end, "the log has entries that were lost by an operator's override");
+        }
+        self.raft.mut_store().note_override(forced);
     }
 
     /// Whether some other process has claimed a later incarnation than this disk has.
@@ -126,9 +135,14 @@ impl Group {
         forced.term
     }
 
-    /// Whether the group was forced to go on without something that is here. A disk does not know of its last commits.
+    /// Whether the group was forced to go on without an entry that is known here to be committed. Any leader that loses
+    /// its power may have further entries, which no follower took.
     fn has_another_history(&self) -> bool {
-        let lacks_ours = |it: &Override| recency(self.last()) > recency(it.end) && self.last().term < it.term;
+        let lacks_ours = |it: &Override| {
+            let index = self.committed();
+            let is_lost = index > it.end.index || self.term_at(index) > Some(it.end.term);
+            is_lost && self.last().term < it.term
+        };
         self.is_superseded() && self.log().incarnations().overrides.iter().any(lacks_ours)
     }
 

@@ -19,7 +19,7 @@ use super::library::to_message;
 use super::rollback_counter::first_of_incarnation;
 use crate::log::Log;
 use protocol::message::replication::{Base, Body, Incarnation, Raft, Status, Transfer};
-use protocol::{Context, NodeId, Position, Time};
+use protocol::{Context, NodeId, Position, Time, timing};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -54,7 +54,9 @@ pub struct Recovery {
     wants_piece: bool,
     pub ask_at: Time,
     /// An operator has declared that those who are silent will not come back.
-    pub overridden: bool,
+    overridden: bool,
+    /// The value of `awaited` at which that lapses. It was said of the peers that answered then, not of any that may come.
+    override_lapses: Duration,
 }
 
 /// Raft's order of logs.
@@ -71,6 +73,10 @@ fn status_of(log: &Log) -> Status {
 }
 
 impl Recovery {
+    pub fn stop_waiting(&mut self) {
+        (self.overridden, self.override_lapses) = (true, self.awaited + timing::STEP_TIMEOUT);
+    }
+
     /// Drops what `peer` said under an earlier incarnation.
     pub fn forget(&mut self, peer: NodeId) {
         self.answers.remove(&peer);
@@ -248,6 +254,12 @@ impl Group {
             } else {
                 recovery.awaited + (recovery.ask_at - context.now)
             };
+            recovery.override_lapses = recovery.override_lapses.min(recovery.awaited + timing::STEP_TIMEOUT);
+            if recovery.awaited > recovery.override_lapses && std::mem::take(&mut recovery.overridden) {
+                tracing::warn!("the operator's override has lapsed, since too few peers answer");
+                // Some may not have granted our claim.
+                recovery.answers.clear();
+            }
             if yields && recovery.has_heard_enough(me, &own, has_forgotten) {
                 recovery.rounds_yielded += 1;
                 recovery.answers.clear();

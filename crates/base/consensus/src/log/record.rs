@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FRAME_BYTES: usize = 8;
+/// A search that tries every byte looks only for records up to this length, or it would take quadratic time. Nearly every
+/// batch ends with one.
+const SHORT_RECORD_BYTES: usize = 512;
 /// The most that a framed header takes, in this version of the format or any other.
 pub const HEADER_BYTES: u64 = 512;
 
@@ -89,6 +92,17 @@ impl Salt {
     pub fn unframe<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<Option<(T, usize)>, Malformed> {
         let Some(payload) = self.sound_payload(bytes) else { return Ok(None) };
         Ok(Some((codec::decode(payload)?, FRAME_BYTES + payload.len())))
+    }
+
+    /// Where the next sound record begins, in `bytes` that begin with none.
+    pub fn find_sound(self, bytes: &[u8]) -> Option<usize> {
+        let stated_end = FRAME_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+        let used = bytes.iter().rposition(|byte| *byte != 0)?;
+        (1..used).find(|&start| {
+            let end =
+                if start == stated_end { bytes.len() } else { bytes.len().min(start + SHORT_RECORD_BYTES) };
+            self.sound_payload(&bytes[start..end]).is_some()
+        })
     }
 
     fn sound_payload(self, bytes: &[u8]) -> Option<&[u8]> {

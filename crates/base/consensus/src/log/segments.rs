@@ -2,7 +2,8 @@
 //!
 //! Invariant: a replay finds the log as it was at some moment. After a crash, that moment is no
 //! earlier than the last completed sync. After corruption it may be any, which makes a corrupt disk
-//! just an old one, and the group's rule for old disks repairs it.
+//! just an old one, and the group's rule for old disks repairs it. Unlike other old disks it can tell, by the sound records
+//! that follow, and an operator who would override that rule is told.
 //!
 //! The files beyond a damaged record are *stranded*. They may have the last copy of their entries, so they stay until the
 //! replica has caught up with its peers. They are removed if that has brought the entries back, and otherwise set aside.
@@ -49,6 +50,8 @@ pub struct Segments {
     spare: VecDeque<File>,
     /// Each stranded file, with the last entry of the run that it is part of. `None` if its header is unreadable.
     stranded: Vec<(FileId, Option<Position>)>,
+    /// How far the log seems to have gone, by the sound records that follow a bad one in the same file.
+    beyond_damage: Vec<Position>,
     /// Above every sequence number and file id on the disk.
     next_number: u64,
     batch: Vec<Operation>,
@@ -64,6 +67,7 @@ impl Segments {
             writable: false,
             spare: VecDeque::new(),
             stranded: Vec::new(),
+            beyond_damage: Vec::new(),
             next_number: 1,
             batch: Vec::new(),
         }
@@ -97,7 +101,7 @@ impl Segments {
                 Some(run) => runs.remove(run),
                 None => (VecDeque::new(), Index::starting_at(&segment.header)),
             };
-            segment.replay(disk, &mut index)?;
+            segments.beyond_damage.extend(segment.replay(disk, &mut index)?);
             chain.push_back(segment);
             runs.push((chain, index));
         }
@@ -136,6 +140,13 @@ impl Segments {
             );
             self.batch.push(Operation::SetAside { file });
         }
+    }
+
+    /// The most recent entry of which there is a trace outside the chain. A file without a header may have any.
+    pub fn end_before_damage(&self) -> Option<Position> {
+        let any = Position { index: u64::MAX, term: u64::MAX };
+        let stranded = self.stranded.iter().map(|(_, end)| end.unwrap_or(any));
+        stranded.chain(self.beyond_damage.iter().copied()).max_by_key(|end| recency(*end))
     }
 
     pub fn has_stranded(&self) -> bool {
@@ -274,7 +285,8 @@ impl Segment {
         Salt::new(self.header.cluster, self.header.sequence)
     }
 
-    fn replay(&mut self, disk: &dyn Disk, index: &mut Index) -> Result<(), Fatal> {
+    /// If sound records follow the first bad one, returns how far the log seems to have gone.
+    fn replay(&mut self, disk: &dyn Disk, index: &mut Index) -> Result<Option<Position>, Fatal> {
         let (bytes, salt) = (disk.read_durable(self.file.id, self.file.length as usize)?, self.salt());
         while let Some((record, length)) =
             salt.unframe(&bytes[self.end as usize..]).map_err(|_| too_new(self.file.id, self.end))?
@@ -285,7 +297,23 @@ impl Segment {
             );
             self.end += length as u64;
         }
-        Ok(())
+        let (mut rest, mut end) = (&bytes[self.end as usize..], None);
+        while let Some(start) = salt.find_sound(rest) {
+            rest = &rest[start..];
+            // The bad record may have been an entry.
+            let end = end.get_or_insert(index.last());
+            end.index += 1;
+            while let Ok(Some((record, length))) = salt.unframe(rest) {
+                match record {
+                    Record::Entry { index, entry, .. } => *end = Position { index, term: entry.term },
+                    Record::Install(base) => *end = base.position,
+                    Record::State { commit, .. } => end.index = end.index.max(commit),
+                    Record::Trim(_) | Record::Incarnations(_) | Record::RollbackCounters(_) => {}
+                }
+                rest = &rest[length..];
+            }
+        }
+        Ok(end)
     }
 
     /// Returns the length of what it wrote.

@@ -74,6 +74,36 @@ fn the_files_beyond_damage_stay_until_the_peers_have_given_their_entries_back() 
 }
 
 #[test]
+fn a_log_that_is_damaged_before_its_end_says_so_through_restarts() {
+    let mut world = with_long_logs();
+    let open = |disk: &MemoryDisk| Group::open(tiny(0), Box::new(disk.copy())).unwrap();
+    let whole = open(&world.disks[0]);
+    assert_eq!(whole.end_before_damage(), None);
+    for ((file, _), bytes) in world.disks[0].files().unwrap().into_iter().zip(contents(&world.disks[0])) {
+        for offset in 0..end_of_records(&bytes) {
+            let disk = world.disks[0].copy();
+            disk.flip(Bit { file, offset, mask: 1 });
+            let damaged = open(&disk);
+            // Damage to the very last entry looks like a torn write.
+            if damaged.last().index + 1 < whole.last().index {
+                assert!(damaged.end_before_damage() >= Some(whole.last()), "{file:?} at {offset}");
+            }
+        }
+    }
+
+    world.disks[0].flip(Bit { file: FileId(3), offset: 300, mask: 1 });
+    for _ in 0..2 {
+        world.restart_on(0, world.disks[0].clone());
+        world.run(500);
+        assert!(world.group(0).end_before_damage().is_some());
+    }
+    (1..3).for_each(|node| world.start(node));
+    world.run_until(|world| world.is_ready(0));
+    world.run(50);
+    assert_eq!(open(&world.disks[0]).end_before_damage(), None);
+}
+
+#[test]
 fn entries_that_no_peer_has_are_set_aside_for_an_operator() {
     let mut world = with_long_logs();
     world.forget_commits();

@@ -179,6 +179,37 @@ fn one_that_was_given_up_at_no_loss_comes_back() {
 }
 
 #[test]
+fn so_does_a_leader_with_entries_that_no_follower_took() {
+    let mut world = running();
+    world.commit("paid");
+    world.run(10);
+    world.isolate(0);
+    (0..3).for_each(|_| assert!(world.group(0).propose("never acknowledged".into()).is_some()));
+    world.run(20);
+    world.crash(0);
+    world.cut.clear();
+    world.restart_on(1, world.disks[1].clone());
+    world.run(100);
+    world.group(1).stop_waiting_for_peers();
+    let later = world.commit("later");
+    world.start(0);
+    world.run(5000);
+    assert!(world.complaints.is_empty() && world.group(0).applied() >= later, "{:?}", world.complaints);
+}
+
+#[test]
+fn an_override_that_did_nothing_lapses() {
+    let mut world = running();
+    (0..3).for_each(|node| world.crash(node));
+    world.start(1);
+    world.group(1).stop_waiting_for_peers();
+    world.run(3000);
+    world.start(2);
+    world.run(3000);
+    assert!(!world.group(1).has_rejoined());
+}
+
+#[test]
 fn a_second_override_does_not_hide_what_the_first_lost() {
     let mut world = forced(true);
     world.restart_on(1, world.disks[1].clone());

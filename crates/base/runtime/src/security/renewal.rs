@@ -1,6 +1,7 @@
 //! Certificates that follow their files, so that renewing them needs no restart.
 //!
 //! Invariant: files that do not work together, such as a new key beside the old certificate, never replace any that do.
+//! Their revocations count all the same.
 
 use super::{Error, Pem, Tls};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -49,14 +50,22 @@ impl Certificates {
 impl Known {
     fn renew(&mut self) -> Result<(), Error> {
         let pem = (self.read)()?;
-        if pem != self.pem {
-            let tls = Tls::new(&pem)?;
-            if let Some(flaw) = tls.flaw {
-                return Err(flaw.into());
-            }
-            (self.pem, self.tls) = (pem, Arc::new(tls));
-            tracing::info!("using new certificates");
+        if pem == self.pem {
+            return Ok(());
         }
-        Ok(())
+        let error = match Tls::new(&pem) {
+            Ok(Tls { flaw: Some(flaw), .. }) => flaw.into(),
+            Err(error) => error,
+            Ok(tls) => {
+                (self.pem, self.tls) = (pem, Arc::new(tls));
+                tracing::info!("using new certificates");
+                return Ok(());
+            }
+        };
+        if !self.pem.revoked.contains(&pem.revoked) {
+            let old = Pem { revoked: format!("{}\n{}", self.pem.revoked, pem.revoked), ..self.pem.clone() };
+            (self.tls, self.pem) = (Arc::new(Tls::new(&old)?), old);
+        }
+        Err(error)
     }
 }

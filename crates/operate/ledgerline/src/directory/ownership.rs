@@ -12,6 +12,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 const LABEL: &str = "of-cluster-";
+const FORKED: &str = "has-lost-commits";
 const ADDRESS_FILE: &str = "machine.json";
 
 /// A file that says something by being there.
@@ -152,6 +153,25 @@ impl Directory {
 
     pub fn set_mark(&self, mark: Mark) -> Result<()> {
         self.replace(mark.name(), &[], File::sync_all)
+    }
+
+    /// Notes that a node's data has commits which an override lost. The note is among that data, and moves with it.
+    pub fn mark_forked(&self, role: Role, node: NodeId) -> Result<()> {
+        Ok(crate::durable::write(&self.node(role, node).join(FORKED), &[])?)
+    }
+
+    /// A machine that ran with such data would delete it, once the cluster had replaced that node.
+    pub fn ensure_nothing_is_forked(&self) -> Result<()> {
+        for entry in fs::read_dir(&self.root)? {
+            let data = entry?.path();
+            ensure!(
+                !data.join(FORKED).exists(),
+                "{} has commits that `force-rejoin` lost, and may be their only copy. Move it out of the directory, \
+                 keep it, and start again. Leave the other folders, since the cluster may need them",
+                data.display()
+            );
+        }
+        Ok(())
     }
 
     pub fn clear_mark(&self, mark: Mark) -> Result<()> {

@@ -1,0 +1,140 @@
+//! Which certificates have been revoked.
+//!
+//! Invariant: a certificate that any list names is refused. The TLS library is given no list, because it consults only
+//! the first with the issuer's name, and fails if another authority of that name has signed it.
+//!
+//! A list comes from the same directory as the authorities, and can only take trust away. So it counts whoever has
+//! signed it, even an authority that is no longer trusted.
+
+use super::{Error, sections};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use x509_parser::{parse_x509_certificate, parse_x509_crl};
+
+/// A serial number this long is random or a hash, as ours are, so no two authorities share it. That lets a new
+/// authority revoke what an old one has issued, whose key may be gone.
+const UNIQUE_SERIAL_BYTES: usize = 16;
+
+/// Each serial number that is listed, with the names of the authorities that list it.
+#[derive(Debug, Default)]
+pub struct Revocations(BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>);
+
+impl Revocations {
+    pub fn from_pem(lists: &str) -> Result<Revocations, Error> {
+        let mut revocations = Revocations::default();
+        for list in sections::<CertificateRevocationListDer>(lists)? {
+            let (_, list) =
+                parse_x509_crl(&list).map_err(|error| format!("a bad revocation list: {error}"))?;
+            for revoked in list.iter_revoked_certificates() {
+                revocations
+                    .0
+                    .entry(revoked.raw_serial().into())
+                    .or_default()
+                    .insert(list.issuer().as_raw().into());
+            }
+        }
+        Ok(revocations)
+    }
+
+    /// One that cannot be parsed may be any of those that are listed.
+    pub fn covers(&self, certificate: &[u8]) -> bool {
+        let Ok((_, certificate)) = parse_x509_certificate(certificate) else { return !self.0.is_empty() };
+        let serial = certificate.raw_serial();
+        self.0.get(serial).is_some_and(|issuers| {
+            serial.len() >= UNIQUE_SERIAL_BYTES || issuers.contains(certificate.issuer().as_raw())
+        })
+    }
+
+    /// Whether `other` adds nothing to these.
+    pub fn includes(&self, other: &Revocations) -> bool {
+        other
+            .0
+            .iter()
+            .all(|(serial, issuers)| self.0.get(serial).is_some_and(|ours| ours.is_superset(issuers)))
+    }
+
+    /// The `intermediates` that may still vouch for `own`. A chain may also hold some that it does not depend on.
+    fn screen<'a>(
+        &self,
+        own: &CertificateDer,
+        intermediates: &[CertificateDer<'a>],
+    ) -> Result<Vec<CertificateDer<'a>>, rustls::Error> {
+        if self.covers(own) {
+            return Err(CertificateError::Revoked.into());
+        }
+        Ok(intermediates.iter().filter(|it| !self.covers(it)).cloned().collect())
+    }
+}
+
+/// The library's verifiers, which get to see only what has not been revoked.
+#[derive(Debug)]
+pub struct Verifier {
+    pub callees: Arc<WebPkiServerVerifier>,
+    pub callers: Arc<dyn ClientCertVerifier>,
+    pub revocations: Revocations,
+}
+
+/// The part of both traits that has nothing to do with revocation.
+macro_rules! leave_signatures_to {
+    ($inner:ident) => {
+        leave_signatures_to!($inner, verify_tls12_signature);
+        leave_signatures_to!($inner, verify_tls13_signature);
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.$inner.supported_verify_schemes()
+        }
+    };
+    ($inner:ident, $verify:ident) => {
+        fn $verify(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.$inner.$verify(message, certificate, signature)
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.callees.verify_server_cert(
+            own,
+            &self.revocations.screen(own, intermediates)?,
+            name,
+            ocsp_response,
+            now,
+        )
+    }
+
+    leave_signatures_to!(callees);
+}
+
+impl ClientCertVerifier for Verifier {
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer,
+        intermediates: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.callers.verify_client_cert(own, &self.revocations.screen(own, intermediates)?, now)
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.callers.root_hint_subjects()
+    }
+
+    leave_signatures_to!(callers);
+}

@@ -1,0 +1,73 @@
+//! `ledgerline force-rejoin`: has restarted replicas go on without a peer that is gone.
+
+mod evidence;
+
+use crate::directory::Directory;
+use crate::status;
+use anyhow::{Context, Result};
+use console::{Condition, Process};
+use evidence::{Evidence, Risks};
+use futures_util::future::join_all;
+use protocol::message::admin::Admin;
+use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::{Epoch, Message, Node, NodeId, Topology, timing};
+use runtime::{Access, Call};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::time::timeout;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    directory: Directory,
+    /// The replicas that are waiting, such as n7
+    #[arg(required = true, value_parser = |text: &str| text.trim_start_matches('n').parse().map(NodeId))]
+    nodes: Vec<NodeId>,
+    #[command(flatten)]
+    risks: Risks,
+}
+
+pub fn run(Arguments { directory, nodes, risks }: Arguments) -> Result<()> {
+    let access = directory.running()?.site.access()?;
+    status::observe(&directory, async |monitor| {
+        let (topology, processes) = (monitor.topology(), monitor.status().processes);
+        let find = |node: &NodeId| {
+            processes.iter().find(|it| it.node == *node).with_context(|| format!("there is no node {node}"))
+        };
+        let chosen = nodes.iter().map(find).collect::<Result<Vec<_>>>()?;
+        // After the reports, so that no report is ahead of a sequencer that is running.
+        let cuts = last_cuts(&topology, &access).await;
+        Evidence { processes: &processes, cuts, topology_since: topology.since }.permits(&chosen, risks)?;
+        for &Process { node, state, .. } in chosen {
+            let mut call =
+                Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
+            if state != Condition::Rejoining {
+                println!("{node} is {state}, not rejoining, and is left alone.");
+                continue;
+            }
+            call.send(Admin::StopWaitingForPeers).await?;
+            timeout(timing::LEASE, call.ask(Admin::Inspect)).await??;
+            println!(
+                "{node} now rejoins on the word of the peers that answer, if they and it are a majority."
+            );
+        }
+        Ok(())
+    })
+}
+
+/// The last in the log of each replica of the sequencer.
+async fn last_cuts(topology: &Topology, access: &Access) -> BTreeMap<NodeId, Arc<Cut>> {
+    let ask = async |node: &NodeId| {
+        let question = ToSequencer::GetCuts { request: 0, after: Epoch(u64::MAX) };
+        let answer = async { Call::dial(topology, *node, access).await?.ask(question).await };
+        match timeout(timing::LEASE, answer).await {
+            Ok(Ok(Message::FromSequencer(FromSequencer::Cuts { mut cuts, .. }))) => {
+                Some((*node, cuts.pop()?))
+            }
+            _ => None,
+        }
+    };
+    // One that is being replaced is no longer listed as a member, and may still be a voter.
+    let replicas = Vec::from_iter(topology.nodes_in(protocol::Role::Sequencer));
+    join_all(replicas.iter().map(ask)).await.into_iter().flatten().collect()
+}
