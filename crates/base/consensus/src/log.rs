@@ -159,6 +159,16 @@ impl Log {
         }
     }
 
+    /// Leaves an operator a copy of the entries that another log may replace.
+    pub fn set_aside_uncommitted(&mut self) {
+        let (commit, last) = (self.commit(), self.last().index);
+        let record = |(entry, index)| Record::Entry { index, commit, entry };
+        match self.entries(commit + 1..=last, u64::MAX) {
+            Ok(entries) => self.segments.set_aside(entries.into_iter().zip(commit + 1..).map(record)),
+            Err(failure) => self.failure.set(Some(failure)),
+        }
+    }
+
     pub fn end_before_damage(&self) -> Option<Position> {
         self.segments.end_before_damage().filter(|end| recency(*end) > recency(self.last()))
     }

@@ -89,6 +89,8 @@ impl Group {
         let is_news = !self.log().incarnations().overrides.contains(&forced);
         if is_news && recency(last) > recency(forced.end) && last.term < forced.term {
             tracing::warn!(?last, committed, ?forced.end, "the log has entries that were lost by an operator's override");
+            // A disk does not know of its last commits, so these may be some.
+            self.raft.mut_store().set_aside_uncommitted();
         }
         self.raft.mut_store().note_override(forced);
     }

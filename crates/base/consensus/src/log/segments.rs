@@ -142,6 +142,14 @@ impl Segments {
         }
     }
 
+    /// Writes `records` to a file that is no part of the log.
+    pub fn set_aside(&mut self, records: impl Iterator<Item = Record>) {
+        let (file, mut bytes) = (FileId(self.next_number), Vec::new());
+        self.next_number += 1;
+        records.for_each(|record| Salt::new(self.cluster, file.0).frame(&record, &mut bytes));
+        self.batch.extend([Operation::Write { file, offset: 0, bytes }, Operation::SetAside { file }]);
+    }
+
     /// The most recent entry of which there is a trace outside the chain. A file without a header may have any.
     pub fn end_before_damage(&self) -> Option<Position> {
         let any = Position { index: u64::MAX, term: u64::MAX };

@@ -18,7 +18,7 @@ fn contents(disk: &MemoryDisk) -> Vec<Vec<u8>> {
     disk.files().unwrap().into_iter().map(read).collect()
 }
 
-fn has(files: Vec<Vec<u8>>, text: &str) -> bool {
+pub fn has(files: Vec<Vec<u8>>, text: &str) -> bool {
     files.iter().any(|file| file.windows(text.len()).any(|window| window == text.as_bytes()))
 }
 

@@ -140,11 +140,19 @@ fn an_operator_cannot_force_a_replica_that_knows_that_it_has_forgotten() {
 
 /// Replica 0 commits with 1 alone and goes silent. Replica 1 restarts, on its disk or an image of it, and is forced.
 fn forced(is_old: bool) -> World {
+    forced_after(is_old, |world| {
+        let paid = world.commit("paid");
+        // The next entry tells its disk of that commit.
+        world.run_until(|world| world.group(0).applied() >= paid);
+        world.commit("paid too");
+    })
+}
+
+fn forced_after(is_old: bool, commits: impl FnOnce(&mut World)) -> World {
     let mut world = running();
     let old = world.disks[1].copy();
     world.isolate(2);
-    world.commit("paid");
-    world.commit("paid too");
+    commits(&mut world);
     world.run(10);
     world.process(0).paused = true;
     world.cut.clear();
@@ -168,6 +176,15 @@ fn a_replica_with_commits_that_an_override_lost_never_takes_part() {
     assert_eq!(world.complaints, [FORKED, FORKED]);
     world.restart_on(0, MemoryDisk::default());
     world.run_until(|world| world.is_ready(0));
+}
+
+#[test]
+fn one_whose_disk_cannot_tell_that_they_were_commits_keeps_a_copy() {
+    let mut world = forced_after(true, |world| _ = world.commit("paid"));
+    world.restart_on(0, world.disks[0].clone());
+    world.run_until(|world| world.is_ready(0));
+    assert!(crate::disks::has(world.disks[0].files_set_aside(), "paid"));
+    assert!(world.group(0).read(1, u64::MAX).unwrap().iter().all(|(_, data)| data != "paid"));
 }
 
 #[test]
