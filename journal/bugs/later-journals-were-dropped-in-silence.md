@@ -27,3 +27,7 @@ The commits cannot be kept, since their order and their verdicts were in the los
 ## Cost
 
 Two small records a second in a busy journal, and none in an idle one. Both are of existing kinds.
+
+## The simulator
+
+Seeds 5 and 28 of `second-history` then failed, because the scenario expected this very silence. It now expects the alarm without waiting for a trim. For its case without proof, it keeps all later cuts from the journals.

@@ -108,12 +108,24 @@ impl Run {
 
     /// All go back to their images but a few witnesses, who may be out of touch for a while.
     fn forget_cuts(&mut self, record: &Rc<Record>, gateways: Vec<NodeId>) {
+        let kind = self.dice.between(0..=7);
+        let has_proof = kind < 6 || self.dice.percent(67);
+        if !has_proof {
+            // The journals take entries, and hear of no later cut before they lose their power.
+            let usual = std::mem::replace(
+                &mut self.cluster.plan.settings.sequencer.trim_interval,
+                Duration::from_secs(3600),
+            );
+            self.restore(&self.all(Role::Sequencer), &BTreeMap::new());
+            self.cluster.plan.settings.sequencer.trim_interval = usual;
+            self.work(record);
+        }
         let (images, imaged_at) = (self.take_images(), self.now());
         let timeline = self.cluster.oracle.borrow().newest_timeline();
         self.pass(DRAIN_TIME);
         let topology = self.cluster.topology();
-        let (mut keeps_memory, mut has_proof, mut blocks_commits) = (true, true, false);
-        let witnesses = match self.dice.between(0..=7) {
+        let (mut keeps_memory, mut blocks_commits) = (true, false);
+        let witnesses = match kind {
             0 => vec![self.dice.pick(&self.all(Role::Router))],
             1 => {
                 blocks_commits = true;
@@ -126,15 +138,11 @@ impl Run {
                 vec![self.dice.pick(topology.ranges.pieces()).1.replicas[0]]
             }
             _ => {
-                (keeps_memory, has_proof) = self.dice.pick(&[(true, true), (false, true), (false, false)]);
-                if has_proof && !keeps_memory {
-                    // A journal stores a cut only when it trims.
-                    self.pass(self.cluster.plan.settings.sequencer.least_retention + Duration::from_secs(1));
-                }
+                keeps_memory = has_proof && self.dice.percent(50);
                 self.all(Role::Journal)
             }
         };
-        if self.dice.percent(50) {
+        if has_proof && self.dice.percent(50) {
             // The second history will use this election's term again.
             self.restore(&self.all(Role::Sequencer), &BTreeMap::new());
         }

@@ -38,6 +38,8 @@ pub struct Packet {
 }
 
 pub struct World {
+    /// Commits that may have been lost. A disk that has them still applies them, until it hears of that.
+    forgotten: Vec<Position>,
     pub random: SmallRng,
     pub millis: u64,
     pub disks: Vec<MemoryDisk>,
@@ -91,6 +93,7 @@ impl World {
 
     pub fn with(seed: u64, followers_announce: bool) -> World {
         let mut world = World {
+            forgotten: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             millis: 0,
             disks: Vec::new(),
@@ -220,7 +223,8 @@ impl World {
 
     /// For a story that goes beyond the fault model: what was committed so far may be lost.
     pub fn forget_commits(&mut self) {
-        self.committed.clear();
+        self.forgotten
+            .extend(std::mem::take(&mut self.committed).into_values().map(|(position, _)| position));
         self.acknowledged = 0;
     }
 
@@ -378,6 +382,8 @@ impl World {
         group.poll(context)?;
         while let Some(event) = group.next_event()? {
             match event {
+                Event::Commit { position, .. }
+                    if !group.has_rejoined() && self.forgotten.contains(&position) => {}
                 Event::Commit { position, data } => {
                     let first = self.committed.entry(position.index).or_insert((position, data.clone()));
                     assert_eq!(*first, (position, data), "replica {node} committed something else");
