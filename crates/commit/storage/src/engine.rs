@@ -77,8 +77,8 @@ pub enum FailedRead {
 pub struct Damage {
     /// The keys that must be deleted before the engine can get rid of the damaged file.
     pub file: KeyRange,
-    /// The keys that are known to be unreadable. Once they are deleted as ranges, reads pass over the damage.
-    pub unreadable: Vec<KeyRange>,
+    /// The unreadable keys, with some sound ones on either side. Once these are deleted as ranges, reads pass over the damage.
+    pub fences: Vec<KeyRange>,
 }
 
 impl Error {
@@ -302,9 +302,13 @@ pub struct Walk {
     pub bulk: bool,
     /// The values that it is shown may be anything.
     pub keys_only: bool,
+    /// It is to find damage, so it reads the files even where the engine's cache has their blocks.
+    pub checks_files: bool,
     pub effort: Effort,
 }
 
 impl Walk {
-    pub const BULK: Walk = Walk { reverse: false, bulk: true, keys_only: false, effort: Effort::Any };
+    pub const BULK: Walk =
+        Walk { reverse: false, bulk: true, keys_only: false, checks_files: false, effort: Effort::Any };
+    pub const CHECK: Walk = Walk { checks_files: true, ..Walk::BULK };
 }

@@ -14,6 +14,7 @@
 //! ```
 
 mod background;
+mod bisect;
 mod change_log;
 mod copier;
 mod empty_ranges;

@@ -20,7 +20,7 @@ const MOST_ROWS_OF_A_BUCKET: usize = 16;
 pub fn first_rows(merge: &Merge, rows: &impl Snapshot, held: &KeySet, most_bytes: usize) -> Result<Page> {
     let (scan, mut page, mut bytes) = (&merge.scan, Page::default(), 0);
     let share = (2 * scan.limit as usize / BUCKETS + SPARE_ROWS_OF_A_BUCKET).min(MOST_ROWS_OF_A_BUCKET);
-    let walk = Walk { reverse: scan.reverse, bulk: false, keys_only: false, effort: Effort::Memory };
+    let walk = Walk { reverse: scan.reverse, effort: Effort::Memory, ..Walk::default() };
     for bucket in merge.buckets() {
         let KeyRange { mut start, mut end } = scan.range.in_bucket(bucket);
         match &page.rest {

@@ -37,10 +37,12 @@ const ERROR_POLL: Duration = timing::FAILURE_TIMEOUT;
 const DOZING_ERROR_POLL: Duration = timing::RENEWAL_INTERVAL;
 /// A node that has applied nothing new for this long does not call itself ready.
 const STALE: Duration = timing::MAX_DELAY;
-/// How often the disk's free space is measured.
+/// How often the disk's free space is measured, besides after each flush.
 const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
 /// Compaction needs room to work in: this much, and a tenth of what is stored.
 const LEAST_RESERVE_BYTES: u64 = 256 << 20;
+/// Old versions may always take this much, so that transactions can go on reading from a full disk.
+const LEAST_HISTORY_BYTES: u64 = LEAST_RESERVE_BYTES / 16;
 
 enum Pending {
     Epoch(PendingEpoch),
@@ -70,7 +72,6 @@ pub struct Storage<E: Engine> {
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
     space: Option<Space>,
-    is_short_of_disk: bool,
     next_space_poll: Time,
     next_row_log_trim: Time,
     /// The newest epoch that readers, routers or the sequencer's topology have shown to exist.
@@ -100,7 +101,6 @@ impl<E: Engine> Storage<E> {
             backlog: VecDeque::new(),
             long_rows: LongRows::default(),
             space: None,
-            is_short_of_disk: false,
             next_space_poll: Time::ZERO,
             next_row_log_trim: Time::ZERO,
             reader: Reader::new(config.clone()),
@@ -187,6 +187,7 @@ impl<E: Engine> Storage<E> {
             // A full journal refuses appends until it hears of this.
             (self.next_report, self.congestion.1) = (Time::ZERO, context.now);
             self.subscriber.report_soon();
+            self.next_space_poll = context.now;
         }
         Ok(if self.congestion.0 { wake.min(self.congestion.1) } else { wake })
     }
@@ -319,9 +320,7 @@ impl<E: Engine> Storage<E> {
                 }
                 Some(Pending::Through(through)) => {
                     // Old versions take disk. A reader that needs them for longer than this asks for a hold.
-                    let kept =
-                        if self.is_short_of_disk { retention.min(self.config.hold_lease) } else { retention };
-                    self.store.advance(through, through.before(kept));
+                    self.store.advance(through, through.before(retention));
                     self.advanced_at = Some(context.now);
                 }
                 Some(Pending::Event(event)) => self.handle(event, context)?,
@@ -482,10 +481,17 @@ impl<E: Engine> Storage<E> {
         log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine, index);
         if now >= self.next_space_poll {
             (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);
+            // Old versions get half of the room that there would be without them, so they give way before holds and the row log.
+            if let Some(room_bytes) = self.room_bytes_after_freeing(self.store.index.history_bytes()) {
+                // Their snapshots also keep deleted rows in the engine's files.
+                let age = match self.room_bytes() {
+                    Some(0) => timing::IDLE_TIMEOUT,
+                    _ if room_bytes < LEAST_RESERVE_BYTES => self.config.hold_lease,
+                    _ => self.config.retention,
+                };
+                self.store.shorten_history(LEAST_HISTORY_BYTES.max(room_bytes / 2), age);
+            }
             self.store.release_history();
-            // The history gives way well before holds and the row log have to.
-            self.is_short_of_disk =
-                self.room_bytes().is_some_and(|room| room < self.store.index.history_bytes());
             if self.room_bytes() == Some(0) {
                 self.store.holds.evict_oldest(&mut self.store.engine);
             }
@@ -512,7 +518,11 @@ impl<E: Engine> Storage<E> {
 
     /// How much more it may store before the disk is down to its reserve.
     fn room_bytes(&self) -> Option<u64> {
-        let free_bytes = self.space?.free_bytes;
+        self.room_bytes_after_freeing(0)
+    }
+
+    fn room_bytes_after_freeing(&self, bytes: u64) -> Option<u64> {
+        let free_bytes = self.space?.free_bytes + bytes;
         Some(free_bytes.saturating_sub(LEAST_RESERVE_BYTES + self.stored_bytes() / 10))
     }
 

@@ -367,7 +367,7 @@ impl Reader {
                 asker.answer(Answer::Size { bytes, rest }, context);
             }
             // If its peer replicas have restarted too, the reader must not go on asking.
-            (Subject::Read(_), None) if asker.snapshot < store.loaded_at() => {
+            (Subject::Read(_), None) if asker.snapshot < store.lost_before() => {
                 self.call_too_old(asker, context)
             }
             (Subject::Read(_), _) => self.refuse(asker, store.applied(), context),

@@ -117,7 +117,8 @@ impl Cursor {
         empty_ranges: Option<&EmptyRangeCache>,
     ) -> Result<Option<Delay>> {
         let bulk = self.is_bulk() || self.is_long;
-        let walk = Walk { reverse: self.scan.reverse, bulk, keys_only: false, effort };
+        let checks_files = matches!(self.sink, Sink::Checksum(_));
+        let walk = Walk { reverse: self.scan.reverse, bulk, keys_only: false, checks_files, effort };
         let (mut last, examined_before, failures_before) =
             (SmallVec::<[u8; 64]>::new(), self.examined, self.failures);
         let mut is_full = false;

@@ -13,6 +13,7 @@ mod departures;
 mod gaps;
 mod job;
 mod logging;
+mod salvage;
 
 pub use ahead::Ahead;
 pub use apply::{PendingEpoch, Progress};
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The suffix under which [`Store::history`] is kept beside the applied epoch.
@@ -105,8 +107,8 @@ pub struct Store<E: Engine> {
     pub ahead: Option<Ahead>,
     /// All that is applied is of the history up to this cut, which may be a later one.
     pub history: CutId,
-    /// What the disk had applied when it was opened. All earlier versions are lost, but for those of holds.
-    loaded_at: Epoch,
+    /// Earlier versions have gone with a restart, or for lack of disk, but for those of holds.
+    lost_before: Epoch,
     held: Arc<KeySet>,
     gaps: Gaps,
     /// In key order.
@@ -136,7 +138,7 @@ impl<E: Engine> Store<E> {
             job: None,
             ahead: None,
             history: CutId::default(),
-            loaded_at: Epoch(0),
+            lost_before: Epoch(0),
             oldest: Epoch(0),
             changed_at: Epoch(0),
             held,
@@ -169,7 +171,7 @@ impl<E: Engine> Store<E> {
             }
         }
         self.applied = Record::Applied.read(&[], &rows)?.unwrap_or_default();
-        [self.loaded_at, self.oldest, self.changed_at] = [self.applied; 3];
+        [self.lost_before, self.oldest, self.changed_at] = [self.applied; 3];
         self.held = Record::Held.read(&[], &rows)?.unwrap_or_default();
         self.gaps = Gaps::new(Record::Gaps.read(&[], &rows)?.unwrap_or_default());
         self.log = ChangeLog::load(&rows)?;
@@ -207,7 +209,7 @@ impl<E: Engine> Store<E> {
     /// Forgets everything, until [`Self::begin`].
     pub fn erase(&mut self) -> Result<()> {
         self.unload();
-        self.loaded_at = Epoch(0);
+        self.lost_before = Epoch(0);
         self.engine.erase()?;
         self.load().map(drop)
     }
@@ -241,8 +243,8 @@ impl<E: Engine> Store<E> {
         self.publish(epoch)
     }
 
-    pub fn loaded_at(&self) -> Epoch {
-        self.loaded_at
+    pub fn lost_before(&self) -> Epoch {
+        self.lost_before
     }
 
     pub fn applied(&self) -> Epoch {
@@ -387,6 +389,16 @@ impl<E: Engine> Store<E> {
         }
         (self.applied, self.oldest) = (epoch, self.oldest.max(oldest));
         self.empty_ranges.forget_unused(epoch);
+    }
+
+    /// Stops answering for the oldest epochs, so that the versions of the others take `bytes` and reach back `age` at
+    /// most. The last moments stay, or no read could be answered.
+    pub fn shorten_history(&mut self, bytes: u64, age: Duration) {
+        let oldest = self.index.oldest_within(bytes).map_or(Epoch(0), Stamp::next_epoch);
+        let oldest = oldest.max(self.applied.before(age)).min(self.applied.before(self.config.most_lag));
+        if oldest > self.oldest {
+            (self.oldest, self.lost_before) = (oldest, oldest);
+        }
     }
 
     /// Frees what only the epochs need that can no longer be read.

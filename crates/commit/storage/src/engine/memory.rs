@@ -335,7 +335,7 @@ impl Engine for Memory {
                 .damaged_file
                 .clone()
                 .unwrap_or(KeyRange { start: first.clone(), end: last.successor() }),
-            unreadable: unreadable.map(|(key, _)| KeyRange::only(key.clone())).collect(),
+            fences: unreadable.map(|(key, _)| KeyRange::only(key.clone())).collect(),
         }))
     }
 

@@ -26,9 +26,9 @@ use long::{Family, STAND_IN, Staged};
 use pool::Pool;
 use protocol::{Epoch, Key, KeyRange};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DBCompressionType,
-    DEFAULT_COLUMN_FAMILY_NAME, DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions,
-    LogLevel, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
+    BlockBasedIndexType, BlockBasedOptions, ChecksumType, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
+    DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options, ReadOptions,
+    ReadTier, WriteBatch, WriteOptions, properties,
 };
 use saved::Saved;
 use scratch::ScratchFile;
@@ -357,7 +357,6 @@ pub fn write_buffer_bytes(memory_bytes: usize) -> usize {
 fn options(memory_bytes: usize) -> Options {
     let write_buffer = write_buffer_bytes(memory_bytes);
     let mut table = table_options();
-    table.set_block_cache(&Cache::new_lru_cache(memory_bytes.saturating_sub(2 * write_buffer).max(MIB)));
     table.set_bloom_filter(10.0, false);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
     // Indexes and filters count against the cache, in parts small enough to be read on demand.
@@ -371,11 +370,13 @@ fn options(memory_bytes: usize) -> Options {
     let delay = Compaction::AT_FIRST.rewrite_delay.as_secs();
     let by_name =
         format!("{uncache};{REWRITE_DELAY}={delay};memtable_max_range_deletions={MOST_RANGE_DELETIONS}");
-    let options = Options::default().get_options_from_string(format!("{by_name};{}", extensions::options()));
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&table);
+    let cache_bytes = memory_bytes.saturating_sub(2 * write_buffer).max(MIB);
+    let options = options.get_options_from_string(format!("{by_name};{}", extensions::options(cache_bytes)));
     let mut options = options.expect("RocksDB has these options");
     options.create_if_missing(true);
     options.set_atomic_flush(true);
-    options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
     options.add_compact_on_deletion_collector_factory(DELETED_RUN_KEYS, DELETED_RUN_KEYS / 4 * 3, 0.0);
     options.set_write_buffer_size(write_buffer);
@@ -646,7 +647,8 @@ impl RocksSnapshot {
     ) -> Result<()> {
         let read = |mut options: ReadOptions| {
             options.fill_cache(!walk.bulk);
-            walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit)
+            let read = || walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit);
+            if walk.checks_files { extensions::past_the_cache(read) } else { read() }
         };
         self.read_with(walk.effort, read)
             .map_err(|error| error.during(FailedRead::Scan { keys: keys.clone(), reverse: walk.reverse }))

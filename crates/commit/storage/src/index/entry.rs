@@ -14,6 +14,11 @@ impl Stamp {
         Stamp((epoch.0 + 1) * (1 << Self::STEP_BITS))
     }
 
+    /// The first epoch whose stamp is not before this one.
+    pub fn next_epoch(self) -> Epoch {
+        Epoch(self.0.div_ceil(1 << Self::STEP_BITS).saturating_sub(1))
+    }
+
     /// A later stamp that is still before the next epoch's.
     pub fn next(self) -> Stamp {
         assert!((self.0 + 1).trailing_zeros() < Self::STEP_BITS, "no stamp is left after {self:?}");

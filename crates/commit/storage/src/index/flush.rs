@@ -14,8 +14,10 @@ use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 /// Each wipe makes reads among its keys slower, so this many are a reason to flush.
 const MOST_WIPES: usize = limits::BACKLOG;
 /// A scratch file is freed only as a whole. So another is begun after this many bytes, or this many flushes.
-const SCRATCH_FILE_BYTES: u64 = 128 << 20;
+const SCRATCH_FILE_BYTES: u64 = 16 << 20;
 const SCRATCH_FILE_FLUSHES: usize = 64;
+/// Each is kept open, so in a long history each has at least this share of it.
+const SCRATCH_FILE_SHARE: u64 = 32;
 
 pub struct Flushes<S> {
     buffer_bytes: usize,
@@ -60,9 +62,14 @@ impl<S> Flushes<S> {
         }
     }
 
+    fn history_bytes(&self) -> u64 {
+        self.past.iter().map(|(history, _)| history.size_bytes).sum()
+    }
+
     fn next_scratch(&mut self, engine: &mut impl Engine) -> Result<Arc<dyn Scratch>> {
+        let most_bytes = SCRATCH_FILE_BYTES.max(self.history_bytes() / SCRATCH_FILE_SHARE);
         let (file, flushes) = match self.scratch.take() {
-            Some(it) if it.0.size_bytes() < SCRATCH_FILE_BYTES && it.1 < SCRATCH_FILE_FLUSHES => it,
+            Some(it) if it.0.size_bytes() < most_bytes && it.1 < SCRATCH_FILE_FLUSHES => it,
             _ => (engine.new_scratch()?, 0),
         };
         Ok(self.scratch.insert((file, flushes + 1)).0.clone())
@@ -95,7 +102,15 @@ impl<S> Index<S> {
 
     /// The disk that old versions take.
     pub fn history_bytes(&self) -> u64 {
-        self.flushes.past.iter().map(|(history, _)| history.size_bytes).sum()
+        self.flushes.history_bytes()
+    }
+
+    /// The oldest stamp that could still be read if old versions took `bytes` at most. `None` if they take no more.
+    pub fn oldest_within(&self, mut bytes: u64) -> Option<Stamp> {
+        let mut histories = self.flushes.past.iter().map(|(history, _)| history);
+        let too_many =
+            histories.rfind(|it| bytes.checked_sub(it.size_bytes).map(|left| bytes = left).is_none());
+        too_many.map(|history| history.through)
     }
 
     pub(super) fn stored_at(&self, stamp: Stamp) -> Stored<S> {

@@ -7,6 +7,7 @@
 //! after the flush. Otherwise the last five minutes of a load would take more disk, uncompressed, than the twenty before them.
 //!
 //! Entries are packed in pages. Pages are listed in directory pages, by their last keys, and only the list of those is in memory.
+//! A key whose versions would fill more than a page has a tree of pages to itself, so a reader of other keys passes over it.
 
 use super::entry::{Entry, Link, Stamp, Value};
 use super::overlay::{self, Found, in_order};
@@ -21,6 +22,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The link of an entry whose value is not its row, but the [`Extent`] of that or of a page.
 const INDIRECT: Link = Link(2);
+/// The link of an entry whose value is the [`Extent`] of a page with its key's versions, from its stamp on.
+const VERSIONS: Link = Link(3);
 /// A row is wide if a page would hold fewer than this many. A narrower one is not worth a lookup in the engine.
 const NARROW_ROWS_PER_PAGE: usize = 64;
 
@@ -48,6 +51,8 @@ pub struct HistoryWriter {
     page_bytes: usize,
     page: Vec<u8>,
     directory: Vec<u8>,
+    /// The open pages of one key's tree, from its leaf up. They are empty between two keys.
+    levels: Vec<Vec<u8>>,
     /// What is yet to be appended to the file.
     unwritten: Vec<u8>,
 }
@@ -60,38 +65,69 @@ impl HistoryWriter {
         file: Arc<dyn Scratch>,
         page_bytes: usize,
     ) -> Self {
-        let (page, directory, unwritten, directories) = Default::default();
+        let (page, directory, levels, unwritten, directories) = Default::default();
         let history = History { after, through, size_bytes: 0, wipes, file, directories };
-        HistoryWriter { history, page_bytes, page, directory, unwritten }
+        HistoryWriter { history, page_bytes, page, directory, levels, unwritten }
     }
 
-    /// Adds all versions of the next key, oldest first, each with whether the engine gets it too. They stay in one page.
+    /// Adds all versions of the next key, oldest first, each with whether the engine gets it too.
     pub fn add<'a>(
         &mut self,
         key: &[u8],
         versions: impl Iterator<Item = (Stamp, Option<&'a [u8]>, bool)>,
         is_last: bool,
     ) -> Result<()> {
+        let mut levels = std::mem::take(&mut self.levels);
         for (stamp, row, is_stored) in versions {
             let entry = Entry { key, stamp, link: Link::NONE, value: row.map_or(Value::Deleted, Value::Row) };
+            let page = self.open_page(&mut levels, 0)?;
             match row {
                 Some(row) if is_stored && row.len() * NARROW_ROWS_PER_PAGE > self.page_bytes => {
-                    Entry { value: Value::Apart, ..entry }.append_to(&mut self.page);
+                    Entry { value: Value::Apart, ..entry }.append_to(page);
                 }
-                Some(row) if row.len() > self.page_bytes => refer(entry, self.store(row)?, &mut self.page),
-                _ => entry.append_to(&mut self.page),
+                Some(row) if row.len() > self.page_bytes => refer(entry, INDIRECT, self.store(row)?, page),
+                _ => entry.append_to(page),
             }
         }
+        let mut level = 0;
+        while level + 1 < levels.len() {
+            self.close_page(&mut levels, level)?;
+            level += 1;
+        }
+        if let Some(root) = levels.last_mut() {
+            self.page.append(root);
+        }
+        levels.truncate(1);
+        self.levels = levels;
         if self.page.len() >= self.page_bytes || is_last {
             let page = std::mem::replace(&mut self.page, Vec::with_capacity(2 * self.page_bytes));
             let entry = Entry { key, stamp: Stamp::default(), link: Link::NONE, value: Value::Apart };
-            refer(entry, self.store(&page)?, &mut self.directory);
+            refer(entry, INDIRECT, self.store(&page)?, &mut self.directory);
         }
         if self.directory.len() >= self.page_bytes || is_last {
             let directory = std::mem::take(&mut self.directory);
             let extent = self.store(&directory)?;
             self.history.directories.push((key.into(), extent));
         }
+        Ok(())
+    }
+
+    /// The page that takes the next entry at this level of a key's tree. A full one has at least two, or the tree would never end.
+    fn open_page<'a>(&mut self, levels: &'a mut Vec<Vec<u8>>, level: usize) -> Result<&'a mut Vec<u8>> {
+        match levels.get(level) {
+            None => levels.push(Vec::new()),
+            Some(page) if page.len() >= self.page_bytes && Entry::read_all(page).nth(1).is_some() => {
+                self.close_page(levels, level)?;
+            }
+            Some(_) => {}
+        }
+        Ok(&mut levels[level])
+    }
+
+    fn close_page(&mut self, levels: &mut Vec<Vec<u8>>, level: usize) -> Result<()> {
+        let page = std::mem::take(&mut levels[level]);
+        let extent = self.store(&page)?;
+        refer(Entry::read(&page), VERSIONS, extent, self.open_page(levels, level + 1)?);
         Ok(())
     }
 
@@ -114,8 +150,8 @@ impl HistoryWriter {
     }
 }
 
-fn refer(entry: Entry, extent: Extent, page: &mut Vec<u8>) {
-    Entry { link: INDIRECT, value: Value::Row(&codec::encode(&extent)), ..entry }.append_to(page);
+fn refer(entry: Entry, link: Link, extent: Extent, page: &mut Vec<u8>) {
+    Entry { link, value: Value::Row(&codec::encode(&extent)), ..entry }.append_to(page);
 }
 
 impl History {
@@ -154,22 +190,38 @@ impl History {
         let wipes = Vec::from_iter(self.wipes.iter().filter(|wipe| wipe.keys.intersection(keys).is_some()));
         let entries = Entry::read_all(&page).map(|(_, entry)| entry).filter(|it| keys.contains(it.key));
         for versions in Vec::from_iter(entries).chunk_by(|one, next| one.key == next.key) {
-            let version = versions.iter().rfind(|version| version.stamp <= stamp);
-            let place = match version {
-                Some(it) if wipes.iter().any(|wipe| wipe.hides(it.key, it.stamp, stamp)) => {
-                    Place::Page(Found::Nothing)
-                }
-                Some(Entry { value: Value::Row(extent), link: INDIRECT, .. }) => {
-                    Place::File(codec::decode(extent)?)
-                }
-                Some(Entry { value: Value::Row(row), .. }) => Place::Page(Found::Shared(page.slice_ref(row))),
-                Some(Entry { value: Value::Apart, .. }) => Place::Engine,
-                Some(Entry { value: Value::Deleted, .. }) => Place::Page(Found::Nothing),
-                None => Place::Page(Found::Unknown),
-            };
+            let place = self.place(&page, versions, stamp, &wipes, effort)?;
             rows.push((page.slice_ref(versions[0].key), place));
         }
         Ok(rows)
+    }
+
+    /// Where the row of `stamp` is, given the `versions` that `page` has of one key.
+    fn place(
+        &self,
+        page: &Bytes,
+        versions: &[Entry],
+        stamp: Stamp,
+        wipes: &[&Wipe],
+        effort: Effort,
+    ) -> Result<Place> {
+        Ok(match versions.iter().rfind(|version| version.stamp <= stamp) {
+            Some(Entry { value: Value::Row(extent), link: VERSIONS, .. }) => {
+                let page = self.read(codec::decode(extent)?, effort)?;
+                let versions = Vec::from_iter(Entry::read_all(&page).map(|(_, entry)| entry));
+                self.place(&page, &versions, stamp, wipes, effort)?
+            }
+            Some(it) if wipes.iter().any(|wipe| wipe.hides(it.key, it.stamp, stamp)) => {
+                Place::Page(Found::Nothing)
+            }
+            Some(Entry { value: Value::Row(extent), link: INDIRECT, .. }) => {
+                Place::File(codec::decode(extent)?)
+            }
+            Some(Entry { value: Value::Row(row), .. }) => Place::Page(Found::Shared(page.slice_ref(row))),
+            Some(Entry { value: Value::Apart, .. }) => Place::Engine,
+            Some(Entry { value: Value::Deleted, .. }) => Place::Page(Found::Nothing),
+            None => Place::Page(Found::Unknown),
+        })
     }
 
     /// The engine's snapshot `after` the flush has the wide rows.

@@ -4,7 +4,7 @@ use crate::engine::{Delay, Effort, Error, Result, Snapshot, Walk};
 use crate::record::Record;
 use protocol::codec::Malformed;
 use protocol::message::probe::LogPosition;
-use protocol::message::row_log::{FOUND, LogPage, ReadLog};
+use protocol::message::row_log::{FOUND, LogPage, ReadLog, Tables};
 use protocol::{Change, ChangesBuilder, Epoch, Key, KeyRange, Operation, limits};
 use std::ops::ControlFlow::{Break, Continue};
 
@@ -52,7 +52,9 @@ impl PageReader {
             Ok(if seen_bytes < self.most_bytes { Continue(()) } else { Break(()) })
         };
         let keys = KeyRange { start: self.entries.start.clone(), end: end.clone() };
-        rows.scan(&keys, Walk { effort, ..Walk::BULK }, |name, entry| {
+        // Only a peer that wants to delete its own log asks for no table.
+        let checks_files = matches!(tables, Tables::Only(tables) if tables.is_empty());
+        rows.scan(&keys, Walk { effort, checks_files, ..Walk::BULK }, |name, entry| {
             outcome = visit(name, entry);
             *outcome.as_ref().unwrap_or(&Break(()))
         })?;

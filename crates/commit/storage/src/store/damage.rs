@@ -5,10 +5,10 @@
 //! After each step the store has to be loaded again, and all that it then finds is durable.
 
 use super::Store;
-use crate::engine::{Complaint, Engine, Error, Result, Snapshot, Walk};
+use super::salvage::Salvage;
+use crate::engine::{Complaint, Engine, Error, Result};
 use crate::record::Record;
-use protocol::{Epoch, Key, KeyRange, KeySet};
-use std::ops::ControlFlow;
+use protocol::{Epoch, KeyRange, KeySet};
 
 impl<E: Engine> Store<E> {
     /// Stops holding the keys that `complaint` shows to be unreadable. Returns the keys of the damaged file, unless that
@@ -21,7 +21,7 @@ impl<E: Engine> Store<E> {
             if !self.load()? {
                 return Err(Error::corrupt("its bookkeeping is missing"));
             }
-            damage.unreadable.iter().try_for_each(|keys| self.give_up(keys))?;
+            damage.fences.iter().try_for_each(|keys| self.put_up_fence(keys))?;
             self.unload().salvage(self.engine.batch_writer())?;
         }
         self.engine.flush_and_wait()?;
@@ -53,7 +53,11 @@ impl<E: Engine> Store<E> {
         if files.iter().any(Self::is_lost_with) {
             return self.erase();
         }
-        files.iter().try_for_each(|file| self.give_up(file))?;
+        for file in files {
+            self.index.delete_range(file);
+            self.give_up(file);
+        }
+        self.index.commit();
         self.unload().salvage(self.engine.batch_writer())?;
         self.engine.excise(files)
     }
@@ -61,23 +65,25 @@ impl<E: Engine> Store<E> {
     /// Starts again with an empty store, and keeps the old one's files.
     pub fn set_aside(&mut self) -> Result<()> {
         self.unload();
-        self.loaded_at = Epoch(0);
+        self.lost_before = Epoch(0);
         self.engine.set_aside()
     }
 
-    /// Deletes the rows and the entries of logs among `keys`, and records that it no longer has them.
-    fn give_up(&mut self, keys: &KeyRange) -> Result<()> {
-        // The bookkeeping may lie next to the damage. If it is readable, it is written again above the deletion.
-        let mut bookkeeping = Vec::new();
-        if let Some(records) = keys.intersection(&Record::all_but_log()) {
-            self.index.newest().scan(&records, Walk::default(), |key, value| {
-                bookkeeping.push((Key::from(key), value.to_vec()));
-                ControlFlow::Continue(())
-            })?;
+    /// Deletes `keys`, so that reads pass over the damage among them, and writes again all that could be read there.
+    fn put_up_fence(&mut self, keys: &KeyRange) -> Result<()> {
+        let Salvage { rows, unreadable } = Salvage::of(&self.index.newest(), keys)?;
+        if unreadable.iter().any(Self::is_lost_with) {
+            return Err(Error::corrupt("its bookkeeping is unreadable"));
         }
         self.index.delete_range(keys);
-        bookkeeping.iter().for_each(|(key, value)| self.index.put(key, value));
+        rows.into_iter().for_each(|(key, row)| self.index.put_uncached(&key, row));
+        unreadable.iter().for_each(|keys| self.give_up(keys));
+        self.index.commit();
+        Ok(())
+    }
 
+    /// Records that it no longer has the rows and the entries of logs among `keys`.
+    fn give_up(&mut self, keys: &KeyRange) {
         let rows = KeySet::from_iter([keys.clone()]);
         self.set_held(self.held.without(&rows));
         self.set_gaps(self.gaps.without(&rows));
@@ -87,7 +93,5 @@ impl<E: Engine> Store<E> {
         if let Some(epochs) = Record::RowLog.epochs_among(keys) {
             self.row_log.discard(*epochs.start(), self.applied.min(*epochs.end()), &mut self.index);
         }
-        self.index.commit();
-        Ok(())
     }
 }

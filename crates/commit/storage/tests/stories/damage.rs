@@ -243,3 +243,36 @@ fn table_files_have_the_pinned_format() {
     // A table ends with the number of its format, and then with eight bytes of magic.
     assert_eq!(bytes[bytes.len() - 12..][..4], 7u32.to_le_bytes());
 }
+
+#[test]
+fn damage_among_deleted_rows_costs_none_of_the_live_ones_around_them() {
+    let (mut world, directories) = flushed();
+    for (number, directory) in (0..).zip(&directories) {
+        world.start(number, open(directory));
+    }
+    world.commit((10..ROWS - 10).map(|number| (number, Delete)));
+    world.run_millis(50);
+    (0..3).for_each(|number| world.run_until_flushed(number));
+    for (number, directory) in (0..).zip(&directories) {
+        world.stop(number);
+        damage(directory, 100 + 200 * number as usize);
+        world.start(number, open(directory));
+    }
+    run_until_repaired(&mut world);
+    for number in 0..3 {
+        assert_has_every_row(&mut world, number);
+        assert_eq!(world.metric(number, "storage_corruptions_total"), 1);
+    }
+}
+
+#[test]
+fn verifying_finds_damage_to_a_block_that_is_cached() {
+    let (mut world, directories) = flushed();
+    (0..).zip(&directories).for_each(|(number, directory)| world.start(number, open(directory)));
+    world.run_millis(100);
+    assert_has_every_row(&mut world, 0);
+    (0..ROWS).step_by(20).for_each(|number| _ = world.get(0, world.epoch, number));
+    damage(&directories[0], 300);
+    run_until_repaired(&mut world);
+    assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
+}

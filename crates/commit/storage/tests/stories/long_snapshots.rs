@@ -142,6 +142,23 @@ fn a_hold_ends_before_it_fills_the_disk() {
 }
 
 #[test]
+fn old_versions_give_way_before_they_fill_the_disk() {
+    let (mut world, disk) = (World::new(&[(0, &[0], &[])]), storage::memory::Disk::default());
+    world.config = storage::Config { write_buffer_bytes: 1 << 20, ..Default::default() };
+    disk.set_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 0 });
+    world.start(0, disk.open());
+    let old = world.commit([(1, Put(1))]);
+    for round in 0..200 {
+        world.commit((0..10_000).map(|number| (number, Put(round))));
+        world.run_millis(20);
+    }
+    world.run_until_flushed(0);
+    let bytes = world.metric(0, "storage_history_bytes");
+    assert!((8 << 20..=16 << 20).contains(&bytes), "old versions take {bytes} bytes");
+    assert_eq!([old, world.epoch].map(|epoch| world.get(0, epoch, 1)), ["TooOld", "199"]);
+}
+
+#[test]
 fn a_verification_that_takes_longer_than_the_retention_holds_its_epoch() {
     let (mut world, _) = stocked();
     world.commit((0..u16::MAX / 2).map(|number| (number, Put(1))));

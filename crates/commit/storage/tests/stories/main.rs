@@ -680,10 +680,10 @@ mod on_rocksdb {
         world.commit((0..2000).map(|number| (number, Add(1))));
         assert!(world.verify().agrees());
         let row_bytes = (key(0).len() + row(8).len()) as u64;
-        // The file has one block. That is fetched at once, with two rows on each side, and the file once it is deleted.
+        // The bad block has all rows of the file but the last. Just those are fetched at once, and the file once it is deleted.
         world.run_millis(3000);
         assert!(world.verify().agrees() && !Path::new(&path).exists());
-        assert_eq!(world.metric(0, "storage_copied_bytes_total"), (2 * files[1].num_entries + 4) * row_bytes);
+        assert_eq!(world.metric(0, "storage_copied_bytes_total"), (2 * files[1].num_entries - 1) * row_bytes);
         assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
     }
 

@@ -5,7 +5,7 @@
 
 use super::file::Table;
 use super::long::{self, Staged};
-use super::{DB, MIB, MOST_SKIPPED_KEYS, flush, unlogged};
+use super::{DB, MIB, MOST_SKIPPED_KEYS, flush, manifest, unlogged};
 use crate::engine::{BatchWriter, Result};
 use crate::version::table_prefix;
 use protocol::{Key, KeyRange};
@@ -56,7 +56,8 @@ impl BatchWriter for RocksWriter {
         let wiped_bytes: u64 = database.get_approximate_sizes(&ranges).into_iter().sum();
         self.deleted_bytes.fetch_add(wiped_bytes + survey.deleted_rows * DELETED_ROW_BYTES, Relaxed);
         if let Some(path) = self.path.as_ref().filter(|_| !survey.has_long) {
-            return self.write_files(path, &survey.runs, wiped, rows);
+            self.write_files(path, &survey.runs, wiped, rows)?;
+            return manifest::note_end(database.path());
         }
         // Files cannot be added to both column families in one step, but their write buffers can be flushed in one.
         let mut staged = Staged::with_capacity(survey.bytes + survey.bytes / 8);
@@ -66,7 +67,8 @@ impl BatchWriter for RocksWriter {
             None => staged.delete(database, key),
         });
         staged.write(database, &unlogged())?;
-        flush(database, true)
+        flush(database, true)?;
+        manifest::note_end(database.path())
     }
 }
 

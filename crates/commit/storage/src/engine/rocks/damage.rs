@@ -4,7 +4,8 @@
 //! A range deletion over them then makes reads pass over the block. Compaction would still read it, so that stays off
 //! for as long as the file is there.
 
-use super::{Borrowed, Rocks};
+use super::{Borrowed, Rocks, extensions};
+use crate::bisect::nearest;
 use crate::engine::{Complaint, Damage, Engine, Error, FailedRead, Result, every_key};
 use protocol::{Key, KeyRange};
 use rocksdb::{LiveFile, ReadOptions};
@@ -16,8 +17,6 @@ use std::path::{Path, PathBuf};
 const SET_ASIDE_EXTENSION: &str = "damaged-";
 /// A failed scan is repeated for this many rows at most, which is far more than any one scan looks at.
 const MOST_ROWS_REPEATED: usize = 1 << 20;
-/// The bounds of the unreadable keys are found to this many bytes. Keys that differ only later are given up together.
-const BOUND_BYTES: usize = 64;
 
 impl Rocks {
     pub(super) fn find_damage(&mut self, complaint: &Complaint) -> Result<Damage> {
@@ -32,11 +31,11 @@ impl Rocks {
         let files = self.database().live_files()?;
         let file = files.iter().find(|file| complaint.reason.contains(&file.name) && file.level > 0);
         let rows = self.database().snapshot();
-        let origin = complaint.read.as_deref().and_then(|read| point_of_failure(&rows, read));
-        Ok(Damage {
-            file: file.and_then(keys_of).unwrap_or_else(every_key),
-            unreadable: Vec::from_iter(origin.map(|origin| unreadable_around(&rows, origin))),
-        })
+        // A bad block may still be sound in the cache.
+        let fence = extensions::past_the_cache(|| {
+            Some(fence_around(&rows, point_of_failure(&rows, complaint.read.as_deref()?)?))
+        });
+        Ok(Damage { file: file.and_then(keys_of).unwrap_or_else(every_key), fences: Vec::from_iter(fence) })
     }
 
     pub(super) fn delete_files(&mut self, files: &[KeyRange]) -> Result<()> {
@@ -108,7 +107,7 @@ fn point_of_failure(rows: &Borrowed, read: &FailedRead) -> Option<Key> {
 
 /// The run of keys around `origin` from which a step in either direction reads a bad block. So it includes the readable
 /// key on each side, where a scan meets the range deletion and jumps, before it would have stepped into the block.
-fn unreadable_around(rows: &Borrowed, origin: Key) -> KeyRange {
+fn fence_around(rows: &Borrowed, origin: Key) -> KeyRange {
     let is_clear = |key: &[u8]| {
         let (mut forward, mut backward) = (rows.raw_iterator(), rows.raw_iterator());
         forward.seek(key);
@@ -126,26 +125,5 @@ fn unreadable_around(rows: &Borrowed, origin: Key) -> KeyRange {
         return KeyRange::only(origin);
     }
     let all = every_key();
-    let start = nearest(&origin, false, is_clear).unwrap_or(all.start).min(origin.clone());
-    let end = nearest(&origin, true, is_clear).map_or(all.end.clone(), |end| end.min(all.end));
-    KeyRange { start, end: end.max(origin.successor()) }
-}
-
-/// The nearest key above or below `origin` that `is_clear`, with keys taken as binary fractions. It gallops away
-/// before it bisects, so that it does not take in the sound keys between this bad block and another.
-fn nearest(origin: &[u8], is_above: bool, is_clear: impl Fn(&[u8]) -> bool) -> Option<Key> {
-    let mut key: [u8; BOUND_BYTES] = std::array::from_fn(|index| origin.get(index).copied().unwrap_or(0));
-    let bits = (0..8 * BOUND_BYTES).map(|bit| (bit / 8, 0x80u8 >> (bit % 8)));
-    let furthest = bits.clone().rposition(|(byte, mask)| {
-        let moves_away = (key[byte] & mask == 0) == is_above;
-        key[byte] ^= if moves_away { mask } else { 0 };
-        moves_away && is_clear(&key)
-    })?;
-    for (byte, mask) in bits.skip(furthest + 1) {
-        key[byte] ^= mask;
-        if !is_clear(&key) {
-            key[byte] ^= mask;
-        }
-    }
-    Some(key[..].into())
+    KeyRange { start: nearest(&origin, &all.start, is_clear), end: nearest(&origin, &all.end, is_clear) }
 }

@@ -1,5 +1,8 @@
 // See extensions.rs.
 
+#include <utility>
+
+#include "rocksdb/advanced_cache.h"
 #include "rocksdb/advanced_compression.h"
 #include "rocksdb/utilities/object_registry.h"
 
@@ -45,6 +48,28 @@ struct KeptContext : CompressionManagerWrapper {
   }
 };
 
+thread_local bool is_cache_bypassed = false;
+
+struct BypassableCache : CacheWrapper {
+  using CacheWrapper::CacheWrapper;
+
+  const char* Name() const override { return "BypassableCache"; }
+
+  Handle* Lookup(const Slice& key, const CacheItemHelper* helper, CreateContext* context, Priority priority,
+                 Statistics* statistics) override {
+    return is_cache_bypassed ? nullptr : target_->Lookup(key, helper, context, priority, statistics);
+  }
+};
+
+// Its name is `bypassable://BYTES`.
+void RegisterCache() {
+  auto names = ObjectLibrary::PatternEntry("bypassable", false).AddNumber("://");
+  ObjectLibrary::Default()->AddFactory<Cache>(names, [](const std::string& name, std::unique_ptr<Cache>* owner, auto*) {
+    *owner = std::make_unique<BypassableCache>(NewLRUCache(std::stoull(name.substr(name.rfind('/') + 1))));
+    return owner->get();
+  });
+}
+
 template <typename Kind, typename Extension>
 void Register() {
   ObjectLibrary::Default()->AddFactory<Kind>(Extension().Name(), [](auto&, std::unique_ptr<Kind>* owner, auto*) {
@@ -55,4 +80,9 @@ void Register() {
 
 }  // namespace
 
-extern "C" void ledgerline_register_extensions() { Register<CompressionManager, KeptContext>(); }
+extern "C" void ledgerline_register_extensions() {
+  Register<CompressionManager, KeptContext>();
+  RegisterCache();
+}
+
+extern "C" bool ledgerline_bypass_cache(bool is_bypassed) { return std::exchange(is_cache_bypassed, is_bypassed); }

@@ -1,7 +1,9 @@
-//! An addition to RocksDB, which takes it only in C++. It does not change the format of any file.
+//! Additions to RocksDB, which takes them only in C++. They do not change the format of any file.
 //!
 //! `KeptContext` compresses a whole file with one context of Zstandard. With a dictionary, RocksDB 11 makes one for
 //! each block. That asks the processor for its features, which in a virtual machine costs more than the compression.
+//!
+//! `BypassableCache` is the usual block cache, which a thread can switch off for itself. No option of a read does that.
 
 #![expect(unsafe_code, reason = "it calls C++")]
 
@@ -9,6 +11,8 @@ use std::sync::Once;
 
 unsafe extern "C" {
     safe fn ledgerline_register_extensions();
+    /// Returns what it was before.
+    safe fn ledgerline_bypass_cache(is_bypassed: bool) -> bool;
     #[cfg(target_env = "gnu")]
     safe fn malloc_trim(kept_bytes: usize) -> std::ffi::c_int;
 }
@@ -19,9 +23,19 @@ pub fn release_free_memory() {
     malloc_trim(0);
 }
 
-/// What to add to a store's options.
-pub fn options() -> &'static str {
+/// Runs `read`, which takes every block from its file.
+pub fn past_the_cache<T>(read: impl FnOnce() -> T) -> T {
+    let before = ledgerline_bypass_cache(true);
+    let outcome = read();
+    ledgerline_bypass_cache(before);
+    outcome
+}
+
+/// What to add to a store's options, once they have those of its tables.
+pub fn options(cache_bytes: usize) -> String {
     static REGISTRATION: Once = Once::new();
     REGISTRATION.call_once(|| ledgerline_register_extensions());
-    "compression_manager=KeptContext"
+    format!(
+        "compression_manager=KeptContext;block_based_table_factory={{block_cache=bypassable://{cache_bytes}}}"
+    )
 }

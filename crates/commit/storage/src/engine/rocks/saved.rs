@@ -79,7 +79,9 @@ impl Saved {
     }
 
     /// Opens every complete fork. One that cannot be opened is removed, since its peers have it too.
-    pub fn open_all(&self) -> Vec<(Epoch, RocksSnapshot)> {
+    pub fn open_all(&mut self) -> Vec<(Epoch, RocksSnapshot)> {
+        // A store that is loaded again has forgotten the one that is being saved.
+        self.wait();
         let open = |path: &Path| {
             let epoch = Epoch(path.file_name()?.to_str()?.parse().ok()?);
             let opened = open_fork(path, &self.options).and_then(|mut fork| fork.commit());
@@ -134,7 +136,7 @@ fn open_fork(path: &Path, options: &Options) -> Result<Rocks> {
     Ok(fork)
 }
 
-fn entries(directory: &Path) -> impl Iterator<Item = DirEntry> + use<> {
+pub fn entries(directory: &Path) -> impl Iterator<Item = DirEntry> + use<> {
     fs::read_dir(directory).into_iter().flatten().flatten()
 }
 
