@@ -37,7 +37,9 @@ pub enum Reading {
     Columns(Columns),
     /// The same, and the commit fails at any isolation level if they change: for a foreign key.
     Required(Columns),
-    /// Candidates for `SKIP LOCKED`, which is allowed to miss rows.
+    /// Candidates for `SKIP LOCKED`, which may miss a row that it finds. A refresh must bring it no new one.
+    Candidates(Columns),
+    /// Nothing, since the caller checks the result in another way.
     Untracked,
     /// The catalog, which is read whole and mostly not used. No isolation level tracks this read, and
     /// the guards of tables stand in for it.

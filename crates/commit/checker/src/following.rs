@@ -44,6 +44,9 @@ impl Checker {
         }
         self.lock_table.note_unchanged(&self.history);
         self.send_locks(&topology, context);
+        self.gained.retain(|(_, epoch)| self.history.position() < *epoch);
+        let gained = ranges.iter().filter(|range| !self.ranges.iter().any(|had| had.covers(range)));
+        self.gained.extend(gained.map(|range| (range.clone(), self.generation.first_epoch())));
         self.ranges = ranges;
         self.lock_table.keep_only(&self.ranges, context);
         self.expect_locks(&old, &topology, context);

@@ -83,7 +83,9 @@ pub struct Checker {
     subscription: Option<SubscriptionId>,
     /// Those of its partitions.
     ranges: Vec<KeyRange>,
-    /// What it subscribes to: those, and the prospect's.
+    /// Those of them that another checker has had, each with the epoch before which that one's grants have committed.
+    gained: Vec<(KeyRange, Epoch)>,
+    /// What it subscribes to: its ranges, and the prospect's.
     followed: Vec<KeyRange>,
     prospect: Option<Prospect>,
     /// The topology from which `ranges` were taken.
@@ -128,6 +130,7 @@ impl Checker {
             subscription: Some(subscriber.subscribe(Vec::new(), None)),
             subscriber,
             ranges: Vec::new(),
+            gained: Vec::new(),
             followed: Vec::new(),
             prospect: None,
             assigned_by: seed,
@@ -446,13 +449,23 @@ impl Checker {
         }
     }
 
+    /// A lock grant says that the row is unchanged. Of its predecessor's commits it has no intents, and must read them first.
+    fn would_grant_unread(&self, question: &Question) -> bool {
+        let mut unread = self.gained.iter().filter(|(_, epoch)| self.history.position() < *epoch);
+        matches!(question, Question::Lock { .. } | Question::Pick { .. })
+            && unread.any(|(range, _)| question.locked_keys().iter().any(|key| range.contains(key)))
+    }
+
     fn answer(&mut self, from: NodeId, id: u64, question: Question, context: &mut Context) {
         let reply = match question {
             Question::Refresh { read_write_set, to } => {
                 let read_write_set = self.keys.look_up(read_write_set);
                 return self.refresh(from, id, read_write_set, to, context);
             }
-            question if !question.locked_keys().iter().all(|key| self.serves(key)) => {
+            question
+                if !question.locked_keys().iter().all(|key| self.serves(key))
+                    || self.would_grant_unread(&question) =>
+            {
                 if let Question::Lock { check, .. } = question {
                     turn_away(check, context);
                 }

@@ -111,7 +111,8 @@ impl Transaction {
         stop: Stop<'_>,
         wait: Wait,
     ) -> Result<Option<Epoch>> {
-        self.state().schema.check_current()?;
+        self.state().check_may_go_on()?;
+        self.state().forget_searches();
         if self.should_renew_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }

@@ -96,6 +96,9 @@ pub enum Error {
     /// A fault took the lock on this key away before the transaction ended. 40001.
     #[error("a lock was lost before the transaction ended")]
     LockLost(Key),
+    /// An earlier failure could not be undone by itself, so no savepoint saves the transaction. 40001.
+    #[error("could not serialize access after an earlier failure in this transaction")]
+    Doomed,
     /// 40P01.
     #[error("deadlock detected")]
     Deadlock(Key),

@@ -287,6 +287,10 @@ impl Transaction {
             _ => {}
         })?;
         let mut state = self.state();
+        // The snapshot may have gone further, to that of a routine's statement. The news says nothing of that epoch.
+        if state.snapshot != Some(news.epoch) {
+            return Ok(());
+        }
         news.rows.into_iter().for_each(|(key, row)| state.nearby.keep(key, row));
         let pending = news
             .lock_grant
@@ -303,6 +307,9 @@ impl Transaction {
         self.state().queue_entries.raise(key, standing, mode.queue_mode());
         self.rely_on_table_over(key, standing);
         match mode {
+            LockMode::Write if self.isolation() == Isolation::ReadCommitted => {
+                self.state().queue_entries.note_row_to_write(key)
+            }
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => self.state().writes.touch(key),
             LockMode::Share => self.require_while_locked(key.clone()),

@@ -22,8 +22,10 @@ mod read_committed;
 mod redefined;
 mod refresh;
 mod reread;
+mod retraction;
 mod row_sizes;
 pub(crate) mod schema;
+mod searches;
 mod short_read;
 pub(crate) mod staged;
 mod summary;
@@ -46,8 +48,10 @@ use crate::state::past::Past;
 use crate::state::precision::Selection;
 use crate::state::read_committed::Statements;
 use crate::state::redefined::Redefined;
+use crate::state::retraction::Retraction;
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
+use crate::state::searches::Searches;
 use crate::state::short_read::ShortRead;
 use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
@@ -137,6 +141,10 @@ pub(crate) struct State {
     /// Of the rows that such a statement has read.
     row_sizes: RowSizes,
     pub reads: ReadSet,
+    searches: Searches,
+    retraction: Option<Box<Retraction>>,
+    /// See [`Error::Doomed`].
+    is_doomed: bool,
     pub writes: Writes,
     /// See [`Transaction::load`].
     pub loaded: Changes,
@@ -152,6 +160,8 @@ pub(crate) struct State {
     pub public_id: Option<u64>,
     pub statements: Statements,
     pub notifications: Seldom<crate::stream::notifications::Sent>,
+    /// The two marks below are those of a statement that has ended.
+    is_between_statements: bool,
     statement_reads: usize,
     statement_writes: usize,
     /// What the write set took when the last statement ended.
@@ -180,7 +190,10 @@ impl State {
             _ if self.isolation == Isolation::ReadCommitted => return,
             _ if self.tracking_stopped => return self.reads.give_up(),
             Reading::Columns(columns) => (columns, false),
-            Reading::Untracked if self.isolation == Isolation::Serializable => (Columns::ALL, false),
+            Reading::Untracked | Reading::Candidates(_) if self.isolation == Isolation::Serializable => {
+                (Columns::ALL, false)
+            }
+            Reading::Candidates(columns) => return self.searches.push(Read::new(target(), columns, false)),
             Reading::Untracked => return,
         };
         self.reads.push(Read::new(target(), columns, required));
@@ -205,6 +218,11 @@ impl State {
         !self.pinned && tracks_reads && self.reads.is_complete()
     }
 
+    /// Comes before every lookup, every move of the snapshot, and the commit.
+    pub fn check_may_go_on(&self) -> Result<()> {
+        if self.is_doomed { Err(Error::Doomed) } else { self.schema.check_current() }
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.most_reads.is_some()
     }
@@ -216,8 +234,15 @@ impl State {
 
     /// Nobody has seen what the statement read, so its reads go with its writes.
     pub fn undo_statement(&mut self) {
+        if self.is_between_statements {
+            // The marks would take an earlier statement away, which its client has been told is done.
+            self.is_doomed = true;
+            return;
+        }
         let (writes, reads) = (self.statement_writes, self.statement_reads);
-        self.undo_unseen(Savepoint { writes, reads, ..Savepoint::default() });
+        let locks = self.queue_entries.start_of_statement();
+        self.undo_unseen(Savepoint { writes, reads, locks, catalog_epoch: None });
+        self.searches.undo_statement();
         self.queue_entries.undo_statement();
         self.statements.reruns += 1;
     }
@@ -401,6 +426,8 @@ impl Transaction {
     pub fn begin_statement(&self) {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
+        state.is_between_statements = false;
+        state.searches.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.statements.begin();
         state.schema.idle_catch_ups = 0;
@@ -452,6 +479,8 @@ impl Transaction {
         let mut state = self.state();
         state.waited = Duration::ZERO;
         state.short_read = None;
+        state.is_between_statements = true;
+        state.take_retraction_back();
         state.statement_is_writing = false;
         state.earlier_bytes = state.writes.bytes();
         state.row_sizes.forget();
@@ -488,11 +517,6 @@ impl Transaction {
             state.folded = start..state.writes.mark();
         }
         done
-    }
-
-    /// Those reads no longer count. The caller must make them again, and see that all it has told its client still holds.
-    pub fn retract_reads(&self, positions: std::ops::Range<usize>) {
-        self.state().reads.retract(positions);
     }
 
     /// Whether the transaction might go on after one of its writes has failed or has been undone.
@@ -542,6 +566,8 @@ impl Transaction {
     /// Undoes writes. Reads still count, since the client may have seen them, except under READ COMMITTED.
     pub fn rollback_to(&self, savepoint: Savepoint) {
         let mut state = self.state();
+        // Writes from before the savepoint have been undone, so the rest must not commit.
+        state.is_doomed |= savepoint.writes > state.writes.mark();
         state.unfold_reads_since(savepoint.writes);
         for key in state.writes.undo_to(savepoint.writes) {
             // That the delta was allowed told the client something about the counter.
@@ -749,7 +775,7 @@ impl Transaction {
         lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
         earlier: Option<Epoch>,
     ) -> Result<Answers> {
-        self.state().schema.check_current()?;
+        self.state().check_may_go_on()?;
         let (mut give_up, mut may_await_cache) = (None, true);
         'lookups: loop {
             if self.is_tentative() {

@@ -20,7 +20,7 @@ use types::{Error, Value};
 use self::format::{Decoder, Format};
 use crate::load::{BATCH_ROWS, Load, Writing};
 
-/// Returns how many rows were copied.
+/// Returns how many rows were copied. The caller begins and ends the statement, and cannot run it again.
 pub async fn run(
     context: &Context,
     transaction: &Transaction,
@@ -34,9 +34,7 @@ pub async fn run(
     let mut format = Format::new(&copy.options, copy.is_from)?;
     if copy.is_from {
         transaction.expect_writes();
-        let copied = copy_in(context, transaction, copy, &mut format, client).await;
-        transaction.end_statement();
-        return copied;
+        return copy_in(context, transaction, copy, &mut format, client).await;
     }
     let mut table = 0;
     let (program, names): (_, Vec<Value>) = match &copy.query {
@@ -66,10 +64,7 @@ pub async fn run(
     };
     format.set_columns(&Vec::from_iter(names.iter().map(Value::text)))?;
     let _shown = context.show_progress(table, Work::CopyTo);
-    transaction.begin_statement();
-    let copied = copy_out(context, transaction, &program, names, &format, client).await;
-    transaction.end_statement();
-    copied
+    copy_out(context, transaction, &program, names, &format, client).await
 }
 
 /// Takes the table lock that goes with COPY FROM. Unlike the copying, it can be run again.
@@ -182,8 +177,6 @@ async fn copy_in(
     if is_watched {
         defaults.writes = true;
         defaults.nesting.is_interleaved = true;
-        // Its routines may lock rows. The data cannot be read twice, so a call to start again will fail the statement.
-        transaction.begin_statement();
     }
     let mut defaults = Execution::new(context, transaction, &defaults, &[]);
     defaults.can_start_again = false;

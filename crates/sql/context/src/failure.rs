@@ -5,7 +5,7 @@ use std::rc::Rc;
 use catalog::{Catalog, IndexKind, KeySource, Table};
 use protocol::Key;
 use transaction::{Isolation, Transaction};
-use types::{Environment, Error, to_text};
+use types::{Environment, Error, code, to_text};
 
 pub type Outcome<T> = Result<T, Failure>;
 
@@ -42,6 +42,20 @@ impl From<transaction::Error> for Failure {
 /// Runs code that the statement's limits, or a cancel, may end at any of its checkpoints.
 pub fn stoppable<T>(code: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     governor::stoppable(code).map_err(types::stopped)?
+}
+
+/// `error`, for a request that has committed something. Any code that would say otherwise becomes 40003.
+pub fn after_commit(error: Error) -> Error {
+    if ![code::SERIALIZATION_FAILURE, code::DEADLOCK_DETECTED, code::ADMIN_SHUTDOWN]
+        .contains(&error.code.as_str())
+    {
+        return error;
+    }
+    Error::new(
+        code::STATEMENT_COMPLETION_UNKNOWN,
+        format!("only a part of the request was committed: {}", error.message),
+    )
+    .with_hint("To send all of it again would repeat that part.")
 }
 
 impl Failure {

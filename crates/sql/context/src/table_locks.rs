@@ -88,12 +88,27 @@ pub async fn lock_for_statement(
     transaction: &Transaction,
     program: &Program,
 ) -> Outcome<()> {
-    let of_use = |&(table, row_use): &(Oid, RowUse)| {
+    let of_use = |(table, row_use): (Oid, RowUse)| {
         let users = if row_use == RowUse::Write { Users::Writers } else { Users::RowLockers };
         key(table, users, own_stripe(context))
     };
-    let keys: Vec<Key> = program.row_uses.iter().filter(|it| is_due(context, it.0)).map(of_use).collect();
+    let view_use = if program.changes_rows { RowUse::Write } else { RowUse::Lock };
+    let views = program.nesting.guarded_views.iter().map(|&view| (view, view_use));
+    let keys: Vec<Key> = program
+        .row_uses
+        .iter()
+        .copied()
+        .chain(views)
+        .filter(|it| is_due(context, it.0))
+        .map(of_use)
+        .collect();
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
+/// Must follow [`lock_for_statement`] in any database. The commit then fails if one of the statement's views has changed.
+#[inline]
+pub fn guard_views(transaction: &Transaction, program: &Program) {
+    program.nesting.guarded_views.iter().for_each(|&view| transaction.guard_schema(TableId(view)));
 }
 
 /// The same for any write of `table`.

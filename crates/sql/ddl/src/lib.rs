@@ -388,6 +388,14 @@ impl<'a> Editor<'a> {
         let wait = self.context.lock_wait();
         let is_table = |&&oid: &&Oid| matches!(before.get(oid), Some(Object::Table(_)));
         let is_locked = |&&oid: &&Oid| self.context.locks_keys() || self.rewrites_table_of_another(oid);
+        let views = Vec::from_iter(difference.redefined.iter().filter_map(|&oid| match before.get(oid) {
+            Some(Object::View(view)) if !before.is_temporary(view.schema) => Some(view),
+            _ => None,
+        }));
+        for view in views.iter().filter(|_| self.context.locks_keys()) {
+            table_locks::lock(self.context, self.transaction, view.oid, Mode::AccessExclusiveLock, wait)
+                .await?;
+        }
         for &table in difference.redefined.iter().filter(is_table).filter(is_locked) {
             table_locks::lock(self.context, self.transaction, table, Mode::AccessExclusiveLock, wait).await?;
         }
@@ -400,21 +408,26 @@ impl<'a> Editor<'a> {
             .redefined
             .iter()
             .filter(is_table)
-            .for_each(|&oid| self.require_reads_of(before, before.table(oid)));
+            .for_each(|&oid| self.require_reads_of(before, before.table(oid), oid));
+        for view in views {
+            if let Some(table) = Binder::new(self.context, before).table_written_through(view) {
+                self.require_reads_of(before, &table, view.oid);
+            }
+        }
         share::charge(self.context, before, &self.catalog)?;
         self.order_publications_and_partitions(before);
         difference.write(self.transaction)
     }
 
-    /// Keeps a write of `table` from falling between what the transaction reads there and its change of the table.
-    /// The rows of a partitioned table are those of its partitions.
-    fn require_reads_of(&self, before: &Catalog, table: &Table) {
+    /// Keeps a write of `table` from falling between what the transaction reads there and its change of `changed`,
+    /// which is that table or a view of it. The rows of a partitioned table are those of its partitions.
+    fn require_reads_of(&self, before: &Catalog, table: &Table, changed: Oid) {
         let own_storage = &self.context.state.borrow().staged.own_storage;
         let indexes = before.family(table.oid).into_iter().flat_map(|member| &member.indexes);
         let storages = indexes.map(|index| index.storage);
         let shared: Vec<_> = storages.filter(|it| !own_storage.contains(it)).map(TableId).collect();
         if !shared.is_empty() && !self.catalog.is_temporary(table.schema) {
-            self.transaction.require_reads_of(TableId(table.oid), &shared);
+            self.transaction.require_reads_of(TableId(changed), &shared);
         }
     }
 

@@ -235,6 +235,7 @@ impl Conversation<'_> {
         let mut heard = Ok(());
         if self.session.is_listening() {
             heard = Box::pin(self.send_notifications()).await;
+            self.session.note_ready();
         }
         // An error before this would be taken for that of the statement, which may have committed.
         self.socket.ready(&mut self.session);

@@ -191,6 +191,10 @@ pub struct Binder<'a> {
     open_policies: Vec<Oid>,
     /// The table of a write and the views that it goes through, as far as they have yet to be bound. The outermost is last.
     written_views: Vec<Oid>,
+    /// All views that have been bound so far.
+    views: Vec<Oid>,
+    /// See [`Nesting::guarded_views`].
+    guarded_views: Vec<Oid>,
 }
 
 #[derive(Clone)]
@@ -333,6 +337,8 @@ impl<'a> Binder<'a> {
             column_rights: Default::default(),
             open_policies: Vec::new(),
             written_views: Vec::new(),
+            views: Vec::new(),
+            guarded_views: Vec::new(),
         }
     }
 
@@ -380,6 +386,7 @@ impl<'a> Binder<'a> {
                 && !self.takes_advisory_lock,
             is_refused_if_read_only: self.writes,
             tables: std::mem::take(&mut self.tables),
+            guarded_views: std::mem::take(&mut self.guarded_views),
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
         let columns =

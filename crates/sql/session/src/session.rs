@@ -39,7 +39,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use context::activity::{Listing, shown_query};
-use context::failure::{Failure, Outcome};
+use context::failure::{Failure, Outcome, after_commit};
 use context::services::retries::Retries;
 use context::settings::{Logged, REPORTED, Settings};
 use context::survey::{Runner, Status};
@@ -58,7 +58,7 @@ pub use self::exchange::{Exchange, Exchangeable};
 use self::literals::Literals;
 pub use self::login::Login;
 use self::portal::{HeldCursors, Portal, Progress};
-use self::replay::History;
+use self::replay::{History, Replaying};
 use self::sink::Sink;
 use self::statement::{Script, Statement};
 use crate::{Canceller, Client, Formats, OutputColumn};
@@ -85,6 +85,12 @@ pub struct Session {
     is_in_script: bool,
     /// See [`Self::is_in_doubt`].
     is_in_doubt: bool,
+    /// A write has been committed by the present message, or by the procedure that began the present transaction.
+    has_committed: bool,
+    /// Holds a termination back from a commit to its answer, unless another transaction begins first.
+    concluding: Option<context::Uninterruptible>,
+    /// Present while earlier statements of a pipeline are run again.
+    replaying: Option<Replaying>,
     /// Its transaction has given locks back since the client was last answered.
     has_released_locks: bool,
     canceller: Canceller,
@@ -200,6 +206,9 @@ impl Session {
             portals,
             is_in_script: false,
             is_in_doubt: false,
+            has_committed: false,
+            concluding: None,
+            replaying: None,
             has_released_locks: false,
             canceller,
             listing: None,
@@ -263,8 +272,17 @@ impl Session {
         Termination(self.context.clone())
     }
 
+    /// Says that nothing is left to wait for before ReadyForQuery. A listener's notifications come first.
+    pub fn note_ready(&self) {
+        self.context.activity.owes_news_of_commit.set(false);
+    }
+
     /// The exchange is over, and the session is idle from now on.
-    fn await_client(&self) {
+    fn await_client(&mut self) {
+        self.has_committed = false;
+        if !self.is_listening() {
+            self.note_ready();
+        }
         self.context.forget_effects();
         self.context.activity.await_client(self.status, self.context.services.host.now_micros());
     }
@@ -668,10 +686,13 @@ impl Session {
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         self.engine.limit_cached_plans();
         (self.run_with_deltas, self.has_left_level) = (None, false);
+        let has_committed = self.has_committed;
+        (self.has_committed, self.concluding) =
+            (has_committed && done.is_ok() && self.follows_procedure(), None);
         done.map_err(|failure: Failure| {
             let error = failure.into_error(&self.context);
             self.fail();
-            error
+            if has_committed { after_commit(error) } else { error }
         })
     }
 }

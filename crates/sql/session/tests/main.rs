@@ -36,6 +36,7 @@ mod serials;
 mod session;
 mod shares;
 mod sizes;
+mod snapshot_moves;
 mod statement_costs;
 mod support;
 mod tenants;

@@ -230,6 +230,7 @@ fn name_of(error: &Error) -> &'static str {
         Error::OutcomeUnknown => "client_unknown_outcomes_total",
         Error::Rerun
         | Error::Interrupted
+        | Error::Doomed
         | Error::TooLarge(_)
         | Error::InTheFuture(_)
         | Error::NotificationsMissed(_)

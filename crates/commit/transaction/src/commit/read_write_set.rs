@@ -219,6 +219,13 @@ impl State {
         divider.finish()
     }
 
+    /// That of a transaction which has made only these reads.
+    pub(crate) fn read_sets_of(&self, reads: &[Read], topology: &Topology) -> BTreeMap<NodeId, ReadWriteSet> {
+        let mut divider = Divider::new(self, topology, Vec::new());
+        reads.iter().for_each(|read| divider.read(read));
+        divider.finish()
+    }
+
     pub(crate) fn guarded_tables(&self, validated: bool) -> impl Iterator<Item = TableId> {
         self.schema.guards.iter().filter(move |guard| validated || guard.required).map(|guard| guard.table)
     }

@@ -37,7 +37,7 @@ pub(super) struct Picked {
 
 impl Transaction {
     /// Locks the first `want` rows whose keys are all free, and returns their indexes in order. Read the rows
-    /// [`Reading::Untracked`]. It may fail with [`Error::Rerun`], and [`Self::check_none_is_missed`] must follow.
+    /// [`Reading::Candidates`]. It may fail with [`Error::Rerun`], and [`Self::check_none_is_missed`] must follow.
     ///
     /// If a rival takes one of them in the very moment of this call, its substitute is the next that the same
     /// checker has, and so perhaps not the next of all.
@@ -47,6 +47,7 @@ impl Transaction {
         want: usize,
         mode: LockMode,
     ) -> Result<Vec<usize>> {
+        self.state().note_candidates(rows.iter().flat_map(AsRef::as_ref));
         let rows = Vec::from_iter(
             rows.iter()
                 .map(AsRef::as_ref)

@@ -86,13 +86,15 @@ enum Reliance {
     /// With what the key was held as before.
     Raised(Key, Standing, QueueMode),
     Borrowed(Key),
+    /// See [`QueueEntries::note_row_to_write`].
+    RowToWrite(Key),
 }
 
 /// The locks of a savepoint.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Locked {
     grants: u64,
-    reliances: usize,
+    pub reliances: usize,
 }
 
 /// A lock request that was made before the statement got to its lock: beside the read of its rows, or
@@ -190,6 +192,26 @@ impl QueueEntries {
         Locked { grants: self.grants, reliances: self.reliances.len() }
     }
 
+    /// The savepoint at which the running statement began.
+    pub fn start_of_statement(&self) -> Locked {
+        Locked { grants: self.grants_before_statement, reliances: self.reliances_before_statement }
+    }
+
+    /// Under READ COMMITTED: the row has been read and locked at the present snapshot, and may be written at a later one.
+    pub fn note_row_to_write(&mut self, key: &Key) {
+        if !is_of_system(key) && self.is_lock(key) {
+            self.reliances.push(Reliance::RowToWrite(key.clone()));
+        }
+    }
+
+    /// The rows that were [noted](Self::note_row_to_write) between two savepoints.
+    pub fn rows_to_write(&self, reliances: std::ops::Range<usize>) -> impl Iterator<Item = &Key> {
+        self.reliances[reliances].iter().filter_map(|reliance| match reliance {
+            Reliance::RowToWrite(key) => Some(key),
+            Reliance::Raised(..) | Reliance::Borrowed(_) => None,
+        })
+    }
+
     /// Has an undo of the statement leave what it relies on so far.
     pub fn keep_reliances(&mut self) {
         self.reliances_before_statement = self.reliances.len();
@@ -226,6 +248,7 @@ impl QueueEntries {
         for reliance in self.reliances.drain(count.min(self.reliances.len())..).rev() {
             match reliance {
                 Reliance::Borrowed(key) => _ = self.borrowed.remove(&key),
+                Reliance::RowToWrite(_) => {}
                 Reliance::Raised(key, standing, mode) => {
                     // A hint may have been left since, and the key taken anew.
                     let hold = self.by_key.get_mut(&key).and_then(|entry| entry.hold.as_mut());

@@ -20,7 +20,7 @@ type Awaited = SmallVec<[(usize, Receiver<Result<Answer>>); 2]>;
 impl Transaction {
     /// As [`Self::get`], at the present snapshot.
     pub(super) async fn get_few(&self, keys: &[Key], reading: Reading) -> Result<Vec<Option<Bytes>>> {
-        self.state().schema.check_current()?;
+        self.state().check_may_go_on()?;
         let (mut give_up, mut may_await_cache) = (None, true);
         'lookups: loop {
             if self.is_tentative() && !self.may_get_tentatively(keys) {

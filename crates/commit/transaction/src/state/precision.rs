@@ -76,9 +76,9 @@ impl State {
         selection: Option<Rc<Selection>>,
         target: impl FnOnce() -> Target,
     ) {
-        let mark = self.reads.mark();
+        let (mark, searches) = (self.reads.mark(), self.searches.reads().len());
         self.note(reading, target);
-        if let Some(read) = self.reads.added_since(mark) {
+        if let Some(read) = self.reads.added_since(mark).or_else(|| self.searches.added_since(searches)) {
             read.columns = read.columns.union(Filter::columns(filters));
             read.selection = selection.filter(|_| !read.required);
         }

@@ -1,7 +1,8 @@
 //! READ COMMITTED: a snapshot for each statement.
 //!
 //! The snapshot moves on without asking anybody, and plain reads are forgotten. What cannot be forgotten is a
-//! write or a required read. Each keeps a *base*, the snapshot of the statement that made it. Before the commit,
+//! write, a required read, or a row that was locked to be written. Each keeps a *base*, the snapshot of that moment.
+//! A routine may move the snapshot between a row's lock and its write, so the lock needs its own. Before the commit,
 //! checkers confirm that each is unchanged from its base to the last snapshot. From there on the transaction is
 //! like any other, so neither checkers nor attempts know of this level.
 //!
@@ -85,6 +86,7 @@ struct Base {
     snapshot: Epoch,
     writes: usize,
     reads: usize,
+    reliances: usize,
 }
 
 impl Statements {
@@ -121,11 +123,16 @@ impl Statements {
 
     pub(super) fn undo_to(&mut self, savepoint: Savepoint) {
         self.undos += 1;
-        let is_kept = |base: &Base| base.writes <= savepoint.writes && base.reads <= savepoint.reads;
+        let is_kept = |base: &Base| {
+            base.writes <= savepoint.writes
+                && base.reads <= savepoint.reads
+                && base.reliances <= savepoint.locks.reliances
+        };
         self.bases.truncate(self.bases.partition_point(is_kept) + 1);
         if let Some(last) = self.bases.last_mut() {
             last.writes = last.writes.min(savepoint.writes);
             last.reads = last.reads.min(savepoint.reads);
+            last.reliances = last.reliances.min(savepoint.locks.reliances);
         }
     }
 }
@@ -142,17 +149,23 @@ impl State {
         self.move_snapshot(to.max(from));
     }
 
+    fn base_at(&self, snapshot: Epoch) -> Base {
+        let reliances = self.queue_entries.savepoint().reliances;
+        Base { snapshot, writes: self.writes.mark(), reads: self.reads.mark(), reliances }
+    }
+
     /// Gives all that has no base yet the present snapshot, and returns that.
     fn base_on_snapshot(&mut self) -> Epoch {
         let from = self.snapshot.expect("only a snapshot that has been taken is a base");
-        let base = Base { snapshot: from, writes: self.writes.mark(), reads: self.reads.mark() };
+        let base = self.base_at(from);
         let statements = &mut self.statements;
         let last = statements.bases.last().copied().unwrap_or_default();
         assert!(
-            last.writes <= base.writes && last.reads <= base.reads,
+            last.writes <= base.writes && last.reads <= base.reads && last.reliances <= base.reliances,
             "{last:?} has outlived part of its statement, which has been undone to {base:?}"
         );
-        if base.writes > last.writes || base.reads > last.reads {
+        let has_locked = self.queue_entries.rows_to_write(last.reliances..base.reliances).next().is_some();
+        if base.writes > last.writes || base.reads > last.reads || has_locked {
             statements.bases.push(base);
         }
         statements.outcome_base = statements.outcome_base.or(self.public_id.map(|_| from));
@@ -163,7 +176,7 @@ impl State {
     pub(super) fn begin_confirmation(&mut self, to: Epoch) -> (Confirmation, Epoch) {
         let snapshot = self.base_on_snapshot();
         let to = self.statements.bases.iter().fold(to.max(snapshot), |to, base| to.max(base.snapshot));
-        let base = Base { snapshot: to, writes: self.writes.mark(), reads: self.reads.mark() };
+        let base = self.base_at(to);
         (Confirmation { base, has_outcome: self.public_id.is_some(), undos: self.statements.undos }, to)
     }
 
@@ -171,7 +184,9 @@ impl State {
     pub(super) fn end_confirmation(&mut self, Confirmation { base, has_outcome, undos }: Confirmation) {
         let statements = &mut self.statements;
         if undos == statements.undos {
-            statements.bases.retain(|later| later.writes > base.writes || later.reads > base.reads);
+            statements.bases.retain(|later| {
+                later.writes > base.writes || later.reads > base.reads || later.reliances > base.reliances
+            });
             statements.bases.insert(0, base);
             statements.outcome_base = statements.outcome_base.max(has_outcome.then_some(base.snapshot));
         }
@@ -186,7 +201,9 @@ impl State {
     pub(super) fn earlier_read_write_sets(&self, topology: &Topology) -> Vec<(NodeId, ReadWriteSet)> {
         let (mut read_write_sets, mut previous) = (Vec::new(), Base::default());
         for &base in &self.statements.bases {
-            let keys = self.writes.accesses_between(previous.writes..base.writes).collect();
+            let locked = self.queue_entries.rows_to_write(previous.reliances..base.reliances);
+            let locked = locked.map(|key| (key.clone(), Access::reading(Columns::ALL)));
+            let keys = self.writes.accesses_between(previous.writes..base.writes).chain(locked).collect();
             let reads = &self.reads.as_slice()[previous.reads..base.reads];
             read_write_sets.extend(self.read_write_sets_since(base.snapshot, keys, reads, topology));
             previous = base;

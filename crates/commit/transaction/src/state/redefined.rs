@@ -44,7 +44,7 @@ impl State {
         let Some(storage) = target.start().table().filter(is_redefined) else { return Some(target) };
         let columns = match reading {
             Reading::Columns(columns) => columns,
-            Reading::Untracked => Columns::ALL,
+            Reading::Untracked | Reading::Candidates(_) => Columns::ALL,
             Reading::Required(_) | Reading::Schema | Reading::Earlier(_) => return Some(target),
         };
         if self.reads.mark() < MOST_EXACT_READS {

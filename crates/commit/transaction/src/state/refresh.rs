@@ -17,8 +17,8 @@ use protocol::{Epoch, Key, KeyRange, NodeId, Time, limits};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Each costs two round trips. With more changed rows than this, the transaction fails.
-const MOST_COMPARED: usize = 16;
+/// Each costs two round trips. Further changed rows are compared only within the time limit of a read.
+const ALWAYS_COMPARED: usize = 16;
 /// More reads and writes than this would keep the gateway's thread busy for too long.
 const MOST_CONFIRMED_IN_CACHE: usize = limits::KEYS_PER_TURN;
 
@@ -28,7 +28,7 @@ type Compared = BTreeMap<Key, Vec<Counter>>;
 impl Transaction {
     /// Moves the snapshot to `to`, by when `key` had changed.
     pub(crate) async fn refresh(&self, key: Key, to: Epoch) -> Result<()> {
-        if self.state().pinned || !self.state().reads.is_complete() {
+        if self.state().pinned || !self.state().reads.is_complete() || !self.state().searches.is_complete() {
             return Err(Error::Conflict(key));
         }
         let from = self.working_snapshot().await?;
@@ -40,8 +40,8 @@ impl Transaction {
         while !is_confirmed && let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
                 Refusal::Changed(key) => {
-                    let counters =
-                        if compared.len() < MOST_COMPARED { self.compare(&key, to).await? } else { None };
+                    let has_time = compared.len() < ALWAYS_COMPARED || self.database.now() < give_up;
+                    let counters = if has_time { self.compare(&key, to).await? } else { None };
                     compared.insert(key.clone(), counters.ok_or(Error::changed(key))?);
                 }
                 refusal => self.pause_after(refusal, give_up).await?,
@@ -88,7 +88,7 @@ impl Transaction {
                     return Err(Error::changed(key));
                 }
             }
-            Ok(is_unchanged)
+            Ok(is_unchanged && state.searches.reads().is_empty())
         };
         // Only a checker knows whether the outcome that goes with an id has been declared.
         if !is_small || state.public_id.is_some() {
@@ -103,8 +103,14 @@ impl Transaction {
         except: &Compared,
     ) -> Result<std::result::Result<(), Refusal>> {
         let topology = self.database.assigned_topology().await?;
-        let mut read_write_sets = self.state().read_write_sets(&topology, true, self.database.config());
-        for read_write_set in read_write_sets.values_mut() {
+        let mut read_write_sets = {
+            let state = self.state();
+            let of_searches = state.read_sets_of(state.searches.reads(), &topology);
+            Vec::from_iter(
+                state.read_write_sets(&topology, true, self.database.config()).into_iter().chain(of_searches),
+            )
+        };
+        for (_, read_write_set) in &mut read_write_sets {
             read_write_set.keys.retain(|(key, _)| !except.contains_key(key));
             read_write_set.counters.retain(|(key, _)| !except.contains_key(key));
             except.keys().for_each(|key| leave_out(key, &mut read_write_set.ranges));
@@ -126,12 +132,18 @@ impl Transaction {
     /// The row's counters as of `to`, or `None` if its change matters.
     async fn compare(&self, key: &Key, to: Epoch) -> Result<Option<Vec<Counter>>> {
         let Some((reads, counters)) = self.state().dependence_on(key) else { return Ok(None) };
+        let searches = Vec::from_iter(self.state().searches.covering(key).cloned());
         let rows = [self.working_snapshot().await?, to];
         let [old, new] = rows.map(|at| {
             self.database.read(at, Lookup::Key(key.clone()), Duration::ZERO, true, &self.state().inflow)
         });
-        let (Answer::Row(Some(old)), Answer::Row(Some(new))) = (old.await?, new.await?) else {
+        let (Answer::Row(old), Answer::Row(new)) = (old.await?, new.await?) else { return Ok(None) };
+        if searches.iter().any(|read| read.may_gain_candidate(old.as_deref(), new.as_deref())) {
             return Ok(None);
+        }
+        let (Some(old), Some(new)) = (old, new) else {
+            let is_searched = self.state().searches.reads().iter().any(|read| read.target.contains(key));
+            return Ok((is_searched && reads.is_empty() && counters.is_empty()).then(Vec::new));
         };
         let rebased =
             |counter: Counter| match [&old, &new].map(|row| row::cells(row).nth(counter.column.into())) {

@@ -154,7 +154,7 @@ impl Transaction {
 
     /// Fails if a table that the transaction has used changed between `from` and `to`.
     pub(super) fn check_guards(&self, from: Epoch, to: Epoch) -> Result<()> {
-        self.state().schema.check_current()?;
+        self.state().check_may_go_on()?;
         self.check_tables(self.state().guarded_tables(true), from, to)
     }
 

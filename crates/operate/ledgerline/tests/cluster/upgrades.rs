@@ -35,7 +35,6 @@ fn check_directories(ending: &str) {
         Vec::from_iter(names.filter_map(|name| Some(name.to_str()?.strip_suffix(&suffix)?.to_owned())));
     assert!(!releases.is_empty());
     for release in releases {
-        let expected = fs::read_to_string(recorded(&format!("{release}-{ending}.answers"))).unwrap();
         // The check cannot be repeated, so if a busy machine fails one of its statements, all begins again.
         let found = eventually("a run without 40001", || {
             let directory = unpack(&format!("{release}-{ending}"));
@@ -56,10 +55,9 @@ fn check_directories(ending: &str) {
             let cluster = Cluster::up(&data, "");
             assert_eq!(query(&cluster.urls[0], receipts), count);
             cluster.verify();
-            // The first superuser's login reports its 40001 as a warning.
-            let was_login_late = answers.strip_prefix("WARNING:  01000\n") == Some(expected.trim());
-            Some(answers).filter(|answers| !answers.contains("40001") && !was_login_late)
+            Some(answers).filter(|answers| !answers.contains("40001"))
         });
+        let expected = fs::read_to_string(recorded(&format!("{release}-{ending}.answers"))).unwrap();
         let difference = found.lines().zip(expected.lines()).find(|(found, expected)| found != expected);
         assert!(found == expected.trim(), "release {release} first differs in {difference:?}:\n{found}");
     }

@@ -1,7 +1,7 @@
 //! What a session keeps so that others can see it or end it.
 //!
-//! Invariant: a session is never ended in the middle of a commit, so its client has heard of every
-//! transaction that committed before it is told 57P01.
+//! Invariant: a session is never ended in the middle of a commit, and its client is told 57P01 only if nothing
+//! has been committed since the last ReadyForQuery.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -30,6 +30,8 @@ pub struct Activity {
     /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
     pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
     pub transaction: RefCell<Weak<Transaction>>,
+    /// A write has been committed since the last ReadyForQuery.
+    pub owes_news_of_commit: Cell<bool>,
     pub(crate) terminated: Signal,
     /// How many pieces of work are under way that must not be dropped. See [`Termination`].
     pub(crate) uninterruptible: Cell<u32>,
@@ -63,7 +65,12 @@ impl Termination {
         if activity.terminated.poll(task).is_pending() || activity.uninterruptible.get() > 0 {
             return Poll::Pending;
         }
-        Poll::Ready(Error::new(code::ADMIN_SHUTDOWN, "terminating connection due to administrator command"))
+        let error = Error::new(code::ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+        Poll::Ready(if activity.owes_news_of_commit.get() {
+            crate::failure::after_commit(error)
+        } else {
+            error
+        })
     }
 }
 

@@ -17,6 +17,7 @@ const MOST_REMEMBERED_NUMBERS: usize = 65_536;
 const MOST_NUMBERS_BEFORE_A_SET: usize = 16;
 
 /// A session as it was before something that may have to be run again.
+#[derive(Clone)]
 pub struct Mark {
     state: Revocable,
     own_settings: Rc<BTreeSet<String>>,
@@ -136,6 +137,11 @@ impl Context {
             effects: effects.borrow().done.len(),
             locks: locks.mark(),
         }
+    }
+
+    /// The notices that were waiting to be sent at `mark`.
+    pub fn notices_before(&self, mark: &Mark) -> Vec<(&'static str, types::Error)> {
+        self.notices.borrow().iter().take(mark.notices).cloned().collect()
     }
 
     /// Undoes what has been done to the session since `mark`, so that it can be run again.

@@ -48,7 +48,7 @@ pub struct Difference {
     mentioned: BTreeSet<Key>,
     /// Mentioned by the SQL of a temporary object. These are required but not touched, so no other change fails for them.
     glanced_at: BTreeSet<Key>,
-    /// The tables, enums, sequences and routines whose users must notice.
+    /// The tables, views, enums, sequences and routines whose users must notice.
     pub redefined: BTreeSet<Oid>,
     retired: Vec<Oid>,
     /// The incarnations of sequences that have been dropped or replaced.
@@ -137,7 +137,11 @@ impl Difference {
                 self.redefined.extend(
                     matches!(
                         old,
-                        Object::Table(_) | Object::Type(_) | Object::Sequence(_) | Object::Routine(_)
+                        Object::Table(_)
+                            | Object::View(_)
+                            | Object::Type(_)
+                            | Object::Sequence(_)
+                            | Object::Routine(_)
                     )
                     .then_some(oid),
                 );

@@ -174,6 +174,7 @@ pub(crate) fn in_full(reading: Reading) -> Reading {
     match reading {
         Reading::Columns(_) => Reading::Columns(Columns::ALL),
         Reading::Required(_) => Reading::Required(Columns::ALL),
+        Reading::Candidates(_) => Reading::Candidates(Columns::ALL),
         reading => reading,
     }
 }

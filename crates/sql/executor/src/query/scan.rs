@@ -273,7 +273,7 @@ impl Execution<'_> {
     #[inline]
     pub(super) async fn rows_expected_of(&self, scan: &Scan) -> Outcome<usize> {
         let wanted = self.rows_wanted(&scan.limit).await?;
-        let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
+        let is_candidates = matches!(scan.reading, transaction::Reading::Candidates(_));
         let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
         Ok(if is_candidates { candidates() } else { wanted })
     }

@@ -364,9 +364,11 @@ impl<'a> Activation<'a> {
             rarely(|| table_locks::lock_for_statement(context, transaction, program)).await?;
         }
         let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
-        if self.caller.needs_newer_catalog(definitions.copied()) {
+        let views = program.nesting.guarded_views.iter().map(|&view| protocol::TableId(view));
+        if self.caller.needs_newer_catalog(definitions.copied().chain(views)) {
             rarely(|| transaction.catch_up_with_sharers_of_rows()).await?;
         }
+        table_locks::guard_views(transaction, program);
         Execution::inner(self.as_caller(), program, parameters, pauses).await
     }
 
@@ -389,6 +391,7 @@ impl<'a> Activation<'a> {
         if caller.may_run_lowered(program)
             && let Some(answer) = caller.run_lowered(program, parameters, wanted).await?
         {
+            table_locks::guard_views(self.caller.transaction, program);
             return Ok(answer);
         }
         pinned(|| self.run_operators(program, parameters, wanted)).await

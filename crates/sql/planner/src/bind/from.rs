@@ -253,6 +253,7 @@ impl<'a> Binder<'a> {
         let outer: Vec<_> =
             self.levels.iter_mut().map(|level| std::mem::take(&mut level.relations)).collect();
         let (within, ctes, role) = (self.within.take(), std::mem::take(&mut self.cte_names), self.role);
+        self.views.push(view.oid);
         let is_written = self.written_views.pop_if(|next| *next == view.oid).is_some();
         self.role = role.map(|_| {
             if view.security.is_invoker { self.context.role() } else { self.catalog.owner(view.oid) }

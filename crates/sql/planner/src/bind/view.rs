@@ -45,6 +45,7 @@ impl Binder<'_> {
             way.insert(0, only_source(next)?);
             layers.push((next.clone(), Vec::new()));
         }
+        self.guarded_views.extend(&way[1..]);
         self.written_views = way;
         let earlier_uses = self.uses.len();
         let Query { mut plan, mut outputs } = self.view(view)?;
@@ -91,6 +92,12 @@ impl Binder<'_> {
             Ok(binder.level().written_view.take().map(|view| view.columns))
         });
         Some(columns.ok()??.iter().map(|column| column.1.is_some()).collect())
+    }
+
+    /// `None` if no write goes through the view.
+    pub fn table_written_through(mut self, view: &View) -> Option<Rc<Table>> {
+        let (layout, ..) = self.within_level(|binder| binder.view_as_target(Privileges::NONE, view)).ok()?;
+        Some(layout.table.clone())
     }
 
     /// The place in `table` of the column that a write names.

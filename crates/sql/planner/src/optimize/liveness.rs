@@ -135,7 +135,11 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
     {
         let candidates: Vec<Slot> = lock.tables.iter().map(|table| table.1).collect();
         plan.walk(&mut |plan| match &mut plan.node {
-            Node::Scan(scan) if candidates.contains(&scan.first) => scan.reading = Reading::Untracked,
+            Node::Scan(scan) if candidates.contains(&scan.first) => {
+                if let Reading::Columns(columns) = scan.reading {
+                    scan.reading = Reading::Candidates(columns);
+                }
+            }
             _ => {}
         });
     }

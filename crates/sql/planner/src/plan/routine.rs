@@ -43,6 +43,8 @@ pub struct Nesting {
     pub is_refused_if_read_only: bool,
     /// The tables that it uses. Neither its routines nor, while it is paused, anybody else must redefine them.
     pub tables: Vec<Rc<Layout>>,
+    /// The views through which it may write or lock rows. A change of one must meet it, as that of a table does.
+    pub guarded_views: Vec<catalog::Oid>,
 }
 
 impl Nesting {

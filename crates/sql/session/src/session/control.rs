@@ -11,6 +11,7 @@ use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
 
 use super::portal::{Portal, Progress};
+use super::routines::Part;
 use super::statement::Statement;
 use super::{Session, Status};
 
@@ -25,6 +26,10 @@ pub struct Open {
     pub has_started_afresh: bool,
     /// Under READ COMMITTED: the snapshot was taken for an earlier statement, or before the client's latest message.
     pub is_snapshot_spent: bool,
+    /// A procedure has begun it, and has left it to the rest of its pipeline.
+    pub follows_procedure: bool,
+    /// How to run that procedure's last part again, until the pipeline's history takes it.
+    pub last_part: Option<Box<Part>>,
 
     pub before: Revocable,
     first_isolation: &'static str,
@@ -37,6 +42,7 @@ impl Session {
     /// Opens a transaction, unless one is open.
     pub(super) fn begin(&mut self) -> &mut Open {
         if self.open.is_none() {
+            self.concluding = None;
             self.begin_characteristics();
             let context = &self.context;
             self.running_time_before.set(self.governor.running_time());
@@ -48,6 +54,8 @@ impl Session {
                 has_paused: false,
                 has_started_afresh: false,
                 is_snapshot_spent: false,
+                follows_procedure: false,
+                last_part: None,
 
                 before: context.state.borrow().clone(),
                 first_isolation: context.isolation.get(),
@@ -76,6 +84,10 @@ impl Session {
         self.open.as_ref().map_or(0, |open| open.savepoints.len())
     }
 
+    pub(super) fn follows_procedure(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.follows_procedure)
+    }
+
     /// Whether the next statement is the first of its transaction.
     pub(super) fn is_between_transactions(&self) -> bool {
         self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
@@ -92,7 +104,7 @@ impl Session {
             let mark = self.context.mark();
             match self.interruptible(edit(self, &transaction)).await {
                 Err(failure) if failure.is_rerun() => {}
-                Err(Failure::Sql(error)) => break Err(Failure::confirmed(error, &transaction).await),
+
                 done => break done,
             }
             self.context.go_back_to(&mark);
@@ -100,8 +112,7 @@ impl Session {
                 break Err(failure);
             }
         };
-        transaction.end_statement();
-        done
+        super::run::end_statement(&transaction, done).await
     }
 
     /// Ends the transaction, whether or not it commits.
@@ -110,7 +121,7 @@ impl Session {
     }
 
     async fn commit_and_end(&mut self) -> Outcome<()> {
-        let _committing = self.context.defer_termination();
+        let committing = self.context.defer_termination();
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
             rarely(|| self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
         }
@@ -155,6 +166,7 @@ impl Session {
         let checked = checked.await;
         // They must not be deleted while the transaction may commit, even if the session ends meanwhile.
         let own_positions = self.context.own_positions.take();
+        let has_writes = open.transaction.changes_anything() || self.commits_staged_work();
         let is_audited = checked.is_ok() && self.context.audit_commit();
         let committed = match checked {
             Err(failure) => Err(failure),
@@ -195,6 +207,11 @@ impl Session {
             self.is_in_doubt |= self.has_changed_itself();
         } else {
             self.context.own_positions.replace(own_positions);
+        }
+        if has_writes && committed.as_ref().err().is_none_or(Failure::is_in_doubt) {
+            self.has_committed = true;
+            self.context.activity.owes_news_of_commit.set(true);
+            self.concluding = Some(committing);
         }
         let epoch = committed.inspect_err(|_| self.rollback())?;
         self.context.abandon_positions(Some(&self.context.state.borrow().catalog));

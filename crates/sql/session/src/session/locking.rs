@@ -104,7 +104,10 @@ impl Locking {
                 may_be_in_own_way = false;
             }
             match self.try_fetch(most, context, transaction).await {
-                Ok(Some(rows)) => return Ok(rows),
+                Ok(Some(rows)) => {
+                    transaction.confirm_retraction();
+                    return Ok(rows);
+                }
                 Ok(None) => {}
                 Err(failure) if failure.is_rerun() => {}
                 // The snapshot cannot move past a change of what an earlier statement has read, as the cursor's was.
@@ -155,7 +158,7 @@ impl Locking {
             self.sorts_anew = self.sorts_anew || !execution.try_to_keep_to(first_run).await?;
         }
         let (passed, ahead) = (&passed[..], &ahead[..]);
-        transaction.retract_reads(self.reads.clone());
+        transaction.retract_reads(self.reads.clone(), self.passed > 0);
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");
         let found = Vec::from_iter(passed.iter().chain(ahead).filter(|_| self.sorts_anew));

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER, FOUNDER_NAME, Privileges, denied};
+use catalog::{Catalog, EVERYONE, FOUNDER, Privileges, denied};
 use context::Context;
 use context::settings::{READ_COMMITTED, Settings};
 use context::survey::CancelKey;
@@ -47,7 +47,7 @@ impl Session {
         startup: &[(String, String)],
         client: Option<SocketAddr>,
     ) -> Result<Login> {
-        let catalog = self.catalog_for_login().await?;
+        let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
         if !context.gave_password {
             context.login = catalog.role_named(&context.user).map_or(FOUNDER, |role| role.oid);
@@ -79,22 +79,6 @@ impl Session {
     /// What it creates from now on is open to nobody else, whatever its role's default privileges say.
     pub fn withhold_default_privileges(&mut self) {
         self.context_mut().grants_by_default = false;
-    }
-
-    /// No catalog can keep the founder out of the first database, so it gets in even while none can be read.
-    async fn catalog_for_login(&self) -> Result<Rc<Catalog>> {
-        let context = &self.context;
-        let is_always_admitted =
-            context.user == FOUNDER_NAME && FIRST_DATABASE_NAMES.contains(&context.database_name.as_str());
-        match self.fresh_catalog().await {
-            Err(error) if is_always_admitted && error.code == code::SERIALIZATION_FAILURE => {
-                let message =
-                    "the catalog could not be read, so this session has no role or database defaults";
-                context.warn(code::WARNING, message);
-                Ok(Rc::default())
-            }
-            read => read,
-        }
     }
 
     fn context_mut(&mut self) -> &mut Context {

@@ -50,8 +50,10 @@ impl Session {
     /// connection.
     pub(super) async fn conclude_at_pace(&mut self, done: Outcome<()>) -> Result<()> {
         let has_lost = done.as_ref().is_err_and(Failure::is_conflict);
-        let is_undone =
-            done.as_ref().is_err_and(|it| (it.is_conflict() || it.is_timeout()) && !it.is_deadlock());
+        let is_undone = !self.has_committed
+            && done.as_ref().is_err_and(|it| (it.is_conflict() || it.is_timeout()) && !it.is_deadlock());
+        let _concluding =
+            self.context.activity.owes_news_of_commit.get().then(|| self.context.defer_termination());
         let done = self.conclude(done);
         if !self.context.locks.are_none() {
             rarely(|| self.settle_advisory_locks(is_undone)).await;

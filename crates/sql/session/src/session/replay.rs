@@ -12,11 +12,12 @@ use std::rc::Rc;
 
 use context::Mark;
 use context::failure::{Failure, Outcome};
-use parser::{Syntax, ast};
+use parser::Syntax;
 use protocol::HashMap;
 use types::{Text, Value, code};
 
 use super::portal::{Execute, HeldCursors, Portal, Progress};
+use super::routines::Part;
 use super::run::{can_repeat, only_names_statements};
 use super::sink::Sink;
 use super::statement::Statement;
@@ -39,6 +40,14 @@ pub struct History {
     /// How many of those are in force. All are, but during a second run.
     namings_done: usize,
     bindings: Vec<Binding>,
+    /// Present if the first step is a procedure, of which only this last part belongs to the transaction.
+    first_part: Option<Box<Part>>,
+}
+
+/// A second run of a history's steps.
+pub struct Replaying {
+    /// See [`History::first_part`]. The first step takes it.
+    pub first_part: Option<Box<Part>>,
 }
 
 /// A message that has made or closed a portal.
@@ -47,6 +56,15 @@ struct Binding {
     name: Text,
     /// `None` for a Close.
     bound: Option<(Rc<Prepared>, Formats, Rc<Vec<Value>>)>,
+}
+
+impl Binding {
+    /// `None` unless the portal has yet to run.
+    fn of(portal: &Portal, steps_before: usize) -> Option<Binding> {
+        let Progress::Bound(parameters) = &portal.progress else { return None };
+        let bound = Some((portal.prepared.clone(), portal.formats.clone(), parameters.clone()));
+        Some(Binding { steps_before, name: portal.name.clone(), bound })
+    }
 }
 
 /// A message that has made or closed a prepared statement.
@@ -78,6 +96,7 @@ impl History {
             first_lock: None,
             namings,
             namings_done: 0,
+            first_part: None,
             bindings,
         };
         portals.iter().for_each(|portal| history.note_bind(portal));
@@ -111,9 +130,7 @@ impl History {
     }
 
     fn note_bind(&mut self, portal: &Portal) {
-        let Progress::Bound(parameters) = &portal.progress else { return };
-        let bound = Some((portal.prepared.clone(), portal.formats.clone(), parameters.clone()));
-        self.bindings.push(Binding { steps_before: self.steps.len(), name: portal.name.clone(), bound });
+        self.bindings.extend(Binding::of(portal, self.steps.len()));
     }
 
     pub fn note_close(&mut self, portal: &Portal) {
@@ -178,6 +195,9 @@ impl Session {
             let mut sink = Sink::new(client, formats, false);
             return Box::pin(self.execute_portal(&name, execute, &mut sink)).await;
         }
+        let binding = matches!(statement.syntax, Syntax::CallStmt(_) | Syntax::DoStmt(_))
+            .then(|| Binding::of(&self.portals[place], 0))
+            .flatten();
         let may_repeat = can_repeat(statement);
         let mut history = self.history.take().filter(|it| may_repeat && it.steps.len() < LONGEST_HISTORY);
         let mut attempt = 0;
@@ -196,10 +216,15 @@ impl Session {
             drop(sink);
             Box::pin(self.replay(failure, history, &mut attempt, client)).await?;
         };
-        let is_rolled_back = matches!(&statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
-        if let (Some(mut history), Some(open), false) =
-            (history, &self.open, execute.is_last || is_rolled_back)
-        {
+        if let Some(part) = self.open.as_mut().and_then(|open| open.last_part.take()) {
+            // What came before has been committed or rolled back.
+            history = binding.map(|binding| History {
+                bindings: vec![binding],
+                first_part: Some(part.clone()),
+                ..History::new(part.mark, &self.portals)
+            });
+        }
+        if let (Some(mut history), Some(open), false) = (history, &self.open, execute.is_last) {
             if history.first_lock.is_none() && open.transaction.has_asked_for_locks() {
                 history.first_lock = Some(answer.start);
             }
@@ -259,12 +284,15 @@ impl Session {
             self.context.go_back_between_transactions(&history.beginning);
             history.held.restore(&mut self.portals);
             self.begin();
+            history.first_part.iter().for_each(|part| self.begin_part_again(part));
             self.context.transaction_time.set(time);
+            self.replaying = Some(Replaying { first_part: history.first_part.clone() });
             let (micros_left, is_unseen, mut reached) = (self.micros_left(), history.is_unseen(client), 0);
             let repeated = match &taken_back {
                 Some((_, output)) => self.answer_afresh(history, output, client).await.map(|()| true),
                 None => self.repeat(history, &mut reached, client).await,
             };
+            self.replaying = None;
             // A client that has had the earlier answers counts all of this as the present statement's time.
             if is_unseen || taken_back.is_some() {
                 self.resume_limits(micros_left);

@@ -318,24 +318,28 @@ impl Session {
     }
 
     pub(super) async fn fetch_rest(
-        &self,
+        &mut self,
         rest: &mut Rest,
         most: u64,
         columns: Option<&[OutputColumn]>,
         sink: &mut Sink<'_>,
     ) -> Outcome<u64> {
-        let (context, mut count) = (&self.context, 0);
-        self.open.iter().for_each(|open| open.transaction.begin_statement());
-        let taken = self.interruptible(async {
+        if matches!(rest.sequel.as_deref(), Some(Sequel::Locking(_))) {
+            // A lock may move the snapshot, which the other cursors must not follow.
+            self.for_each_rest(|_| true, Rest::run_ahead).await?;
+        }
+        let (context, transaction) = (&self.context, self.open.as_ref().map(|open| &*open.transaction));
+        let taking = std::pin::pin!(async {
             if context.statement_time.get() - context.transaction_time.get() > LONGEST_RUN_MICROS {
                 rest.run_ahead(context).await?;
             }
-            let transaction = self.open.as_ref().map(|open| &*open.transaction);
-            rest.take(most, &mut count, columns, sink, context, transaction).await
+            let mut count = 0;
+            rest.take(most, &mut count, columns, sink, context, transaction).await.map(|()| count)
         });
-        let taken = taken.await;
-        self.open.iter().for_each(|open| open.transaction.end_statement());
-        taken.map(|()| count)
+        match transaction {
+            Some(transaction) => self.within_statement(transaction, taking).await,
+            None => self.watch(taking).await,
+        }
     }
 
     /// To be called before anything that may write.

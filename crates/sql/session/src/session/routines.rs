@@ -3,12 +3,15 @@
 //! Such a statement may change the schema and the settings, and raise notices. So before it is run again, all of that
 //! is put back, and it is planned afresh under the catalog that goes with its new snapshot.
 
+use std::rc::Rc;
+
 use context::failure::{Failure, Outcome};
 use context::suspension::Frames;
-use context::{Context, settings};
+use context::{Context, Mark, settings, table_locks};
 use futures_util::future::LocalBoxFuture;
 use parser::{Syntax, ast, refuse, required};
 use planner::bind;
+use planner::plan::Program;
 use transaction::Transaction;
 use types::{Error, code};
 
@@ -16,43 +19,76 @@ use super::run::stream;
 use super::sink::Sink;
 use super::{Call, Session, Status};
 
+/// Where one of a procedure's later transactions begins.
+#[derive(Clone)]
+pub struct Part {
+    /// The plan with which the procedure was called. Its name may mean something else by now.
+    program: Rc<Program>,
+    frames: Frames,
+    pub mark: Mark,
+    level: &'static str,
+    is_read_only: bool,
+    /// If its statement has ended: the notices of the earlier parts.
+    notices: Vec<(&'static str, Error)>,
+}
+
 impl Session {
     /// Returns how many rows there were.
     pub(super) async fn query_with_routines(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<u64> {
-        match self.run_with_routines(call, &Frames::new(), sink).await {
+        let part = self.replaying.as_mut().and_then(|replaying| replaying.first_part.take());
+        if let Some(part) = &part {
+            self.context.notices.replace(part.notices.clone());
+        }
+        let mut program = None;
+        match self.run_with_routines(call, part.as_deref(), &mut program, sink).await {
+            // Its first run did not end the transaction, and this one may yet be thrown away.
+            Err(Failure::EndsTransaction { .. }) if self.replaying.is_some() => {
+                self.context.suspended.take();
+                Err(transaction::Error::Conflict(Default::default()).into())
+            }
             Err(Failure::EndsTransaction { commits, chains }) => {
-                let frames = self.context.suspended.take();
+                let program = program.expect("a procedure that has run has been planned");
                 // Until this has succeeded, whoever runs the statement may run all of it again.
-                self.begin_next_transaction(commits, chains).await?;
-                let rows = Box::pin(self.resume_procedure(call, frames, sink)).await;
+                let part = self.begin_next_part(program, commits, chains).await?;
+                let rows = Box::pin(self.resume_procedure(call, part, sink)).await;
                 rows.map_err(|failure| Failure::Sql(failure.into_error(&self.context)))
             }
-            rows => rows,
+            rows => {
+                self.open.iter_mut().for_each(|open| open.follows_procedure |= part.is_some());
+                rows
+            }
         }
     }
 
-    /// Runs the rest of a procedure that has ended a transaction, and commits its last. One that loses a conflict is run again by itself.
+    /// Runs the rest of a procedure that has ended a transaction. A part that loses a conflict is run again by itself.
+    /// The last part's transaction stays open if the pipeline goes on.
     async fn resume_procedure(
         &mut self,
         call: Call<'_>,
-        mut frames: Frames,
+        mut part: Part,
         sink: &mut Sink<'_>,
     ) -> Outcome<u64> {
-        let (mut mark, mut attempt, mut level) = (self.context.mark(), 0, self.context.isolation.get());
+        let mut attempt = 0;
         loop {
-            let failure = match self.run_with_routines(call, &frames, sink).await {
+            let failure = match self.run_with_routines(call, Some(&part), &mut None, sink).await {
+                Ok(rows) if !call.is_last => {
+                    part.notices = self.context.notices_before(&part.mark);
+                    let open = self.begin();
+                    (open.follows_procedure, open.last_part) = (true, Some(Box::new(part)));
+                    return Ok(rows);
+                }
                 Ok(rows) => match self.commit().await {
                     Ok(()) => return Ok(rows),
                     Err(failure) => failure,
                 },
                 Err(Failure::EndsTransaction { commits, chains }) => {
-                    let next = self.context.suspended.take();
-                    let Err(failure) = self.begin_next_transaction(commits, chains).await else {
-                        (frames, mark, attempt, level) =
-                            (next, self.context.mark(), 0, self.context.isolation.get());
-                        continue;
-                    };
-                    failure
+                    match self.begin_next_part(part.program.clone(), commits, chains).await {
+                        Ok(next) => {
+                            (part, attempt) = (next, 0);
+                            continue;
+                        }
+                        Err(failure) => failure,
+                    }
                 }
                 Err(failure) => failure,
             };
@@ -62,13 +98,19 @@ impl Session {
             if !may_retry {
                 return Err(failure);
             }
-            self.context.go_back_between_transactions(&mark);
-            self.begin().is_fresh = false;
-            self.context.isolation.set(level);
+            self.context.go_back_between_transactions(&part.mark);
+            self.begin_part_again(&part);
         }
     }
 
-    async fn begin_next_transaction(&mut self, commits: bool, chains: bool) -> Outcome<()> {
+    pub(super) fn begin_part_again(&mut self, part: &Part) {
+        self.begin().is_fresh = false;
+        self.context.isolation.set(part.level);
+        self.context.state.borrow_mut().read_only = part.is_read_only;
+    }
+
+    async fn begin_next_part(&mut self, program: Rc<Program>, commits: bool, chains: bool) -> Outcome<Part> {
+        let frames = self.context.suspended.take();
         let (level, read_only) = (self.context.isolation.get(), self.context.state.borrow().read_only);
         self.context.give_back_numbers();
         if commits {
@@ -82,20 +124,24 @@ impl Session {
             self.context.isolation.set(level);
             self.context.state.borrow_mut().read_only = read_only;
         }
-        Ok(())
+        let (level, is_read_only) = (self.context.isolation.get(), self.context.state.borrow().read_only);
+        Ok(Part { program, frames, mark: self.context.mark(), level, is_read_only, notices: Vec::new() })
     }
 
-    /// With `frames`, a procedure goes on from where they lead.
+    /// With a `part`, a procedure goes on from there. The plan is left in `planned`.
     async fn run_with_routines(
         &mut self,
         call: Call<'_>,
-        frames: &Frames,
+        part: Option<&Part>,
+        planned: &mut Option<Rc<Program>>,
         sink: &mut Sink<'_>,
     ) -> Outcome<u64> {
         self.context.routines_may_change_schema.set(true);
         self.context.is_in_block.set(self.status != Status::Idle || self.is_in_script);
         let run = async |session: &Session, transaction: &Transaction| {
-            let (context, program) = (&*session.context, session.program(call)?);
+            let context = &*session.context;
+            let program = part.map_or_else(|| session.program(call), |part| Ok(part.program.clone()))?;
+            *planned = Some(program.clone());
             if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
                 prepared.check_columns(program.columns.as_ref())?;
             }
@@ -103,10 +149,11 @@ impl Session {
             if program.changes_rows {
                 transaction.expect_writes();
             }
+            table_locks::guard_views(transaction, &program);
             sink.start_over()?;
             // A newer catalog may have made the routines stable, and so have allowed deltas.
             let program = program.without_deltas.as_deref().unwrap_or(&program);
-            context.suspended.replace(frames.clone());
+            context.suspended.replace(part.map(|part| part.frames.clone()).unwrap_or_default());
             stream(context, transaction, program, call.parameters, &|_| {}, sink).await
         };
         let rows = self.edit_catalog(run).await;

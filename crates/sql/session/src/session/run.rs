@@ -1,6 +1,6 @@
 //! Runs one statement, and runs it or its transaction again when that is called for.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 
 use bulk::load;
@@ -103,7 +103,12 @@ impl Session {
             // Unused numbers of sequences travel back beside the commit.
             self.context.give_back_numbers();
             if call.is_last && self.status == Status::Idle {
-                self.commit().await?;
+                let is_last_part = self.open.as_ref().is_some_and(|open| open.last_part.is_some());
+                match self.commit().await {
+                    // To run the statement again would repeat what the procedure has committed.
+                    Err(failure) if is_last_part => return Err(failure.into_error(&self.context).into()),
+                    committed => committed?,
+                }
             }
             Ok(completion)
         };
@@ -259,7 +264,11 @@ impl Session {
             rarely(|| self.run_portals_ahead()).await?;
         }
         let rows = Some(match sink.wanted {
-            _ if program.nesting.calls_volatile => rarely(|| self.query_with_routines(call, sink)).await?,
+            _ if program.nesting.calls_volatile => {
+                // A procedure may end it, and only the last reference frees its locks.
+                drop(transaction);
+                rarely(|| self.query_with_routines(call, sink)).await?
+            }
             Some(most) if !program.writes => {
                 rarely(|| self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
             }
@@ -317,8 +326,8 @@ impl Session {
         if program.changes_rows {
             transaction.expect_writes();
         }
+        table_locks::guard_views(transaction, program);
         let mark = self.context.mark();
-        transaction.begin_statement();
         // Pinned here, or its callee would hold a second copy. Every statement's future is copied several times.
         let work = pin!(async {
             loop {
@@ -342,15 +351,24 @@ impl Session {
                         rarely(|| transaction.confirm_earlier_statements()).await?;
                         return Err(error.into());
                     }
-                    (Err(Failure::Sql(error)), _) => return Err(Failure::confirmed(error, transaction).await),
+
                     (done, _) => return done,
                 }
                 self.context.go_back_to(&mark);
             }
         });
+        self.within_statement(transaction, work).await
+    }
+
+    /// Runs `work` as a statement: it is what a rerun undoes, and it heeds the statement's limits.
+    pub(super) async fn within_statement<T>(
+        &self,
+        transaction: &Transaction,
+        work: Pin<&mut impl Future<Output = Outcome<T>>>,
+    ) -> Outcome<T> {
+        transaction.begin_statement();
         let done = self.watch(work).await;
-        transaction.end_statement();
-        done
+        end_statement(transaction, done).await
     }
 
     /// Whether a fresh transaction would likely get through. That is so after a conflict, and where a young snapshot is
@@ -374,6 +392,16 @@ impl Session {
                 .await
                 .unwrap_or(false)
     }
+}
+
+/// Ends a statement that is `done`.
+pub(super) async fn end_statement<T>(transaction: &Transaction, done: Outcome<T>) -> Outcome<T> {
+    let done = match done {
+        Err(Failure::Sql(error)) => Err(rarely(|| Failure::confirmed(error, transaction)).await),
+        done => done,
+    };
+    transaction.end_statement();
+    done
 }
 
 /// Sends a program's rows and makes its writes. Returns how many rows there were.

@@ -35,9 +35,7 @@ impl Session {
         let spilled = if spill == Spill::Staged {
             // It changes no table's definition, so it needs no newer snapshot.
             let transaction = self.begin().transaction.clone();
-            let spilled = self.interruptible(run(self, &transaction)).await;
-            transaction.end_statement();
-            spilled
+            self.within_statement(&transaction, std::pin::pin!(run(self, &transaction))).await
         } else {
             self.edit_catalog(run).await
         };

@@ -1,6 +1,7 @@
 //! The statements that are neither queries nor transaction control.
 
 use std::hash::BuildHasher;
+use std::pin::pin;
 use std::rc::Rc;
 
 use bulk::copy;
@@ -130,7 +131,8 @@ impl Session {
                     .await?;
                 }
                 let transaction = self.load_catalog().await?;
-                let rows = self.interruptible(copy::run(&self.context, &transaction, statement, sink)).await;
+                let copying = pin!(copy::run(&self.context, &transaction, statement, sink));
+                let rows = self.within_statement(&transaction, copying).await;
                 if statement.is_from {
                     // It has waited for the client, whose next statement may have come with the last of the data.
                     self.context.rights.set_behind(true);
@@ -210,7 +212,7 @@ impl Session {
         };
         if !unfinished.is_empty() {
             // What the first commit leaves half built must be finished or removed.
-            let _building = self.context.defer_termination();
+            let (_building, has_committed) = (self.context.defer_termination(), self.has_committed);
             self.commit().await?;
             let mut outcome = Ok(());
             for ddl::Unfinished { task, .. } in &unfinished {
@@ -220,7 +222,8 @@ impl Session {
                 };
                 outcome = task.conclude(&self.context, done).await;
             }
-            outcome?;
+            // A build that has failed has been removed, so the statement may be sent again.
+            outcome.inspect_err(|_| self.has_committed = has_committed)?;
         }
         Ok(tag)
     }
@@ -439,13 +442,21 @@ impl Session {
 
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
         self.warn_outside_block("SET CONSTRAINTS");
+        if !set.deferred && self.context.has_obligations() {
+            // Deferred triggers may write.
+            self.run_portals_ahead().await?;
+        }
         let transaction = self.preview_catalog().await?;
         // A check's error may quote a row.
         if self.context.has_unconfirmed_writes(&transaction) {
             Box::pin(self.interruptible(self.context.confirm_lease(&transaction))).await?;
         }
         self.context.set_constraint_modes(set)?;
-        self.interruptible(executor::check_deferred(&self.context, &transaction, false)).await?;
+        self.within_statement(
+            &transaction,
+            pin!(executor::check_deferred(&self.context, &transaction, false)),
+        )
+        .await?;
         Ok("SET CONSTRAINTS")
     }
 }

@@ -436,8 +436,8 @@ impl<'a> Audited<'a> {
             Reading::Columns(_) if conduct.read_committed => return,
             Reading::Columns(columns) => (columns, false),
             Reading::Required(columns) => (columns, true),
-            Reading::Untracked if conduct.serializable => (Columns::ALL, false),
-            Reading::Untracked | Reading::Schema | Reading::Earlier(_) => return,
+            Reading::Untracked | Reading::Candidates(_) if conduct.serializable => (Columns::ALL, false),
+            Reading::Untracked | Reading::Candidates(_) | Reading::Schema | Reading::Earlier(_) => return,
         };
         let at = conduct.snapshot;
         // A required read is promised every row, whatever its filters. And a stored row cannot be judged by them

@@ -1,0 +1,125 @@
+//! What a snapshot may move past, and what is left when a move or a statement fails.
+
+use crate::support::story::{tell, tell_at};
+
+const POSTGRESQL: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';";
+
+const WALLETS: &str = "
+    CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets VALUES (1, 100);
+    CREATE TABLE orders (id int PRIMARY KEY, status text); INSERT INTO orders VALUES (1, 'due'), (2, 'due')";
+
+#[test]
+fn a_fetch_that_fails_after_moving_the_snapshot_dooms_its_transaction() {
+    tell(
+        WALLETS,
+        "
+        a BEGIN; DECLARE due CURSOR FOR SELECT balance FROM orders o, wallets ORDER BY o.id FOR UPDATE OF o
+        a FETCH due                                 => 100
+        b UPDATE orders SET status = 'paid' WHERE id = 2; UPDATE wallets SET balance = 70
+        a SAVEPOINT s
+        a FETCH due                                 => ERROR 40001
+        a ROLLBACK TO s
+        a UPDATE wallets SET balance = 90           => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_fetch_that_times_out_leaves_its_reads_in_force() {
+    tell(
+        WALLETS,
+        "
+        a BEGIN; DECLARE due CURSOR FOR SELECT balance FROM orders o, wallets ORDER BY o.id FOR UPDATE OF o
+        a FETCH due                                 => 100
+        b UPDATE orders SET status = 'paid' WHERE id = 2; UPDATE wallets SET balance = 70
+        b BEGIN; SELECT FROM orders WHERE id = 2 FOR UPDATE
+        a SET lock_timeout = 50; SAVEPOINT s
+        a FETCH due                                 => ERROR 55P03
+        a ROLLBACK TO s
+        a UPDATE wallets SET balance = 90           => ERROR 40001",
+    );
+}
+
+#[test]
+fn the_snapshot_passes_what_became_of_candidates_but_no_new_candidate() {
+    let rivals = [
+        ("UPDATE seats SET status = 'sold' WHERE id = 3", "1"),
+        ("DELETE FROM seats WHERE id = 3", "1"),
+        ("UPDATE seats SET note = 'aisle' WHERE id = 1", "1"),
+        ("UPDATE seats SET status = 'free' WHERE id = 1", "ERROR 40001"),
+        ("INSERT INTO seats VALUES (0, 'free')", "ERROR 40001"),
+    ];
+    for (index, condition) in
+        [("", "status"), ("", "lower(status)"), ("CREATE INDEX ON seats (status)", "status")]
+    {
+        for (rival, answer) in rivals {
+            tell_at(
+                "REPEATABLE READ",
+                &format!(
+                    "{WALLETS}; CREATE TABLE seats (id int PRIMARY KEY, status text, note text);
+                    INSERT INTO seats VALUES (1, 'sold'), (2, 'free'), (3, 'free'); {index}"
+                ),
+                &format!(
+                    "
+                    a BEGIN
+                    a SELECT id FROM seats WHERE {condition} = 'free' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED => 2
+                    b {rival}; UPDATE wallets SET balance = 1
+                    a SELECT balance FROM wallets FOR UPDATE /* {index} {condition} {rival} */ => {answer}"
+                ),
+            );
+        }
+    }
+}
+
+const VIEW: &str = "
+    CREATE TABLE old (id int PRIMARY KEY); CREATE TABLE new (id int PRIMARY KEY);
+    CREATE VIEW below AS TABLE old; CREATE VIEW orders AS TABLE below;
+    CREATE FUNCTION place() RETURNS void LANGUAGE sql AS 'INSERT INTO orders VALUES (1)'";
+const MIGRATION: &str = "CREATE OR REPLACE VIEW below AS TABLE new; INSERT INTO new TABLE old";
+
+#[test]
+fn a_change_of_a_view_meets_those_who_write_through_it() {
+    for write in ["INSERT INTO orders VALUES (1)", "INSERT INTO below SELECT 1", "SELECT place()"] {
+        tell(
+            VIEW,
+            &format!(
+                "
+                a BEGIN; {write}
+                b BEGIN; {MIGRATION}
+                a COMMIT
+                b COMMIT                            => ERROR 40001
+                a DELETE FROM orders
+                a BEGIN; {write}
+                b {MIGRATION}
+                a COMMIT                            => ERROR 40001"
+            ),
+        );
+        tell_at(
+            "READ COMMITTED",
+            &format!("{POSTGRESQL} {VIEW}"),
+            &format!(
+                "
+                a BEGIN; {write}
+                b {MIGRATION}                       => …
+                a COMMIT
+                b …
+                b TABLE orders                      => 1"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_procedure_frees_its_first_locks_and_invites_no_retry_after_a_commit() {
+    tell(
+        &format!(
+            "{WALLETS};
+            CREATE PROCEDURE twice() LANGUAGE plpgsql AS $$ BEGIN
+                UPDATE wallets SET balance = 1; ROLLBACK; UPDATE wallets SET balance = 2; COMMIT;
+                RAISE serialization_failure;
+            END $$"
+        ),
+        "
+        a CALL twice()                              => ERROR 40003
+        a SELECT balance FROM wallets               => 2",
+    );
+}

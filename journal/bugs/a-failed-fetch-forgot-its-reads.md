@@ -1,0 +1,25 @@
+# A failed FETCH forgot what its cursor had read
+
+## Who found it
+
+The tester of the commit path, a model.
+
+## How it showed
+
+A FETCH from a locking cursor failed inside a savepoint. After ROLLBACK TO, the transaction overwrote a rival's update of a row that the cursor had shown.
+
+## Cause
+
+The cursor retracts its reads so that the snapshot can move, and then compares its rows. Any failure in between left them retracted: a difference, a lock timeout or a cancel.
+
+## Fix
+
+`state/retraction.rs` keeps the retracted reads until the fetch confirms them. Otherwise the statement's end puts them back, and dooms the transaction if the snapshot has moved. A doomed transaction gets 40001 at its next read and at COMMIT.
+
+## Tries and cost
+
+To take the snapshot back was considered. Counters have been rebased and locks granted at the newer one by then, so it would need an undo of its own.
+
+## Test
+
+`tests/bugs/isolation/a_failed_fetch_leaves_the_cursors_reads_in_force.py`. In `crates/sql/session/tests/snapshot_moves.rs`, the two tests named `a_fetch_that_…`.
