@@ -23,6 +23,8 @@ Either of these is enough:
 
 A required read for each lock was considered and not built: a rollback to a routine's savepoint, and staging, both edit the read set. The list of what a transaction relies on is already undone in step with its locks.
 
+The checker first told such a request to ask again. That flooded a slow checker, and failed `a_checker_that_is_behind_is_heard_all_the_same`, so it now holds the request.
+
 At that level each written row costs one more key in memory. After a change of checkers, lock requests wait as commits already did. No format changes.
 
 ## Test

@@ -109,7 +109,7 @@ pub struct Checker {
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, ReadWriteSet, Epoch)>,
-    /// As many other questions: picks that would call a key busy too soon, and those about deletions still to come.
+    /// As many other questions: those for locks that it cannot judge yet, and those about deletions still to come.
     put_off: Vec<(NodeId, u64, Question)>,
     /// Something has happened that may decide those three.
     progressed: bool,
@@ -464,13 +464,15 @@ impl Checker {
             }
             question
                 if !question.locked_keys().iter().all(|key| self.serves(key))
-                    || self.would_grant_unread(&question) =>
+                    || self.would_grant_unread(&question)
+                        && self.put_off.len() >= self.config.max_pending =>
             {
                 if let Question::Lock { check, .. } = question {
                     turn_away(check, context);
                 }
                 Reply::Moved
             }
+            question if self.would_grant_unread(&question) => return self.put_off.push((from, id, question)),
             Question::Lock { request, wait, check } => {
                 self.meter(request.keys.iter(), context);
                 let mut request = LockRequest::look_up(&request, &mut self.keys);
@@ -519,8 +521,17 @@ impl Checker {
     }
 
     fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
-        let is_own = |question: &Question| matches!(question, Question::Pick { request, .. } if request.transaction == transaction);
-        self.put_off.retain(|(.., question)| keys.is_some() || !is_own(question));
+        let is_withdrawn = |question: &Question| match question {
+            Question::Pick { request, .. } => request.transaction == transaction && keys.is_none(),
+            Question::Lock { request, .. } => {
+                request.transaction == transaction
+                    && keys
+                        .as_ref()
+                        .is_none_or(|keys| keys.iter().any(|key| request.keys.binary_search(key).is_ok()))
+            }
+            _ => false,
+        };
+        self.put_off.retain(|(.., question)| !is_withdrawn(question));
         self.lock_table.release(transaction, keys);
     }
 }
