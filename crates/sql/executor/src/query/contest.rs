@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use context::failure::Outcome;
 use context::pace;
-use planner::plan::{Access, Layout, Path, Rivals, Scan};
+use planner::plan::{Access, Path, Rivals, Scan};
 use protocol::Key;
 use smallvec::SmallVec;
 use transaction::Reading;
@@ -235,7 +235,7 @@ impl Execution<'_> {
 
     /// An ordinary reader, which goes on from where the winner has got to.
     async fn reader_after(&self, scan: &Scan, rivals: &Rivals, mut runner: Runner<'_>) -> Outcome<Reader> {
-        let united = (runner.readers.len() > 1).then(|| row_keys(&runner.readers)).transpose()?;
+        let united = (runner.readers.len() > 1).then(|| row_keys(&mut runner.readers)).transpose()?;
         let mut reader = runner.readers.swap_remove(0);
         reader.stop_stepping(runner.passed);
         let needs_sorting = !rivals.order.is_empty() && !runner.path.is_ordered();
@@ -300,14 +300,11 @@ impl Reader {
     }
 }
 
-/// The keys of the rows that any of these finished readers leads to, each once.
-fn row_keys(readers: &[Reader]) -> Outcome<Vec<Key>> {
+/// Takes the keys of the rows that any of these finished readers leads to, each once.
+fn row_keys(readers: &mut [Reader]) -> Outcome<Vec<Key>> {
     let mut keys = Vec::new();
     for reader in readers {
-        keys.extend_from_slice(&reader.points);
-        for (key, stored) in reader.waiting() {
-            keys.push(if reader.indirect { Layout::decode_entry(stored)? } else { key.clone() });
-        }
+        keys.append(&mut reader.take_row_keys()?);
     }
     keys.sort_unstable();
     keys.dedup();

@@ -256,10 +256,20 @@ impl Reader {
         taken.into_iter().rev().for_each(|row| self.ready.push_front(row));
     }
 
-    /// Has a reader that has finished its lookups give the rows at these keys instead.
+    /// Exhausts a reader that has [stepped](Stepping::ByEntries) through its ranges. Returns the keys of all its rows.
+    pub(super) fn take_row_keys(&mut self) -> Outcome<Vec<Key>> {
+        let mut keys = Vec::from_iter(self.points.drain(..));
+        keys.extend(self.put_off.drain(..));
+        for (key, stored) in self.waiting.drain(..) {
+            keys.push(if self.indirect { Layout::decode_entry(&stored)? } else { key });
+        }
+        assert!(self.is_exhausted(), "{} ranges and {} rows are left", self.ranges.len(), self.ready.len());
+        Ok(keys)
+    }
+
+    /// Has a reader that is exhausted give the rows at these keys.
     pub(super) fn read_only(&mut self, keys: Vec<Key>) {
         (self.points, self.indirect, self.covering, self.waves) = (keys.into(), false, None, 0);
-        self.waiting.clear();
     }
 
     /// Has a reader that is exhausted give the rows at these keys, in this order.

@@ -151,7 +151,8 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
             bounds(scan, layout, &keys, &own.iter().chain(plain.iter().copied()).collect::<Vec<_>>())
         };
         let alternatives: Vec<_> = choice.arguments.iter().map(range).collect();
-        let is_narrower = |range: &KeyBounds| rows_in(std::slice::from_ref(range)) < rows_in(&ranges);
+        let is_narrower =
+            |range: &KeyBounds| rows_in(std::slice::from_ref(range)) < rows_in(&ranges).min(TABLE_ROWS);
         // Each that has no prefix asks every bucket.
         let most_wide = if ranges.iter().any(|range| range.prefix.is_empty()) { 2 } else { 0 };
         let wide = alternatives.iter().filter(|range| range.prefix.is_empty()).count();
@@ -170,7 +171,10 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     let cost = if is_joined { 0.99 * cost } else { cost };
     // An index was given included columns so that its rows need not be fetched.
     let cost = if scan.layout.table.indexes[index].stored_columns().is_empty() { cost } else { 0.995 * cost };
-    ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty() || range.pattern.is_some());
+    // A range without bounds is the whole index, whatever the others are.
+    if ranges.iter().any(KeyBounds::is_open) {
+        ranges.clear();
+    }
     let later_limits =
         if index == 0 { Vec::new() } else { later_limits(scan, layout, &keys, &ranges, &plain) };
     let (ordered, reverse) = (direction.is_some(), direction == Some(true));

@@ -1,6 +1,6 @@
 //! Computes the subqueries in a view's columns after an inner join, for only the rows that it keeps.
 
-use super::join::{FEW_ROWS, Input, guess, own_conjuncts};
+use super::join::{FEW_ROWS, Input, guess, own_conjuncts, reads};
 use super::{Optimized, Wish};
 use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{Node, Slots};
@@ -29,13 +29,21 @@ impl Postponed {
         let mut needed = Slots::from_iter(inputs.iter().flat_map(|input| &input.needs).copied());
         needed.extend(wish.order.iter().map(|key| key.slot));
         let Input { plan, writes, .. } = &mut inputs[place];
+        // A WITH query of this input has the rows of its latest run, and a join may be many runs ahead of its output.
+        let mut own_queries = Slots::new();
+        plan.walk(&mut |plan| {
+            if let Node::With { generation, .. } = plan.node {
+                own_queries.insert(generation);
+            }
+        });
         let Node::Project(values) = &mut plan.node else { unreachable!("it has computed columns") };
         conjuncts
             .iter()
             .chain(values.iter().map(|value| &value.1))
             .for_each(|it| it.add_slots_to(&mut needed));
-        let taken =
-            Vec::from_iter(values.extract_if(.., |(slot, value)| !needed.contains(slot) && is_costly(value)));
+        let taken = Vec::from_iter(values.extract_if(.., |(slot, value)| {
+            !needed.contains(slot) && is_costly(value) && !reads(value, &own_queries)
+        }));
         if values.is_empty() {
             *plan = plan.inputs.remove(0);
         }

@@ -119,7 +119,7 @@ fn union(scan: &Scan, or: &Expr, conjuncts: &[Expr]) -> Option<Candidate> {
         let access = best.path.parts.remove(0);
         cost += best.cost;
         match parts.iter_mut().find(|part| part.index == access.index) {
-            Some(part) => part.ranges.extend(access.ranges),
+            Some(part) => part.widen_to(access),
             None => parts.push(access),
         }
     }

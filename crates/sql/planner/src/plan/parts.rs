@@ -146,6 +146,10 @@ impl Node {
 }
 
 impl KeyBounds {
+    pub(crate) fn is_open(&self) -> bool {
+        self.prefix.is_empty() && self.limits.is_empty() && self.pattern.is_none()
+    }
+
     pub fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
         let prefix = self.prefix.iter_mut().filter_map(|values| match values {
             KeyValues::One(expr) | KeyValues::Any(expr) => Some(expr),

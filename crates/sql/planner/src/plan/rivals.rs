@@ -67,6 +67,19 @@ impl Path {
 }
 
 impl Access {
+    /// Has it lead to the rows of `other` as well, which must be of the same index. They then come in no order.
+    pub(crate) fn widen_to(&mut self, other: Access) {
+        let Access { index, ranges, later_limits, ordered: _, reverse: _ } = other;
+        assert_eq!(self.index, index, "only parts of one index can be read together");
+        if self.ranges.is_empty() || ranges.is_empty() {
+            self.ranges.clear();
+        } else {
+            self.ranges.extend(ranges);
+        }
+        self.later_limits.retain(|limit| later_limits.contains(limit));
+        (self.ordered, self.reverse) = (false, false);
+    }
+
     /// A range of integers with two ends is taken to be short, and so to be read value by value.
     pub fn asks_every_bucket(&self, scan: &Scan) -> bool {
         if scan.layout.indexes[self.index].spread.common_home().is_some() {

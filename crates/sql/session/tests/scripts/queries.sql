@@ -523,3 +523,22 @@ CREATE VIEW starred AS SELECT (SELECT * FROM (SELECT 1 AS named) one);
 TABLE starred;
 --> named:int4
 --> 1
+
+-- The WITH query of a lateral subquery belongs to its own row, though a join reads ahead.
+CREATE TABLE towns (id int PRIMARY KEY);
+--> CREATE TABLE
+CREATE TABLE buyers (id int PRIMARY KEY, town int, account int);
+--> CREATE TABLE
+CREATE TABLE bills (id int PRIMARY KEY, account int, total int);
+--> CREATE TABLE
+INSERT INTO buyers VALUES (1, 1, 11), (2, 1, 12), (3, 1, 13);
+--> INSERT 0 3
+INSERT INTO bills VALUES (1, 11, 10), (2, 12, 200), (3, 12, 300), (4, 13, 4000);
+--> INSERT 0 4
+SELECT b.id, s.* FROM buyers b LEFT JOIN towns t ON t.id = b.town
+  CROSS JOIN LATERAL (WITH own AS (SELECT * FROM bills WHERE account = b.account) SELECT (SELECT sum(total) FROM own), (SELECT count(*) FROM own)) s
+  WHERE b.id IN (1, 2, 3);
+--> id:int4 | sum:int8 | count:int8
+--> 1 | 10 | 1
+--> 2 | 500 | 2
+--> 3 | 4000 | 1

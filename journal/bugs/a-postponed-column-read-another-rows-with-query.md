@@ -1,0 +1,19 @@
+# A lateral subquery read another row's WITH query
+
+Found by the tester of queries, a model.
+
+## How it showed
+
+Beside a left join, a LATERAL subquery that summed its own WITH query gave every row the figures of one row.
+
+## Cause
+
+The optimizer computes costly columns after a join. That took them away from their `With` node, which a lookup join runs for a whole batch before the first column is computed.
+
+## Fix
+
+A column that reads a WITH query of its own input stays where it is.
+
+## Tests
+
+`tests/bugs/queries/a_with_query_in_a_lateral_subquery_belongs_to_its_own_row.py` and `crates/sql/session/tests/scripts/queries.sql`.
