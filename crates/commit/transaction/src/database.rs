@@ -220,6 +220,11 @@ impl Parts {
 }
 
 impl Database {
+    /// Says which forms may be stored.
+    pub fn cluster_version(&self) -> protocol::ClusterVersion {
+        self.topology().cluster_version
+    }
+
     /// `me` must be a visitor's id, drawn afresh for each `Database`.
     pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Database {
         let parts = Parts {

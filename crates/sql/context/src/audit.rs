@@ -39,7 +39,7 @@ impl Context {
     pub fn audit_change(&self, command: &'static str, statement: impl FnOnce() -> Syntax) {
         if tracing::enabled!(target: "audit", Level::INFO) {
             // A string may be a password.
-            let text = parser::print(statement()).and_then(|text| parser::without_strings(&text));
+            let text = parser::print_without_strings(statement());
             let role = self.settings().identity.current;
             let role = self.catalog().role(role).map_or_else(|| role.to_string(), |it| it.name.clone());
             let change = Change { role, command, statement: text.unwrap_or_default() };

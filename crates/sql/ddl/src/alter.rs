@@ -432,7 +432,7 @@ impl Editor<'_> {
     ) -> Result<()> {
         refuse([(
             !self.views_using(table.oid, Some(place)).is_empty(),
-            "altering the type of a column that a view uses",
+            "altering the type of a column that a view or a routine's body uses",
         )])?;
         refuse([(
             table.triggers.iter().any(|it| it.names_column(place)),

@@ -312,7 +312,7 @@ impl Editor<'_> {
                 depended_on(cascade, what, &format!("table {}", table.name))?;
                 return Err(Error::unsupported("dropping what a partition key names"));
             }
-            Holder::Query => unreachable!("only a view has a query"),
+            Holder::Query | Holder::Body => unreachable!("{holder:?} is no part of a table"),
         }
         self.cascade_to(table);
         Ok(())
@@ -393,15 +393,15 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// The views that read a relation, or one of its columns.
+    /// The views and the routines' bodies that read a relation, or one of its columns.
     pub(super) fn views_using(&self, relation: Oid, column: Option<usize>) -> Vec<Oid> {
         let uses = |source: &catalog::Source| {
             source.oid == relation && column.is_none_or(|place| source.used.contains(&place))
         };
-        let has_field =
-            |view: &catalog::View| column.is_some_and(|place| view.query.names_field(relation, place));
-        let users = self.catalog.views().filter(|view| view.sources().any(uses) || has_field(view));
-        users.map(|view| view.oid).collect()
+        let has_field = |sql: &Sql| column.is_some_and(|place| sql.names_field(relation, place));
+        let bodies = self.catalog.routines().filter_map(|it| Some((it.oid, it.stored_statements()?)));
+        let all = self.catalog.views().map(|view| (view.oid, &view.query)).chain(bodies);
+        all.filter(|(_, sql)| sql.sources().any(uses) || has_field(sql)).map(|(oid, _)| oid).collect()
     }
 
     pub(super) fn owned_sequences(&self, table: Oid, column: Option<usize>) -> Vec<Rc<Sequence>> {

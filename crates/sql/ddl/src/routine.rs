@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{EVERYONE, Language, Mode, Object, Oid, Parameter, Privileges, Routine};
+use catalog::{EVERYONE, Language, Mode, Object, Oid, Parameter, Privileges, Routine, Sql, StandardBody};
 use context::Context;
 use context::settings::{self, Settings};
 use executor::check_body;
@@ -11,6 +11,7 @@ use parser::{
     unpack,
 };
 use planner::bind::language_named;
+use protocol::ClusterVersion;
 use types::{Category, Error, Result, Type, Volatility, code};
 
 use super::Editor;
@@ -86,15 +87,25 @@ impl Editor<'_> {
         Ok(if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" })
     }
 
-    /// It is kept as a string like any other. Its names must not depend on the caller, so if it needs a search path it gets its author's.
     fn set_standard_body(&self, routine: &mut Routine, body: &ast::Node) -> Result<()> {
-        routine.body = standard_statements(body)?.join("; ");
+        let text = standard_statements(body)?.join("; ");
+        if self.context.services.database.cluster_version() < ClusterVersion::V9 {
+            return self.set_body_as_string(routine, text);
+        }
+        let is_expression = unpack!(body, ReturnStmt).is_ok();
+        routine.standard_body = Some(StandardBody { statements: Sql::draft(&text), is_expression });
+        Ok(())
+    }
+
+    /// For a cluster that cannot store a standard body yet. If the text needs a search path, it gets its author's.
+    fn set_body_as_string(&self, routine: &mut Routine, text: String) -> Result<()> {
+        routine.body = text;
         let path = self.context.search_path();
         let mark = self.context.mark();
         self.context.set("search_path", Some("pg_catalog"), true)?;
         let needs_path = check_body(routine, self.context).is_err();
         self.context.go_back_to(&mark);
-        if needs_path {
+        if needs_path || routine.security_definer {
             check_body(routine, self.context).map_err(without_position)?;
             let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
             let path = self.catalog.path_of(schemas.filter(|&schema| !self.catalog.is_temporary(schema)));
@@ -335,7 +346,9 @@ impl Editor<'_> {
             return Ok(());
         };
         // The settings of a routine may give its names another meaning than they have now.
-        let depends_on_settings = routine.language == Language::Sql && !routine.settings.is_empty();
+        let depends_on_settings = routine.language == Language::Sql
+            && routine.standard_body.is_none()
+            && !routine.settings.is_empty();
         if depends_on_settings || self.context.settings().get("check_function_bodies")? == "off" {
             return Ok(());
         }

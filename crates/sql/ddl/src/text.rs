@@ -1,7 +1,7 @@
 //! What a change of schema does to stored SQL.
 //!
 //! A statement writes drafts, which are resolved when it publishes them. From then on they go by oids and places, and
-//! are never edited. Only what the body of a function says is still found by name.
+//! are never edited. Only what a body in quotes says is still found by name.
 //!
 //! Invariant: no change leaves an index whose entries would now be computed differently. Nor does it leave stored SQL
 //! that cannot be bound, unless a body names something that is missing. That fails each write which would compute it.
@@ -183,7 +183,8 @@ impl Editor<'_> {
             let mut homes = self.binder().homes_bound_with(object, holder);
             // A new body may call anything in a schema that the old one was allowed to name.
             let has_new_body = |&oid: &Oid| {
-                let [was, is] = [before, &self.catalog].map(|it| it.routine(oid).map(|it| &it.body));
+                let [was, is] =
+                    [before, &self.catalog].map(|it| it.routine(oid).map(|it| (&it.body, &it.standard_body)));
                 was != is
             };
             if !homes.is_empty()
@@ -264,7 +265,9 @@ fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
             (Object::Table(table), Holder::Default(place)) => {
                 table.columns[place].generated == catalog::Generated::Stored
             }
-            (_, holder) => !matches!(holder, Holder::Query | Holder::Policy(_) | Holder::Default(_)),
+            (_, holder) => {
+                !matches!(holder, Holder::Query | Holder::Body | Holder::Policy(_) | Holder::Default(_))
+            }
         };
         let is_rivalled = |oid: Oid| after.routine(oid).is_some_and(|it| routine_names.contains(&it.name));
         if object

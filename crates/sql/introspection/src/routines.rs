@@ -67,7 +67,8 @@ impl CatalogView<'_> {
             prorettype: routine.result_domain.unwrap_or(routine.row_of.map_or(routine.result, Type::composite).oid()),
             provariadic: all().find(|it| it.is_variadic).map_or(0, |it| it.ty.element_or_self().oid()),
             pronargdefaults: all().filter(|it| it.default.is_some()).count() as i64,
-            prosrc: routine.body.as_str(), proacl: self.routine_access_list(routine.oid));
+            prosrc: routine.body.as_str(), prosqlbody: self.standard_body(routine),
+            proacl: self.routine_access_list(routine.oid));
         if routine.outputs().next().is_some() || all().any(|it| it.is_variadic) {
             row!(rows + proallargtypes: Value::from_iter(all().map(|it| it.domain.unwrap_or(it.ty.oid()))),
                 proargmodes: Value::from_iter(all().map(mode_letter)));
@@ -155,8 +156,14 @@ impl CatalogView<'_> {
             "pg_get_function_arguments" => self.parameter_list(routine, true).into(),
             "pg_get_function_identity_arguments" => self.parameter_list(routine, false).into(),
             "pg_get_function_result" => self.result_definition(routine).into(),
+            "pg_get_function_sqlbody" => self.standard_body(routine).into(),
             _ => self.routine_definition(routine).into(),
         }
+    }
+
+    fn standard_body(&self, routine: &Routine) -> Option<String> {
+        routine.standard_body.as_ref()?;
+        planner::bind::Binder::new(self.context, &self.catalog).print_body(routine)
     }
 
     fn is_routine_visible(&self, routine: &Routine) -> bool {
@@ -239,6 +246,9 @@ impl CatalogView<'_> {
                 if name == "search_path" { split_identifiers(value, ',') } else { vec![value.clone()] };
             let items: Vec<_> = items.iter().map(|item| quote_literal(item)).collect();
             lines.push(format!(" SET {name} TO {}", items.join(", ")));
+        }
+        if let Some(body) = self.standard_body(routine) {
+            return format!("{}\n{body}\n", lines.join("\n"));
         }
         let mut quote = format!("${}", routine.kind());
         while routine.body.contains(&quote) {

@@ -5,9 +5,11 @@
 //!
 //! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
 
+mod deparse;
 pub mod plpgsql;
 mod printing;
 mod spans;
+mod walk;
 
 use std::sync::Arc;
 
@@ -17,7 +19,7 @@ use types::{Error, Result, code};
 pub use pg_query::NodeEnum as Syntax;
 pub use pg_query::protobuf as ast;
 
-pub use self::printing::{print, without_strings};
+pub use self::printing::{print, print_without_strings, without_strings};
 pub use self::spans::{Tokens, replace_spans};
 
 /// How far the locations in a tree from [`parse_expression`] are ahead of those in its text.
@@ -230,12 +232,17 @@ pub fn expression_text(expression: &ast::Node) -> Result<String> {
     Ok(statement_text(&Syntax::SelectStmt(Box::new(select)))?.split_off("SELECT ".len()))
 }
 
+/// Text that parses back to a statement of the same meaning.
 pub fn statement_text(statement: &Syntax) -> Result<String> {
     if statement.encoded_len() > MAX_STORED_TREE_BYTES {
         return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "the definition is too long to be stored"));
     }
-    let statement = statement.clone();
-    governor::offload(0, move || statement.deparse(Default::default()).map_err(from_parser))
+    let deparse::Deparsed { text, is_exact } = deparse::deparse(statement.clone())?;
+    if !is_exact {
+        let error = Error::unsupported("storing SQL that is written in this way");
+        return Err(error.with_detail(format!("It would be read back as: {text:.500}")));
+    }
+    Ok(text)
 }
 
 pub fn node(syntax: Syntax) -> ast::Node {

@@ -1,13 +1,44 @@
 //! Statements as text for a log.
 
 use pg_query::protobuf::Token;
+use pg_query::protobuf::a_const::Val;
 use types::Result;
 
-use crate::{Syntax, from_parser, scan};
+use crate::deparse::{Deparsed, deparse};
+use crate::walk::walk;
+use crate::{Syntax, ast, scan};
 
 /// The statement in the parser's own spelling.
 pub fn print(statement: Syntax) -> Result<String> {
-    governor::offload(0, move || statement.deparse(Default::default()).map_err(from_parser))
+    deparse(statement).map(|deparsed| deparsed.text)
+}
+
+/// Likewise, with `'…'` for each string.
+pub fn print_without_strings(mut statement: Syntax) -> Result<String> {
+    walk(&mut statement, &mut |syntax| match syntax {
+        Syntax::VariableSetStmt(set)
+        | Syntax::AlterRoleSetStmt(ast::AlterRoleSetStmt { setstmt: Some(set), .. })
+        | Syntax::AlterDatabaseSetStmt(ast::AlterDatabaseSetStmt { setstmt: Some(set), .. }) => {
+            blank_value(set)
+        }
+        _ => {}
+    });
+    let Deparsed { text, is_exact } = deparse(statement)?;
+    match text.split_once(['\'', '$']) {
+        // Nothing tells where the strings of such a text end.
+        Some((start, _)) if !is_exact => Ok(format!("{start}…")),
+        _ => without_strings(&text),
+    }
+}
+
+/// The deparser writes the string of a `SET` as a name, unless it is empty.
+fn blank_value(set: &mut ast::VariableSetStmt) {
+    let is_of_names = ["search_path", "role", "session_authorization"].contains(&set.name.as_str());
+    for value in set.args.iter_mut().filter(|_| !is_of_names) {
+        if let Some(Syntax::AConst(ast::AConst { val: Some(Val::Sval(text)), .. })) = &mut value.node {
+            text.sval.clear();
+        }
+    }
 }
 
 /// `text` without its comments, and with `'…'` for each string.

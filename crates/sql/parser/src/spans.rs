@@ -55,6 +55,12 @@ impl<'a> Tokens<'a> {
         Ok(start..self.end(self.last_of_name(self.place(start)?))?)
     }
 
+    /// The first `count` parts of the dotted name that starts here.
+    pub fn first_words(&self, start: usize, count: usize) -> Result<Range<usize>> {
+        let Some(dots) = count.checked_sub(1) else { return Ok(start..start) };
+        Ok(start..self.end(self.place(start)? + 2 * dots)?)
+    }
+
     /// The operator that starts here, which may be `OPERATOR(…)` or a word after NOT.
     pub fn operator(&self, start: usize) -> Result<Range<usize>> {
         let first = self.place(start)?;
@@ -100,9 +106,9 @@ impl<'a> Tokens<'a> {
     /// Where the alias would go for the item of a select list that starts here.
     pub fn end_of_output(&self, start: usize) -> Result<usize> {
         use Token::*;
-        const ENDS: [Token; 15] = [
+        const ENDS: [Token; 18] = [
             Ascii44, Ascii41, From, Where, GroupP, Having, Window, Order, Limit, Offset, Fetch, For, Union,
-            Intersect, Except,
+            Intersect, Except, Ascii59, On, Returning,
         ];
         let (first, mut depth) = (self.place(start)?, 0);
         for (place, token) in governor::paced(self.tokens.iter().enumerate().skip(first)) {

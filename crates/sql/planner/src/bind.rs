@@ -3,6 +3,7 @@
 //! Invariant: every part of the tree is either given PostgreSQL's meaning or refused by name.
 
 mod access_list;
+mod body;
 mod call;
 mod collation;
 mod column_rights;
@@ -53,8 +54,8 @@ use catalog::{Among, Catalog, Conditions, Oid, Privileges, Routine};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
+pub use self::body::input_variables;
 pub use self::call::is_callable;
-
 pub use self::dry_run::DryRun;
 pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};
@@ -187,6 +188,7 @@ pub struct Binder<'a> {
     has_before_triggers: bool,
     shows_updated_rows: bool,
     column_rights: column_rights::Unreadable,
+    asked_rights: column_rights::AskedRights,
     /// The tables whose policies are being bound.
     open_policies: Vec<Oid>,
     /// The table of a write and the views that it goes through, as far as they have yet to be bound. The outermost is last.
@@ -249,9 +251,8 @@ fn compile_with(
         let mut binder = Binder {
             parameters: parameters.to_vec(),
             allow_deltas,
-            scope,
             is_for_this_moment,
-            ..Binder::new(context, &catalog)
+            ..Binder::new(context, &catalog).in_scope(scope)
         };
         let query = binder.statement(statement)?;
         let references = binder.references.clone();
@@ -335,6 +336,7 @@ impl<'a> Binder<'a> {
             has_before_triggers: false,
             shows_updated_rows: false,
             column_rights: Default::default(),
+            asked_rights: Default::default(),
             open_policies: Vec::new(),
             written_views: Vec::new(),
             views: Vec::new(),
@@ -412,6 +414,7 @@ impl<'a> Binder<'a> {
             lowered: None,
             short_write: None,
         };
+        self.asked_rights.require_cover_of(&mut program)?;
         if program.nesting.tables.iter().any(|layout| layout.router.is_some()) {
             optimize::expand_partitions(&mut program);
         }

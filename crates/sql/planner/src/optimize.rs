@@ -160,7 +160,7 @@ fn joins_a_whole_table(program: &mut Program) -> bool {
 }
 
 /// Visits every operator of a statement, those of its CTEs and subqueries included.
-fn each_operator(program: &mut Program, visit: &mut dyn FnMut(&mut Plan)) {
+pub(crate) fn each_operator(program: &mut Program, visit: &mut dyn FnMut(&mut Plan)) {
     fn within(plan: &mut Plan, outputs: &mut [Expr], visit: &mut dyn FnMut(&mut Plan)) {
         plan.walk(&mut |plan| visit(plan));
         each_subquery(plan, outputs, &mut |plan, output| within(plan, output, visit));

@@ -109,7 +109,8 @@ impl Plan {
     /// The settings are as shipped. Each journal's leader is on a gateway's machine.
     pub fn fleet(fleet: Fleet, latency_micros: u64) -> Plan {
         let Fleet { gateways, partitions, shards, journals, storage, is_packed } = fleet;
-        let mut topology = Topology::empty(1);
+        let mut topology =
+            Topology { cluster_version: protocol::ClusterVersion::NEWEST, ..Topology::empty(1) };
         let mut add = |role, count: usize, host_role: Role, hosts: usize| -> Vec<NodeId> {
             let on_host = |host| NodeSpec::new(role, "", format!("{host_role}{}", host % hosts));
             (0..count).map(|host| topology.add_node(on_host(host))).collect()

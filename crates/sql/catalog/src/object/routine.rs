@@ -31,6 +31,7 @@ pub struct Routine {
     pub returns_set: bool,
     pub language: Language,
     /// As in PostgreSQL, the names in it are looked up when it runs, so it depends on nothing that they name.
+    /// Empty if there is a `standard_body`.
     pub body: String,
     #[serde(with = "StoredVolatility")]
     pub volatility: Volatility,
@@ -49,6 +50,18 @@ pub struct Routine {
     pub comment: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub result_domain: Option<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standard_body: Option<StandardBody>,
+}
+
+/// A body that was written as `BEGIN ATOMIC` or `RETURN`. Like a view, it is bound when it is made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandardBody {
+    /// With `; ` between them.
+    pub statements: Sql,
+    /// It was a `RETURN`, for which a `SELECT` stands.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_expression: bool,
 }
 
 /// What only PostgreSQL's planner would use. It is kept for dumps.
@@ -157,6 +170,7 @@ impl Routine {
             signature: String::new(),
             is_procedure: false,
             result_domain: None,
+            standard_body: None,
             parameters: Vec::new(),
             result: Type::VOID,
             row_of: None,
@@ -170,6 +184,15 @@ impl Routine {
             hints: PlannerHints::default(),
             comment: None,
         }
+    }
+
+    pub fn stored_statements(&self) -> Option<&Sql> {
+        self.standard_body.as_ref().map(|body| &body.statements)
+    }
+
+    /// The text to parse, for either kind of body.
+    pub fn source(&self) -> &str {
+        self.stored_statements().map_or(&self.body, |sql| &sql.text)
     }
 
     /// Such as `refund(20,25)`. Routines may share a name with a table, and with one another if their inputs differ.

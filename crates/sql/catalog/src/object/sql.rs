@@ -79,7 +79,8 @@ pub enum Meaning {
     },
     /// The name of a WITH query, which hides any relation that comes to have it.
     WithQuery(String),
-    /// The primary key by which a view groups, and so may show the other columns of its table.
+    /// The primary key by which a view groups, and so may show the other columns of its table. Or the
+    /// constraint that an upsert names.
     Key(Oid),
     /// A `*` that could not be spread out, or the aliases of a join's columns. Both go by position.
     Positions,
@@ -106,6 +107,21 @@ pub enum Meaning {
     AccessItems,
     /// Something that the extension of this name brings, other than a function whose name tells so.
     OfExtension(String, ExtensionPart),
+    /// In a routine's body: the column in this place of a write's target, where no alias can give it its old name.
+    TargetColumn {
+        #[serde(rename = "relation")]
+        of: Oid,
+        #[serde(rename = "position")]
+        place: usize,
+        /// What the statement calls the row. Empty where the column is assigned to or listed.
+        row: String,
+    },
+    /// Likewise, the input parameter in this place. If it `is_qualified`, the routine's name comes first.
+    Parameter {
+        #[serde(rename = "position")]
+        place: usize,
+        is_qualified: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +156,9 @@ pub struct Source {
     /// The places of the columns that the query names.
     #[serde(default, skip_serializing_if = "is_default")]
     pub used: Vec<usize>,
+    /// A routine's body writes to it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_target: bool,
 }
 
 /// The author's settings. A table's expressions are bound once for all sessions, so the bodies of the functions that
@@ -184,6 +203,7 @@ pub enum Holder {
     Policy(Oid),
     PartitionKey,
     Query,
+    Body,
 }
 
 impl Sql {
@@ -435,7 +455,7 @@ impl Table {
 }
 
 impl Object {
-    /// All the SQL that it holds, but for the body of a routine.
+    /// All the SQL that it holds, but for a routine's body that is a string.
     pub fn sql(&self) -> Vec<(Holder, &Sql)> {
         match self {
             Object::Table(table) => table.sql().collect(),
@@ -448,6 +468,7 @@ impl Object {
                 let parameters = routine.parameters.iter().enumerate();
                 parameters
                     .filter_map(|(place, it)| Some((Holder::Default(place), it.default.as_ref()?)))
+                    .chain(routine.stored_statements().map(|sql| (Holder::Body, sql)))
                     .collect()
             }
             _ => Vec::new(),
@@ -467,7 +488,9 @@ impl Object {
                 _ => Vec::new(),
             },
             Object::Routine(routine) => {
-                Rc::make_mut(routine).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
+                let super::Routine { parameters, standard_body, .. } = Rc::make_mut(routine);
+                let defaults = parameters.iter_mut().flat_map(|it| &mut it.default);
+                defaults.chain(standard_body.iter_mut().map(|body| &mut body.statements)).collect()
             }
             _ => Vec::new(),
         }

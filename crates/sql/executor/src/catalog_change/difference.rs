@@ -273,6 +273,7 @@ impl Difference {
             names.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
             routines.extend(routine.parameters.iter().flat_map(|it| &it.default).flat_map(Sql::routines));
             let Some(path) = path.filter(|_| routine.volatility == Volatility::Immutable) else { continue };
+            routines.extend(routine.stored_statements().into_iter().flat_map(Sql::routines));
             let path = catalog
                 .path_of(path.iter().copied().chain([routine.schema]).chain(catalog.schema_oid("public")));
             for parts in mentions(&routine.body).names {

@@ -105,7 +105,12 @@ impl<'a> Activation<'a> {
             Source::Sql(_) => Precedence::Column,
             Source::PlPgSql(body) => body.precedence,
         };
-        Scope { variables: &self.variables, numbered: self.parameters, precedence }
+        Scope {
+            variables: &self.variables,
+            numbered: self.parameters,
+            precedence,
+            stored: self.code.routine.stored_statements(),
+        }
     }
 
     pub fn find(&self, name: &Target) -> Result<Reference> {

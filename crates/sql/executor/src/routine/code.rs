@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Language, Oid, Routine};
 use context::{Context, PlanCacheKey};
-use parser::plpgsql::{self, Body, Header, Precedence, Sql};
+use parser::plpgsql::{self, Body, Header, Sql};
 use parser::{Syntax, parse};
-use planner::bind::{Binder, Reference, Scope, Variable, compile_in, result_columns};
+use planner::bind::{Binder, Reference, Scope, Variable, compile_in, input_variables, result_columns};
 use planner::plan::{OutputColumn, Program};
 use protocol::HashMap;
 use types::{Cast, Coercion, Error, Result, Type, code};
@@ -90,7 +90,7 @@ impl Planned {
 impl Source {
     fn of(routine: &Routine) -> Result<Source> {
         if routine.language == Language::Sql {
-            let statements = parse(&routine.body)?.into_iter().enumerate();
+            let statements = parse(routine.source())?.into_iter().enumerate();
             return Ok(Source::Sql(statements.map(|(number, syntax)| Sql { number, syntax }).collect()));
         }
         let mut variables: Vec<_> = routine.parameters.iter().map(|it| it.name.as_str()).collect();
@@ -135,9 +135,8 @@ pub fn check_body(routine: &Routine, context: &Context) -> Result<()> {
             });
         }
     };
-    let variable = |it: &catalog::Parameter| Variable::of_type(&it.name, &routine.name, it.ty, &catalog);
-    let variables: Vec<_> = routine.inputs().map(variable).collect();
-    let scope = Scope { variables: &variables, numbered: variables.len(), precedence: Precedence::Column };
+    let variables = input_variables(routine, &catalog);
+    let scope = Scope::of_body(routine, &variables);
     let mut columns = None;
     for Sql { syntax, .. } in &statements {
         columns = if is_planned(syntax) { compile_in(scope, syntax, context)?.0.columns } else { None };

@@ -572,7 +572,7 @@ impl Binder<'_> {
 
     /// Lists the schema of a function, if a body within a table's expression names it.
     pub(super) fn note_home(&self, home: Option<catalog::Oid>) {
-        if self.scope.is_some() && self.conditions.is_some() && !self.is_lenient() {
+        if self.scope.is_some() && self.conditions.is_some() && !self.is_lenient() && !self.is_resolved() {
             self.homes.borrow_mut().extend(home);
         }
     }

@@ -3,15 +3,16 @@
 //! A role that lacks a privilege on a relation may have it on some columns. What counts is which columns the
 //! statement names, and not which its plan reads: a policy or a view may read others.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{Catalog, Oid, Privileges, Table, denied};
+use catalog::{Catalog, Event, Oid, Privileges, Table, denied};
 use types::{Error, Result};
 
 use super::{Binder, Output, Query};
 use crate::plan::expression::Expr;
-use crate::plan::{Layout, Program};
+use crate::plan::{Layout, Node, Program};
 
 /// The columns in sight that the role may not read.
 #[derive(Default)]
@@ -20,6 +21,37 @@ pub(super) struct Unreadable {
     pub columns: Vec<(Expr, Oid)>,
     /// A relation of which such a column has been named.
     named: Cell<Option<Oid>>,
+}
+
+/// For each relation, the privileges that the binder has asked for.
+#[derive(Default)]
+pub(super) struct AskedRights(RefCell<BTreeMap<Oid, Privileges>>);
+
+impl AskedRights {
+    /// Fails if `program` reads a table of which no right has been asked, or writes one without that command's.
+    pub fn require_cover_of(&self, program: &mut Program) -> Result<()> {
+        let (asked, mut unasked) = (self.0.borrow(), None);
+        let privilege = |event| match event {
+            Event::Insert => Privileges::INSERT,
+            Event::Update => Privileges::UPDATE,
+            Event::Delete => Privileges::DELETE,
+            Event::Truncate => Privileges::TRUNCATE,
+        };
+        let mut check = |table: &Table, needed| {
+            if !asked.get(&table.oid).is_some_and(|it| it.contains(needed)) {
+                unasked = Some(table.name.clone());
+            }
+        };
+        crate::optimize::each_operator(program, &mut |plan| match &plan.node {
+            Node::Scan(scan) => check(&scan.layout.table, Privileges::NONE),
+            Node::Write(write) => write.events().for_each(|it| check(&write.layout.table, privilege(it))),
+            _ => {}
+        });
+        unasked.map_or(Ok(()), |name| {
+            let message = format!("the rights to table \"{name}\" have not been checked");
+            Err(Error::new(types::code::INTERNAL_ERROR, message))
+        })
+    }
 }
 
 impl Binder<'_> {
@@ -43,6 +75,12 @@ impl Binder<'_> {
         (relation, is_named): (Oid, bool),
         places: &[usize],
     ) -> Result<bool> {
+        self.asked_rights
+            .0
+            .borrow_mut()
+            .entry(relation)
+            .and_modify(|it| *it = *it | wanted)
+            .or_insert(wanted);
         let Some(role) = role else { return Ok(true) };
         let Err(refusal) = self.context.require(self.catalog, role, wanted, relation) else {
             return Ok(true);

@@ -121,6 +121,9 @@ impl Binder<'_> {
         if let Some(value) = self.resolved_column(reference)? {
             return Ok(value);
         }
+        if let Some(value) = self.resolved_parameter(reference)? {
+            return Ok(value);
+        }
         let value = match star_qualifier(reference)? {
             Some(Some(name)) => self.record_variable(name).map_or_else(|| self.whole_row(name), Ok),
             Some(None) => Err(syntax_error("* is not allowed here")),

@@ -40,10 +40,11 @@ impl Binder<'_> {
         table: &Table,
         places: &[usize],
     ) -> Result<()> {
+        let is_named = !self.is_resolved();
         let Some(view) = &self.levels.last().expect("a write has a level").written_view else {
-            return self.require_on_columns(self.role, wanted, (table.oid, true), places).map(drop);
+            return self.require_on_columns(self.role, wanted, (table.oid, is_named), places).map(drop);
         };
-        self.require_on_columns(self.role, wanted, (view.oid, true), &view.own_places(places))?;
+        self.require_on_columns(self.role, wanted, (view.oid, is_named), &view.own_places(places))?;
         for (depth, &Use { object, role, .. }) in view.sources.iter().enumerate() {
             let needed: Vec<_> = match view.layers.get(depth + 1) {
                 _ if wanted == Privileges::SELECT => view.layers[depth]

@@ -6,7 +6,6 @@
 use std::rc::Rc;
 
 use catalog::{Catalog, Conditions, Language, Oid, Privileges, Routine};
-use parser::plpgsql::Precedence;
 use parser::{Syntax, parse};
 use types::{Collation, Result, Volatility, code};
 
@@ -38,6 +37,7 @@ impl Binder<'_> {
             && routine.volatility == Volatility::Immutable
             && !(routine.returns_set || routine.is_procedure || routine.security_definer)
             && routine.settings.is_empty()
+            && !routine.stored_statements().is_some_and(catalog::Sql::is_draft)
             && !routine.parameters.iter().map(|it| it.ty).chain([routine.result]).any(types::Type::is_record);
         if !is_plain || self.stored_depth > MOST_NESTED_CALLS {
             return Ok(None);
@@ -87,24 +87,20 @@ impl Binder<'_> {
         routine: &Routine,
         collation: Option<Collation>,
     ) -> Result<Option<Expr>> {
-        let [select @ Syntax::SelectStmt(_)] = &parse(&routine.body)?[..] else { return Ok(None) };
+        let [select @ Syntax::SelectStmt(_)] = &parse(routine.source())?[..] else { return Ok(None) };
         let variables: Vec<_> = routine
             .inputs()
             .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })
             .collect();
         let mut binder = Binder {
-            scope: Some(Scope {
-                variables: &variables,
-                numbered: variables.len(),
-                precedence: Precedence::Column,
-            }),
             context,
             search_path,
             callees: Rc::default(),
             homes: Rc::default(),
             conditions: self.conditions.clone(),
             ..self.for_stored()
-        };
+        }
+        .in_scope(Some(Scope::of_body(routine, &variables)));
         let query = binder.statement(select)?;
         let ([output], Node::Unit, []) = (&query.outputs[..], &query.plan.node, &binder.ctes[..]) else {
             return Ok(None);

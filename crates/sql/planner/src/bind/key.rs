@@ -192,7 +192,7 @@ impl Binder<'_> {
     pub(super) fn note_subquerys_text(&mut self, link: &ast::SubLink) {
         if (self.has_keys_here() || self.level().clause == AGGREGATES_ARGUMENTS)
             && let Some(select) = link.subselect.as_ref().and_then(|it| it.node.as_ref())
-            && let Ok(text) = parser::statement_text(select)
+            && let Ok(text) = parser::print(select.clone())
         {
             let id = self.subqueries + 1;
             self.level().subquery_texts.insert(id, text);

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use catalog::{
-    Among, Column, ColumnState, ExtensionPart, Meaning, Object, Oid, Reference, Results, Source, Sql, Table,
-    literal_value, system,
+    Among, Column, ColumnState, ExtensionPart, Meaning, Object, Oid, Reference, Results, Routine, Source,
+    Sql, Table, literal_value, system,
 };
 use parser::{Name, Tokens, replace_spans, split_identifiers};
 use types::{Extension, NO_MODIFIER, Type, quote_identifier, quote_literal};
@@ -21,6 +21,8 @@ pub enum Subject<'a> {
     /// The old and the new row.
     Trigger(&'a Table),
     Domain,
+    /// Its parameters, in its body.
+    Routine(&'a Routine),
 }
 
 struct Printer<'a> {
@@ -37,6 +39,19 @@ struct Printer<'a> {
 impl Binder<'_> {
     pub fn print(&self, sql: &Sql, subject: Subject) -> String {
         self.print_with(sql, subject, None)
+    }
+
+    /// The `RETURN …` or `BEGIN ATOMIC … END` of a routine that has such a body.
+    pub fn print_body(&self, routine: &Routine) -> Option<String> {
+        let body = routine.standard_body.as_ref()?;
+        let text = self.print(&body.statements, Subject::Routine(routine));
+        if !body.is_expression {
+            let end = if text.is_empty() { "" } else { ";" };
+            return Some(format!("BEGIN ATOMIC\n {text}{end}\nEND"));
+        }
+        // The value may have been given an alias.
+        let value = parser::parse_expression(text.strip_prefix("SELECT ")?).ok()?;
+        Some(format!("RETURN {}", parser::expression_text(&value).ok()?))
     }
 
     /// As [`Self::print`], for text that will be bound after the column at `place` has got the type `ty`.
@@ -88,6 +103,19 @@ impl Printer<'_> {
                 Some(whole_row(table, &row, written))
             }
             (Meaning::Source(source), _) => self.source(source, reference.span.start),
+            (Meaning::TargetColumn { of, place, row }, _) if !written.is_empty() => {
+                let (_, column) = fields_of(catalog.get(*of)?).find(|(own, _)| own == place)?;
+                let row = if row.is_empty() { String::new() } else { quote_identifier(row) + "." };
+                let is_renamed = split_identifiers(written, '.').last() != Some(&column.name);
+                is_renamed.then(|| row + &quote_identifier(&column.name))
+            }
+            (&Meaning::Parameter { place, is_qualified }, Subject::Routine(routine)) => {
+                self.parameter(routine, place, is_qualified)
+            }
+            (Meaning::Key(oid), _) if !written.is_empty() => {
+                let mut indexes = catalog.tables().flat_map(|table| &table.indexes);
+                indexes.find(|index| index.oid == *oid).map(|index| quote_identifier(&index.name))
+            }
             (Meaning::Routine(oid), _) => {
                 let routine = catalog.routine(*oid)?;
                 let rivals = catalog.overloads(Name::bare(&routine.name), &self.binder.search_path);
@@ -133,6 +161,20 @@ impl Printer<'_> {
                 Some(quote_literal(&text) + &cast)
             }
             _ => None,
+        }
+    }
+
+    /// A bare name will not do once a write's target has a column of that name.
+    fn parameter(&self, routine: &Routine, place: usize, is_qualified: bool) -> Option<String> {
+        let name = &routine.inputs().nth(place)?.name;
+        let targets = self.sql.sources().filter(|source| source.is_target);
+        let mut columns = targets.filter_map(|it| self.binder.catalog.get(it.oid)).flat_map(fields_of);
+        if !is_qualified && columns.all(|(_, column)| column.name != *name) {
+            None
+        } else if self.sql.sources().any(|source| source.name == routine.name) {
+            Some(format!("${}", place + 1))
+        } else {
+            Some(format!("{}.{}", quote_identifier(&routine.name), quote_identifier(name)))
         }
     }
 
@@ -257,6 +299,13 @@ impl Printer<'_> {
         let name = object.identity().2;
         let is_system = system::find(Name::bare(name), &self.binder.search_path).is_some();
         let mut text = self.object_name(Among::Relations, object, is_system || self.has_with_query(name));
+        if source.is_target {
+            return Some(if source.has_alias || source.name != name {
+                format!("{text} AS{alias}")
+            } else {
+                text
+            });
+        }
         let columns: &[Column] = match object {
             Object::Table(table) => &table.columns,
             Object::View(view) => &view.columns,

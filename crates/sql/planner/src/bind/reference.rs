@@ -11,7 +11,7 @@ use catalog::{
 use parser::{Name, ast, unpack};
 use types::{Category, Error, Result, Type, Value, code, quote_identifier};
 
-use super::resolve::{Edit, Notes};
+use super::resolve::{Edit, Notes, Part};
 use super::row_type::reshaped;
 use super::scope::{Relation, only_match};
 use super::{Binder, Output};
@@ -28,6 +28,7 @@ pub(super) struct Within {
     notes: Option<Rc<RefCell<Notes>>>,
     pub known_sources: Vec<ViewSource>,
     pub is_redraft: bool,
+    pub is_body: bool,
     /// In a policy: the first slot of the row that it judges, and that row.
     judged_row: Option<Rc<(Slot, Relation)>>,
 }
@@ -41,8 +42,14 @@ impl Binder<'_> {
             notes,
             known_sources: sql.known_sources.clone(),
             is_redraft: sql.is_redraft,
+            is_body: false,
             judged_row: None,
         });
+    }
+
+    pub(super) fn enter_body(&mut self, sql: &Sql) {
+        self.enter(sql, 0);
+        self.within.as_mut().expect("it has been entered").is_body = true;
     }
 
     /// The tree of a stored expression, by whose references this binder goes from now on.
@@ -78,7 +85,11 @@ impl Binder<'_> {
         self.within.iter().flat_map(|within| &within.resolution).next().map_or(&[], |it| &it.references)
     }
 
-    fn meaning_at<'s, T>(&'s self, location: i32, pick: impl Fn(&'s Meaning) -> Option<T>) -> Option<T> {
+    pub(super) fn meaning_at<'s, T>(
+        &'s self,
+        location: i32,
+        pick: impl Fn(&'s Meaning) -> Option<T>,
+    ) -> Option<T> {
         let within = self.within.as_ref()?;
         let (references, start) = (&within.resolution.as_ref()?.references, within.start_of(location)?);
         let here = references[references.partition_point(|it| it.span.start < start)..].iter();
@@ -96,6 +107,11 @@ impl Binder<'_> {
 
     pub(super) fn note(&self, location: i32, meaning: impl FnOnce() -> Meaning) {
         self.with_notes(location, |notes, start| notes.meanings.push((start, meaning())));
+    }
+
+    /// Notes what a part of the text from `location` on means.
+    pub(super) fn note_part(&self, location: i32, part: Part, meaning: Meaning) {
+        self.with_notes(location, |notes, start| notes.parts.push((start, part, meaning)));
     }
 
     /// Notes the field that is selected after `number` others from the value at `location`.
@@ -144,6 +160,9 @@ impl Binder<'_> {
 
     pub(super) fn note_column(&self, reference: &ast::ColumnRef, value: &Expr) {
         self.note_use([value]);
+        if self.note_name_in_body(reference, value) {
+            return;
+        }
         match self.judged_row() {
             Some((first, row))
                 if let Some(slot) = value.as_slot()
@@ -230,7 +249,9 @@ impl Binder<'_> {
     /// How many routines, types and fields the draft has been found to name so far.
     pub(super) fn names_noted(&self) -> usize {
         let Some(notes) = self.within.as_ref().and_then(|within| within.notes.as_ref()) else { return 0 };
-        let is_name = |it: &&(usize, Meaning)| matches!(it.1, Meaning::Routine(_) | Meaning::Type(_));
+        let is_name = |it: &&(usize, Meaning)| {
+            matches!(it.1, Meaning::Routine(_) | Meaning::Type(_) | Meaning::TargetColumn { .. })
+        };
         let notes = notes.borrow();
         let renames = |it: &&(usize, Edit)| matches!(it.1, Edit::FieldAsColumn { is_renamed: true, .. });
         governor::paced(&notes.meanings).filter(is_name).count()
@@ -263,7 +284,7 @@ impl Binder<'_> {
                 notes.source_slots.extend(column.value.as_slot().map(|slot| (start, place, slot)));
             }
             let (name, has_alias) = (relation.name.to_string(), written.alias.is_some());
-            let source = Source { oid, name, has_alias, columns: names, used: Vec::new() };
+            let source = Source { oid, name, has_alias, columns: names, used: Vec::new(), is_target: false };
             notes.meanings.push((start, Meaning::Source(source)));
         });
     }

@@ -27,6 +27,7 @@ const MOST_PASSES: usize = 8;
 #[derive(Default)]
 pub(super) struct Notes {
     pub meanings: Vec<(usize, Meaning)>,
+    pub parts: Vec<(usize, Part, Meaning)>,
     pub edits: Vec<(usize, Edit)>,
     /// For each column of each source, its place and its slot.
     pub source_slots: Vec<(usize, usize, Slot)>,
@@ -45,6 +46,15 @@ pub(super) struct Notes {
     pub plain_literals: BTreeSet<usize>,
     /// The strings that another session would read otherwise.
     pub unsteady_literals: BTreeSet<usize>,
+}
+
+/// Some of the text that starts at a location.
+#[derive(Clone, Copy)]
+pub(super) enum Part {
+    /// The first so many of a dotted name.
+    Words(usize),
+    /// The name in this place of a list in parentheses.
+    Item(usize),
 }
 
 pub(super) enum Edit {
@@ -297,8 +307,25 @@ impl Notes {
     }
 
     fn references(self, tokens: &Tokens) -> Result<Vec<Reference>> {
+        let all = self.meanings.iter().map(|it| &it.1).chain(self.parts.iter().map(|it| &it.2));
+        let target_columns = BTreeSet::from_iter(all.filter_map(|meaning| match *meaning {
+            Meaning::TargetColumn { of, place, .. } => Some((of, place)),
+            _ => None,
+        }));
+        let part = |(start, part, meaning)| {
+            let span = match part {
+                Part::Words(count) => tokens.first_words(start, count)?,
+                Part::Item(place) => tokens.first_words(tokens.frame_of_row(start)?[place].end, 1)?,
+            };
+            Ok(Reference { span, meaning })
+        };
         let reference = |(start, mut meaning): (usize, Meaning)| {
             let span = match &mut meaning {
+                Meaning::Source(source) if source.is_target => {
+                    source.used =
+                        target_columns.iter().filter(|it| it.0 == source.oid).map(|it| it.1).collect();
+                    if source.has_alias { tokens.aliased_name(start, false)? } else { tokens.name(start)? }
+                }
                 Meaning::Source(source) => {
                     let is_used =
                         |it: &&(usize, usize, Slot)| it.0 == start && self.named_slots.contains(&it.2);
@@ -348,7 +375,11 @@ impl Notes {
         let taken = self.result_fields.into_iter().filter(|(_, slot, _)| self.named_slots.contains(slot));
         let taken = taken.map(|(start, _, meaning)| Ok(Reference { span: start..start, meaning }));
         let fields = self.fields.into_iter().map(field).chain(taken);
-        others.chain(fields).chain(self.results.into_iter().map(alias)).collect()
+        others
+            .chain(fields)
+            .chain(self.results.into_iter().map(alias))
+            .chain(self.parts.into_iter().map(part))
+            .collect()
     }
 }
 
@@ -359,11 +390,11 @@ fn spread(text: &str, span: Range<usize>, names: &[String]) -> Result<(Range<usi
     Ok((span, fields.join(", ")))
 }
 
-/// A query or an expression as the deparser writes it.
+/// Statements or an expression as the deparser writes it.
 fn as_deparsed(text: &str) -> Result<String> {
     match parse(text).as_deref() {
-        Ok([query]) => statement_text(query),
-        _ => parser::expression_text(&parser::parse_expression(text)?),
+        Ok(statements) => Ok(statements.iter().map(statement_text).collect::<Result<Vec<_>>>()?.join("; ")),
+        Err(_) => parser::expression_text(&parser::parse_expression(text)?),
     }
 }
 

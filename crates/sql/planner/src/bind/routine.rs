@@ -86,7 +86,7 @@ impl Binder<'_> {
             return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is a {}", routine.kind())));
         }
         self.note(call.location, || Meaning::Routine(routine.oid));
-        self.note_home((!self.is_resolved()).then_some(routine.schema));
+        self.note_home(Some(routine.schema));
         if self.is_checking && self.is_resolved() {
             self.check_unrivalled(routine, &names, !call.func_variadic, &types_of(&arguments))?;
         }

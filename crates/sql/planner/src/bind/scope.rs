@@ -29,6 +29,8 @@ pub struct Level {
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     /// Present if this is a write through a view.
     pub written_view: Option<super::view::WrittenView>,
+    /// Present if this is a write in stored SQL.
+    pub target: Option<super::body::Target>,
     /// The relations whose whole rows are used outside aggregates, after any grouping.
     pub whole_rows: Vec<Relation>,
     /// Its FROM names the last round of a recursive query.

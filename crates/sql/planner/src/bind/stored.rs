@@ -127,6 +127,9 @@ impl Binder<'_> {
             (Object::Routine(routine), Holder::Default(place)) => {
                 unrestricted().default_argument(&routine.parameters[place]).map(one)
             }
+            (Object::Routine(routine), Holder::Body) => {
+                unrestricted().bind_body(routine).map(|()| Vec::new())
+            }
             _ => Err(malformed()),
         }
     }

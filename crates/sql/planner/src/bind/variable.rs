@@ -74,6 +74,8 @@ pub struct Scope<'a> {
     /// So many of the first are also called `$1`, `$2` and so on.
     pub numbered: usize,
     pub precedence: Precedence,
+    /// Present if the statement is a part of this stored SQL.
+    pub stored: Option<&'a catalog::Sql>,
 }
 
 /// A variable, or one of its fields, by their places.
@@ -154,9 +156,16 @@ impl Scope<'_> {
 }
 
 impl<'a> Binder<'a> {
+    pub(super) fn in_scope(mut self, scope: Option<Scope<'a>>) -> Self {
+        if let Some(sql) = scope.and_then(|scope| scope.stored) {
+            self.enter_body(sql);
+        }
+        Binder { scope, ..self }
+    }
+
     /// A view's query sees no variables, wherever the view is used.
     pub(super) fn variables(&self) -> Option<Scope<'a>> {
-        self.scope.filter(|_| self.within.is_none())
+        self.scope.filter(|_| self.within.as_ref().is_none_or(|within| within.is_body))
     }
 
     /// What a name in an expression means: a column or a variable.
@@ -234,7 +243,7 @@ impl<'a> Binder<'a> {
         scope.variables[self.references[*place].variable].counts_from_zero
     }
 
-    fn refer_to(&mut self, reference: Reference) -> Expr {
+    pub(super) fn refer_to(&mut self, reference: Reference) -> Expr {
         let (ty, _) = self.scope.expect("a variable has been found").type_of(reference);
         let known = governor::paced(&self.references).position(|known| *known == reference);
         let place = known.unwrap_or(self.references.len());

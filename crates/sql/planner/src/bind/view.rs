@@ -3,10 +3,11 @@
 use std::rc::Rc;
 
 use catalog::{Object, Oid, Privileges, Table, View};
-use parser::{Syntax, malformed, parse, refuse, unpack};
+use parser::{Syntax, ast, malformed, parse, refuse, unpack};
 use types::{Error, Result, Text, Type, code};
 
 use super::lock::Use;
+use super::resolve::Part;
 use super::scope::Relation;
 use super::{Binder, Query};
 use crate::plan::expression::{Expr, Op, Slot};
@@ -39,7 +40,7 @@ impl Binder<'_> {
         purpose: Privileges,
         view: &View,
     ) -> Result<(Rc<Layout>, Slot, Relation)> {
-        self.require_on_columns(self.role, purpose, (view.oid, true), &[])?;
+        self.require_on_columns(self.role, purpose, (view.oid, !self.is_resolved()), &[])?;
         let (mut layers, mut way) = (Vec::new(), vec![view.oid]);
         while let Some(Object::View(next)) = self.catalog.get(way[0]) {
             way.insert(0, only_source(next)?);
@@ -77,6 +78,7 @@ impl Binder<'_> {
         };
         let columns = outputs.iter().map(|output| (output.name.clone(), place(&output.value))).collect();
         self.level().written_view = Some(WrittenView { oid: view.oid, columns, layers, sources });
+        self.require_for_target(purpose, &scan.layout.table, &[])?;
         let row_type = Some(Type::composite(view.oid));
         Ok((
             scan.layout,
@@ -101,7 +103,8 @@ impl Binder<'_> {
     }
 
     /// The place in `table` of the column that a write names.
-    pub(super) fn target_place(&mut self, table: &Table, name: &str) -> Result<usize> {
+    pub(super) fn target_place(&mut self, table: &Table, written: &ast::ResTarget) -> Result<usize> {
+        let name = &*self.target_column(&written.name, written.location, Part::Words(1))?;
         let Some(view) = &self.level().written_view else { return table.place_of(name) };
         let missing =
             || Error::new(code::UNDEFINED_COLUMN, format!("column \"{name}\" of the view does not exist"));

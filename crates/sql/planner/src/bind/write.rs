@@ -11,22 +11,30 @@ use super::counter::make_deltas;
 use super::expression::at;
 use super::from::aliased;
 use super::policy::hide_unless;
+use super::resolve::Part;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Slot};
 use crate::plan::implication::follows;
 use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowChecks, RowUse, Update, Write};
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn named_target(&self, written: &ast::RangeVar) -> Option<&'a Object> {
+        match self.is_resolved() {
+            true => self.catalog.get(self.resolved_source(written)?.oid),
+            false => self.catalog.find(catalog::Among::Relations, Name::of(written), &self.search_path),
+        }
+    }
+
     /// The role may have the privilege on only some columns, so the caller must ask for those that it uses.
     pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
         let name = Name::of(written);
-        if system::find(name, &self.search_path).is_some() {
+        if !self.is_resolved() && system::find(name, &self.search_path).is_some() {
             return Err(Error::unsupported("changing a system catalog"));
         }
-        match self.catalog.find(catalog::Among::Relations, name, &self.search_path) {
-            Some(Object::Table(table)) if table.name == name.name => {
-                self.require_on_columns(self.role, purpose, (table.oid, true), &[])?;
+        match self.named_target(written) {
+            Some(Object::Table(table)) if table.name == name.name || self.is_resolved() => {
+                self.require_on_columns(self.role, purpose, (table.oid, !self.is_resolved()), &[])?;
                 if table.materialized.is_some() && purpose != Privileges::SELECT {
                     return Err(Error::new(
                         code::WRONG_OBJECT_TYPE,
@@ -55,19 +63,26 @@ impl Binder<'_> {
         written: &Option<ast::RangeVar>,
     ) -> Result<(Rc<Layout>, Slot)> {
         let written = required(written)?;
-        let (layout, first, relation) =
-            match self.catalog.find(catalog::Among::Relations, Name::of(written), &self.search_path) {
-                Some(Object::View(view)) => self.view_as_target(purpose, view)?,
-                _ => {
-                    let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
-                    (layout.clone(), first, self.table_relation(layout, &written.relname))
-                }
-            };
+        let object = self.named_target(written);
+        let (layout, first, relation) = match object {
+            Some(Object::View(view)) => self.view_as_target(purpose, view)?,
+            _ => {
+                let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
+                (layout.clone(), first, self.table_relation(layout, &written.relname))
+            }
+        };
         let home = self.home_of(written, &relation);
         let named = self.level().written_view.as_ref().map_or(layout.table.oid, |view| view.oid);
         self.note_unreadable_in_target(named, &relation);
+        self.enter_target(written, required(&object)?);
+        let relation = self.as_known_to_body(relation);
         self.add_relation(aliased(
-            Relation { home, is_read: Some(Rc::default()), ..relation },
+            Relation {
+                name: written.relname.as_str().into(),
+                home,
+                is_read: Some(Rc::default()),
+                ..relation
+            },
             &written.alias,
         )?)?;
         self.writes = true;
@@ -142,7 +157,7 @@ impl Binder<'_> {
         for column in &insert.cols {
             let column = unpack!(column, ResTarget)?;
             refuse([(!column.indirection.is_empty(), "inserting into part of a column")])?;
-            places.push(self.target_place(table, &column.name).map_err(at(column.location))?);
+            places.push(self.target_place(table, column).map_err(at(column.location))?);
         }
         check_distinct(table, &places)?;
         let all = self.target_places(table);
@@ -182,6 +197,7 @@ impl Binder<'_> {
             };
             let query = self.compute_volatile_outputs(query);
             let places = places_for(query.outputs.len())?;
+            self.note_first_columns(places.len() - insert.cols.len());
             let mut values = self.inserted_defaults(table, &places)?;
             for (place, output) in places.into_iter().zip(query.outputs) {
                 check_assignable(&table.columns[place], overrides)?;
@@ -190,6 +206,7 @@ impl Binder<'_> {
             return Ok((query.plan, values));
         };
         let places: Vec<usize> = places_for(unpack!(first_row, List)?.items.len())?;
+        self.note_first_columns(places.len() - insert.cols.len());
         let (mut values, mut rows) = (self.inserted_defaults(table, &places)?, Vec::new());
         let mut defaults = vec![None; table.columns.len()];
         for row in &select.values_lists {
@@ -291,6 +308,7 @@ impl Binder<'_> {
         }
         let relation = self.table_relation(layout.clone(), "excluded");
         self.note_unreadable_in_target(layout.table.oid, &relation);
+        let relation = self.as_known_to_body(relation);
         self.add_relation(Relation { table: None, ..relation })?;
         let assignments = self.assignments(&clause.target_list, &layout.table, first)?;
         let condition = self.condition("WHERE", &clause.where_clause)?;
@@ -313,7 +331,9 @@ impl Binder<'_> {
     ) -> Result<Vec<usize>> {
         let indexes = &layout.table.indexes;
         if !infer.conname.is_empty() {
-            unique.retain(|&index| indexes[index].name == infer.conname && indexes[index].is_constraint());
+            let named = indexes.iter().find(|index| index.name == infer.conname && index.is_constraint());
+            let meant = self.arbiter(infer, named.map(|index| index.oid));
+            unique.retain(|&index| Some(indexes[index].oid) == meant);
             let message = format!(
                 "constraint \"{}\" for table \"{}\" does not exist",
                 infer.conname, layout.table.name
@@ -325,11 +345,14 @@ impl Binder<'_> {
             };
         }
         let mut keys = Vec::new();
-        for element in &infer.index_elems {
+        for (place, element) in infer.index_elems.iter().enumerate() {
             let element = unpack!(element, IndexElem)?;
             keys.push(match &element.expr {
                 Some(expression) => self.scalar("ON CONFLICT", expression)?.without_noop_casts(),
-                None => self.column(&[&element.name])?,
+                None => {
+                    self.target_column(&element.name, infer.location, Part::Item(place))?;
+                    self.column(&[&element.name])?
+                }
             });
         }
         let condition = self.condition("WHERE", &infer.where_clause)?;
@@ -363,7 +386,7 @@ impl Binder<'_> {
         let (mut assignments, mut source_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
         for target in targets {
             let target = unpack!(target, ResTarget)?;
-            let place = self.target_place(table, &target.name).map_err(at(target.location))?;
+            let place = self.target_place(table, target).map_err(at(target.location))?;
             let (column, mut node) = (&table.columns[place], &**required(&target.val)?);
             self.require_for_target(Privileges::UPDATE, table, &[place])?;
             let earlier = assignments.iter().position(|assignment| assignment.0 == place);

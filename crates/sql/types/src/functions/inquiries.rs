@@ -154,6 +154,7 @@ const INQUIRIES: &[&str] = &[
     "pg_get_viewdef(T, bool?) text stable | oid text",
     "pg_get_triggerdef(oid, bool?) text stable",
     "pg_get_functiondef,pg_get_function_arguments,pg_get_function_identity_arguments,pg_get_function_result(oid) text stable",
+    "pg_get_function_sqlbody(oid) text stable",
     "pg_get_serial_sequence(text, text) text stable",
     "pg_table_is_visible,pg_function_is_visible,pg_type_is_visible(oid) bool stable",
     "obj_description(oid, name?) text stable",
@@ -181,7 +182,6 @@ const INQUIRIES: &[&str] = &[
 const UNANSWERED: &[&str] = &[
     "pg_get_ruledef(oid, bool?) text stable",
     "pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
-    "pg_get_function_sqlbody(oid) text stable",
     "pg_last_wal_receive_lsn,pg_last_wal_replay_lsn() pg_lsn volatile",
     "shobj_description(oid, name) text stable",
 ];

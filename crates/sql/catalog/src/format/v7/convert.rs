@@ -48,7 +48,7 @@ structs! {
         with { known_sources: former_sources.convert()?, is_redraft: false };
     v7::ViewSource => crate::ViewSource { written, oid, columns } without { used };
     v7::Results => crate::Results { name, calls };
-    v7::Source => crate::Source { oid, name, has_alias, columns, used };
+    v7::Source => crate::Source { oid, name, has_alias, columns, used } with { is_target: false };
     v7::Conditions => crate::Conditions { search_path, settings };
     v7::AuthorSettings => crate::AuthorSettings { time_zone, date_order, time };
     v7::UserType => crate::UserType { oid, schema, name, definition, comment };
@@ -65,7 +65,7 @@ structs! {
     v7::Routine => crate::Routine {
         oid, schema, name, signature, is_procedure, parameters, result, row_of, returns_set, language, body, volatility,
         strict, security_definer, settings, hints, comment
-    } with { result_domain: None };
+    } with { result_domain: None, standard_body: None };
     v7::PlannerHints => crate::PlannerHints { cost, rows, parallel, leakproof };
     v7::Parameter => crate::Parameter { name, ty, mode, default } with { domain: None, is_variadic: false };
     v7::Trigger => crate::Trigger {
