@@ -79,6 +79,9 @@ pub struct Topology {
     /// limits after which a node counts as failed allow for it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub distance: Duration,
+    /// The slot and the place of each backup for whose standby the cluster is [sealed](Standing::Sealed). From version 9 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub sealed_for: BTreeMap<String, String>,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -260,6 +263,7 @@ impl Topology {
             spent: Default::default(),
             stand_ins: BTreeMap::new(),
             standing: Standing::Primary,
+            sealed_for: BTreeMap::new(),
             distance: Duration::ZERO,
             lineage: Lineage::default(),
         }

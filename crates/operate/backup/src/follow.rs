@@ -1,30 +1,31 @@
 //! Continuous backup: adds every change after a full backup's snapshot to its archive.
 //!
-//! Invariant: the cluster is told to let go of a change only once a segment holds it. The archive alone says where to
-//! resume, so this may be killed at any moment, and started again on any machine.
+//! Invariant: the cluster is told to let go of a change only once a segment holds it, and is found to join those before
+//! it. The archive alone says where to resume, so this may be killed at any moment, and started again on any machine.
 
 mod parts;
 
-use crate::archive::{Archive, Store};
+use crate::archive::{Archive, FailedRequest};
 use crate::cluster::{Cluster, persist};
-use crate::format::{Beginning, Mark, Piece, Slices};
-use crate::standby::set_standing;
-use crate::take::{drop_slot, mark, slot_prefix};
+use crate::format::{Beginning, Heir, Mark, Piece, Slices};
+use crate::stream::Stream;
+use crate::switch::{STOPPED, changes_after, explain_loss, fresh_topology, seal_cluster};
+use crate::take::mark;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{StreamExt, stream};
 use parts::{EpochParts, Overflow, Parts};
-use protocol::{Epoch, KeyRange, Node, Standing};
-use std::cell::RefCell;
+use protocol::{Epoch, Node, timing};
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 use tokio::sync::mpsc::{self, Sender};
 use tokio::task::spawn_blocking;
-use transaction::{Database, Error, LogBatch, LogQuery, LogReader, Tables};
+use transaction::{Database, Error, LogBatch, LogReader};
 
 /// How finely a restore can tell times apart.
 const MARK_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,55 +35,71 @@ const MOST_MARKS: usize = 1_000_000;
 const SEGMENT_BYTES: usize = 256 << 20;
 /// Advancing a slot changes the topology, which every node hears of.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
+/// An old primary is to meet the seal within a second.
+const SEAL_INTERVAL: Duration = Duration::from_millis(400);
+/// A look for the seal does not wait for the earlier ones, which may hang from an outage. It is given up after so many more.
+const LOOKS_AT_ONCE: u32 = 16;
 
 /// A segment's name was taken: by a second command, or by a request of this one that had seemed to fail.
 #[derive(Debug, thiserror::Error)]
 #[error("another process is adding to this backup")]
-pub struct Rival;
+struct Rival;
 
-/// Writes a segment every `interval`, until something fails or `interruption` ends. If it meets the archive's seal, it
-/// seals the cluster too, and returns the last epoch that the archive has.
+/// What one call of [`follow`] leaves to the next.
+#[derive(Default)]
+pub struct Following {
+    /// Those that are in no segment yet, oldest first.
+    marks: RefCell<VecDeque<Mark>>,
+    /// A request that was given up may yet store its segment.
+    has_stray_request: Cell<bool>,
+}
+
+/// Writes a segment every `interval`, through any outage of the store, until something else fails or `interruption`
+/// ends. If it meets the archive's seal, it seals the cluster too, and returns the last epoch that the archive has.
 pub fn follow(
     cluster: &Cluster,
     archive: &Archive,
     beginning: &Beginning,
     interval: Duration,
+    Following { marks, has_stray_request }: &Following,
     interruption: impl Future<Output = anyhow::Error>,
 ) -> Result<Epoch> {
     let slot = beginning.slot.as_deref().context("this backup is not continuous")?;
     let outcome = cluster.visit(async |database| {
         let follower =
-            Follower { database, store: archive.open()?, beginning, slot, marks: RefCell::default() };
+            Follower { database, stream: Stream::new(archive, beginning)?, beginning, slot, marks };
+        let copy = async {
+            loop {
+                match follower.copy_stream(interval, cluster.threads).await {
+                    Err(error) if error.is::<Rival>() && has_stray_request.take() => {}
+                    Err(error) if error.is::<FailedRequest>() => {
+                        tracing::warn!("{error:#}; trying again");
+                        has_stray_request.set(true);
+                        database.sleep(timing::RENEWAL_INTERVAL).await;
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
         let end = tokio::select! {
             never = follower.keep_time() => match never {},
             error = interruption => return Err(error),
-            end = follower.copy_stream(interval, cluster.threads) => end?,
+            end = follower.await_seal() => end,
+            outcome = copy => match outcome {
+                Ok(end) => end,
+                Err(error) if error.downcast_ref() == Some(&STOPPED) => return Err(error),
+                // Whatever else ends the backup, a cluster that has been replaced is not left open.
+                Err(error) => match follower.stream.open().await?.end(beginning).await? {
+                    (end, true) => end,
+                    (_, false) => return Err(error),
+                },
+            },
         };
-        set_standing(database, Standing::Sealed).await.map(|()| end)
+        ensure!(follower.stream.open().await?.heir(beginning).await? != Some(Heir::Nobody), STOPPED);
+        seal_cluster(database, archive, slot).await.map(|()| end)
     });
-    outcome.map_err(|error| match error.downcast_ref() {
-        Some(Error::HistoryLost) => anyhow::anyhow!(
-            "the cluster no longer has the changes that follow {archive}. It can be restored up to where it ends. \
-             Release it with --stop, and begin a new backup elsewhere"
-        ),
-        _ => error,
-    })
-}
-
-/// Tells the cluster to keep no more changes for this archive. Returns false if it was keeping none.
-pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
-    cluster.visit(async |database| {
-        if let Some((beginning, _)) = async { archive.open().ok()?.beginning().await.ok()? }.await {
-            return drop_slot(database, beginning.slot).await;
-        }
-        // The archive has been deleted or moved. Its path may be given with the end of its slot's name.
-        let (exact, prefix) = (format!("backup:{archive}"), slot_prefix(archive));
-        let slots = persist(database, async || database.slots().await).await?.into_keys();
-        let mut slots: Vec<_> = slots.filter(|slot| *slot == exact || slot.starts_with(&prefix)).collect();
-        let names = Vec::from_iter(slots.iter().map(|slot| slot.trim_start_matches("backup:"))).join(", ");
-        ensure!(slots.len() < 2, "several backups were begun at {archive}; give --to one of {names}");
-        drop_slot(database, slots.pop()).await
-    })
+    has_stray_request.set(true);
+    outcome.map_err(|error| explain_loss(error, archive))
 }
 
 /// The changes of one file of the archive, on their way there.
@@ -102,11 +119,10 @@ enum Packed {
 
 struct Follower<'a> {
     database: &'a Database,
-    store: Store<'a>,
+    stream: Stream<'a>,
     beginning: &'a Beginning,
     slot: &'a str,
-    /// Those that are in no segment yet, oldest first.
-    marks: RefCell<VecDeque<Mark>>,
+    marks: &'a RefCell<VecDeque<Mark>>,
 }
 
 impl Follower<'_> {
@@ -126,26 +142,43 @@ impl Follower<'_> {
         }
     }
 
+    /// Returns the archive's last epoch. It is for the copy to report a store that fails.
+    async fn await_seal(&self) -> Epoch {
+        let look = async |()| {
+            let end = async { self.stream.glance()?.end(self.beginning).await };
+            let found = tokio::time::timeout(SEAL_INTERVAL * LOOKS_AT_ONCE, end).await;
+            if let Ok(Ok((end, true))) = found { Some(end) } else { None }
+        };
+        let ticks = stream::repeat(()).then(|()| tokio::time::sleep(SEAL_INTERVAL));
+        let seals = ticks.map(look).buffer_unordered(LOOKS_AT_ONCE as usize + 1).filter_map(ready);
+        pin!(seals).next().await.expect("the ticks never end")
+    }
+
     /// Returns once the archive is sealed, with its last epoch. Reading, packing and storing go on side by side, and
     /// the reading waits while `threads` lots are under way.
     async fn copy_stream(&self, interval: Duration, threads: usize) -> Result<Epoch> {
-        let stored = match self.store.segments(self.beginning).await?.last() {
-            Some(last) => self.store.read_segment(last, 0..0).await?.0.through,
-            None => self.beginning.epoch(),
-        };
-        self.advance_slot(stored).await?;
+        let topology = fresh_topology(self.database).await?;
+        let released = topology.slots.get(self.slot).context(STOPPED)?.after.max(self.beginning.epoch());
+        let (stored, is_sealed) = self.stream.open().await?.end(self.beginning).await?;
+        if is_sealed {
+            return Ok(stored);
+        }
+        ensure!(stored >= released, Error::HistoryLost);
+        self.release(released, stored).await?;
+        self.marks.borrow_mut().retain(|mark| mark.epoch >= stored);
         let (sender, mut receiver) = mpsc::channel(1);
         let lots = stream::poll_fn(|task| receiver.poll_recv(task));
+        let stored = Cell::new(stored);
         tokio::select! {
-            Err(error) = self.read_log(stored, interval, sender) => Err(error),
-            end = self.store_segments(stored, lots.map(|lot| self.pack(lot)).buffered(threads)) => end,
+            Err(error) = self.read_log(stored.get(), interval, sender) => Err(error),
+            Err(error) = self.keep_releasing(stored.get(), &stored) => Err(error),
+            end = self.store_segments(&stored, lots.map(|lot| self.pack(lot)).buffered(threads)) => end,
         }
     }
 
     async fn read_log(&self, after: Epoch, interval: Duration, lots: Sender<Lot>) -> Result<Infallible> {
         let (database, overflow) = (self.database, &Overflow::default());
-        let query = LogQuery { keys: KeyRange::all(), tables: Tables::All };
-        let mut log = database.read_log(query, after).without_old_rows();
+        let mut log = changes_after(database, after);
         loop {
             let (began, after) = (database.now(), log.position());
             let goal = self.marks.borrow().back().map_or(after, |mark| mark.epoch);
@@ -201,19 +234,18 @@ impl Follower<'_> {
         let slices = spawn_blocking(|| Slices::pack(parts.into_changes())).await?;
         Ok(match ends_segment {
             Some(through) => Packed::Segment(through, slices),
-            None => Packed::Piece(first, self.store.put_piece(self.beginning, slices).await?),
+            None => Packed::Piece(first, self.stream.open().await?.put_piece(self.beginning, slices).await?),
         })
     }
 
     async fn store_segments(
         &self,
-        mut stored: Epoch,
-        files: impl Stream<Item = Result<Packed>>,
+        stored: &Cell<Epoch>,
+        files: impl futures_util::Stream<Item = Result<Packed>>,
     ) -> Result<Epoch> {
         let (database, mut files) = (self.database, pin!(files));
         // A large epoch's pieces may come before the end of an earlier segment.
         let mut pieces = BTreeMap::<Epoch, Vec<Piece>>::new();
-        let mut advance_at = database.now() + ADVANCE_INTERVAL;
         loop {
             let (through, slices) = match files.next().await.context("the log is no longer read")?? {
                 Packed::Segment(through, slices) => (through, slices),
@@ -224,27 +256,35 @@ impl Follower<'_> {
             };
             let own = pieces.extract_if(..=through, |_, _| true).flat_map(|(_, pieces)| pieces).collect();
             let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
-            let marks = self.marks.borrow_mut().drain(..count).collect();
-            self.store.raise_format(database.topology().cluster_version.format());
-            if !self.store.put_segment(self.beginning, stored..through, marks, own, slices).await? {
-                let (end, is_sealed) = self.store.end(self.beginning).await?;
+            let marks = self.marks.borrow().range(..count).copied().collect();
+            let store = self.stream.open().await?;
+            store.raise_format(database.topology().cluster_version.format());
+            if !store.put_segment(self.beginning, stored.get()..through, marks, own, slices).await? {
+                let (end, is_sealed) = store.end(self.beginning).await?;
                 ensure!(is_sealed, Rival);
                 return Ok(end);
             }
-            stored = through;
-            if database.now() >= advance_at {
-                self.advance_slot(stored).await?;
-                advance_at = database.now() + ADVANCE_INTERVAL;
-            }
+            self.marks.borrow_mut().drain(..count);
+            stored.set(through);
         }
     }
 
-    async fn advance_slot(&self, stored: Epoch) -> Result<()> {
+    async fn keep_releasing(&self, mut released: Epoch, stored: &Cell<Epoch>) -> Result<Infallible> {
+        loop {
+            self.database.sleep(ADVANCE_INTERVAL).await;
+            let through = stored.get();
+            self.release(released, through).await?;
+            released = through;
+        }
+    }
+
+    /// Lets the cluster drop the changes through `stored`. It has been told so of those through `released`.
+    async fn release(&self, released: Epoch, stored: Epoch) -> Result<()> {
+        let store = self.stream.open().await?;
+        ensure!(store.heir(self.beginning).await? != Some(Heir::Nobody), STOPPED);
+        store.ensure_unbroken(self.beginning, released..stored).await?;
         let advance = async || self.database.advance_slot(self.slot, stored, Bytes::new()).await;
-        ensure!(
-            persist(self.database, advance).await?,
-            "this backup has been stopped; begin a new one elsewhere"
-        );
+        ensure!(persist(self.database, advance).await?, STOPPED);
         Ok(())
     }
 }

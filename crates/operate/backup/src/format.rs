@@ -10,6 +10,7 @@
 //! EPOCH.stream/AFTER    a segment: the changes of some epochs after AFTER, and what time it was at them
 //! EPOCH.pieces/CHECKSUM the first changes of a segment that is too large for memory, in a segment's layout
 //! EPOCH.reach           how far the segments go, so that a loss of the last ones is noticed
+//! EPOCH.heir            which standby has taken over, or that none may
 //! ```
 //!
 //! Invariant: a file is written only once all that it names is durable. So a bucket that has its index is done, and a
@@ -27,7 +28,7 @@ mod envelope;
 mod v7;
 
 use self::envelope::{Contents, Envelope};
-use crate::archive::Store;
+use crate::archive::{FailedRequest, Store};
 use crate::share::position_of;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -90,6 +91,15 @@ pub(crate) enum Outcome {
     Whole,
     /// It was given up for this one, which has a later snapshot.
     Replaced(Beginning),
+}
+
+/// Who goes on from the end of a continuous backup. See [`crate::switch`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Heir {
+    /// The cluster with this id.
+    Standby(u64),
+    /// The backup's own cluster has gone on without it.
+    Nobody,
 }
 
 /// Says that a full backup is whole.
@@ -206,6 +216,10 @@ impl Beginning {
         format!("{}.outcome", self.epoch().0)
     }
 
+    fn heir_name(&self) -> String {
+        format!("{}.heir", self.epoch().0)
+    }
+
     fn reach_name(&self) -> String {
         format!("{}.reach", self.epoch().0)
     }
@@ -300,6 +314,22 @@ impl Store<'_> {
                 outcome => return Ok(Some((beginning, outcome.is_some()))),
             }
         }
+    }
+
+    /// A place that holds no backup at all may be the mount point of a volume that comes back.
+    pub(crate) async fn ensure_holds(&self, beginning: &Beginning) -> Result<()> {
+        let (found, _) = self.beginning().await?.ok_or_else(|| FailedRequest(self.missing(BEGINNING)))?;
+        ensure!(found == *beginning, SUPERSEDED);
+        Ok(())
+    }
+
+    pub(crate) async fn heir(&self, beginning: &Beginning) -> Result<Option<Heir>> {
+        self.unsealed(&beginning.heir_name()).await
+    }
+
+    /// Returns the heir, which is another if that was named first.
+    pub(crate) async fn settle_heir(&self, beginning: &Beginning, heir: Heir) -> Result<Heir> {
+        self.settle(&beginning.heir_name(), &heir).await
     }
 
     /// Makes `new` the first beginning, or the one after `abandoned`. Returns false, and changes nothing, if another
@@ -408,11 +438,16 @@ impl Store<'_> {
         Ok(is_new)
     }
 
-    /// An epoch that the segments of a whole backup have reached. The inner error says that the file is missing.
+    /// An epoch that the segments of a whole backup have reached. The inner error says that the file is missing or damaged.
     pub(crate) async fn reach(&self, beginning: &Beginning) -> Result<Result<Epoch, String>> {
         let name = beginning.reach_name();
-        if let Some(reach) = self.unsealed(&name).await? {
-            return Ok(Ok(reach));
+        match self.unsealed(&name).await {
+            Ok(Some(reach)) => return Ok(Ok(reach)),
+            Ok(None) => {}
+            Err(error) if error.downcast_ref() == Some(&self.damaged(&name)) => {
+                return Ok(Err(self.damaged(&name)));
+            }
+            Err(error) => return Err(error),
         }
         let format = self.envelope::<Manifest>(MANIFEST).await?.map(|manifest| manifest.format);
         let is_missing = beginning.slot.is_some() && format >= Some(FIRST_FORMAT_WITH_REACH);
@@ -426,7 +461,13 @@ impl Store<'_> {
 
     /// The epoch at which the segments end, and whether the seal follows.
     pub(crate) async fn end(&self, beginning: &Beginning) -> Result<(Epoch, bool)> {
-        let mut end = self.unsealed(&beginning.reach_name()).await?.unwrap_or(beginning.epoch());
+        let mut end = match self.reach(beginning).await? {
+            Ok(reach) => reach,
+            Err(_) => match self.segments(beginning).await?.last() {
+                Some(last) => self.read_segment(last, 0..0).await?.0.after,
+                None => beginning.epoch(),
+            },
+        };
         while let Some(segment) = self.segment_after(beginning, end).await? {
             match self.read_segment(&segment, 0..0).await?.0 {
                 head if head.is_seal() => return Ok((end, true)),
@@ -436,15 +477,37 @@ impl Store<'_> {
         Ok((end, false))
     }
 
+    /// The segments that hold `epochs`, each after its pieces. Fails if one is missing.
+    pub(crate) async fn files_of(&self, beginning: &Beginning, epochs: Range<Epoch>) -> Result<Vec<Segment>> {
+        let (mut files, mut after) = (Vec::new(), epochs.start);
+        while after < epochs.end {
+            let segment = self.segment_after(beginning, after).await?;
+            let segment = segment.with_context(|| self.missing(&beginning.segment_name(after)))?;
+            let (head, _) = self.read_segment(&segment, 0..0).await?;
+            ensure!(head.after == after && !head.is_seal(), self.damaged(&segment.name));
+            for piece in &head.pieces {
+                ensure!(self.size(&piece.name).await?.is_some(), self.missing(&piece.name));
+            }
+            after = head.through;
+            files.extend(head.pieces.into_iter().chain([segment]));
+        }
+        Ok(files)
+    }
+
+    pub(crate) async fn ensure_unbroken(&self, beginning: &Beginning, epochs: Range<Epoch>) -> Result<()> {
+        self.files_of(beginning, epochs).await.map(drop)
+    }
+
+    /// Returns false, and changes nothing, if the stream goes on after `end`.
+    pub(crate) async fn put_seal_at(&self, beginning: &Beginning, end: Epoch) -> Result<bool> {
+        self.put_segment(beginning, end..end, Vec::new(), Vec::new(), Slices::pack(Vec::new())).await
+    }
+
     /// Ends the stream for good, and returns its last epoch.
     pub(crate) async fn put_seal(&self, beginning: &Beginning) -> Result<Epoch> {
         loop {
             let (end, is_sealed) = self.end(beginning).await?;
-            if is_sealed
-                || self
-                    .put_segment(beginning, end..end, Vec::new(), Vec::new(), Slices::pack(Vec::new()))
-                    .await?
-            {
+            if is_sealed || self.put_seal_at(beginning, end).await? {
                 return Ok(end);
             }
         }

@@ -6,7 +6,7 @@
 //!
 //! `take` makes the full backup and `follow` adds the stream, in the `format` that an `archive` holds. A `snapshot`
 //! merges the two into the rows at one moment, and `restore` loads those into a new cluster. A `standby` goes on
-//! to apply each new segment. `legacy` reads the backups of releases 0.1 and 0.2.
+//! to apply each new segment, until a `switch` hands over to it. `legacy` reads the backups of releases 0.1 and 0.2.
 
 mod archive;
 mod cluster;
@@ -17,17 +17,20 @@ mod restore;
 mod share;
 mod snapshot;
 mod standby;
+mod stream;
+mod switch;
 mod take;
 
 pub use archive::{Archive, Store};
 pub use cluster::{Cluster, TIMEOUT, TableScan, may_pass, persist};
-pub use follow::{Rival, follow, stop_following};
+pub use follow::{Following, follow};
 pub use format::{Beginning, Manifest, Rows};
 pub use legacy::{LegacyBackup, Release};
-pub use restore::{Batch, restore};
+pub use restore::{Batch, HoldsData, restore};
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};
-pub use standby::{demote, promote, stand_by, undo_demotion};
+pub use standby::{promote, stand_by};
+pub use switch::{demote, stop_following, undo_demotion};
 pub use take::{begin, take};
 
 use indicatif::{ProgressBar, ProgressStyle};

@@ -204,7 +204,15 @@ pub(crate) fn numbers_in<const N: usize>(mut row: &[u8]) -> Option<[u64; N]> {
     (0..N).map(number).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
+/// The cluster is open, and not new.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster already holds data, and only a new one can be restored into")]
+pub struct HoldsData;
+
 impl Marker {
+    /// That of a standby whose backup is not whole yet. Nothing is loaded under it, so any other may take its place.
+    pub const WAITING: Marker = Marker { backup: 0, epoch: Epoch(0) };
+
     fn to_row(self) -> Bytes {
         row_of([self.backup, self.epoch.0])
     }
@@ -222,11 +230,11 @@ impl Marker {
     pub async fn close_cluster(self, database: &Database) -> Result<()> {
         let close = async || {
             let transaction = database.begin(Isolation::Snapshot);
-            if let Some(marker) = Marker::read(&transaction).await? {
-                return Ok(Contents::Restoring(marker));
-            }
-            if !is_empty(&transaction).await? {
-                return Ok(Contents::Data);
+            match Marker::read(&transaction).await? {
+                Some(Marker::WAITING) if self != Marker::WAITING => {}
+                Some(marker) => return Ok(Contents::Restoring(marker)),
+                None if !is_empty(&transaction).await? => return Ok(Contents::Data),
+                None => {}
             }
             transaction.put(Key::unfinished_restore(), self.to_row())?;
             (0..=u8::MAX).try_for_each(|bucket| set_cursor(&transaction, bucket, &keys_of(bucket).start))?;
@@ -234,16 +242,14 @@ impl Marker {
             transaction.commit().await.map(|_| Contents::Restoring(self))
         };
         match persist(database, close).await? {
-            Contents::Restoring(marker) if marker == self => Ok(()),
+            Contents::Restoring(marker) if marker == self || self == Marker::WAITING => Ok(()),
             Contents::Restoring(Marker { backup, epoch }) if backup == self.backup => {
                 bail!(
                     "this backup is already being restored to another moment; to go on, say --until {epoch}"
                 )
             }
             Contents::Restoring(_) => bail!("another backup is being restored into the cluster"),
-            Contents::Data => {
-                bail!("the cluster already holds data, and only a new one can be restored into")
-            }
+            Contents::Data => bail!(HoldsData),
         }
     }
 }

@@ -129,6 +129,11 @@ impl Snapshot {
                     break;
                 }
                 let (head, _) = heads.next().await.expect("each segment has a head")?;
+                // A listing may lack some of the files that were added while it was made. It is whole up to the first.
+                if head.after > through && store.segment_after(&manifest.beginning, through).await?.is_some()
+                {
+                    break;
+                }
                 let Mark { epoch: last, .. } = search.before;
                 ensure!(
                     head.after == through,
@@ -163,6 +168,11 @@ impl Snapshot {
         })
     }
 
+    /// The id of the cluster that was backed up.
+    pub fn cluster(&self) -> u64 {
+        self.manifest.beginning.cluster
+    }
+
     /// Reads all that `share` needs, and names the first file that is missing or damaged.
     pub fn check(&self, share: Share) -> Result<()> {
         runtime::block_on(async {
@@ -174,8 +184,7 @@ impl Snapshot {
                 checks.buffered(READS_AT_ONCE).try_collect::<()>().await?;
                 progress.inc(1);
             }
-            let checks = stream::iter(&self.segments).map(|it| store.read_segment(it, share.positions()));
-            checks.buffered(READS_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
+            store.check_files(&self.segments, share).await?;
             progress.finish_and_clear();
             Ok(())
         })
@@ -250,6 +259,14 @@ impl Snapshot {
             }
         }
         Ok(())
+    }
+}
+
+impl Store<'_> {
+    /// Reads all that `share` needs of these segments and pieces.
+    pub(crate) async fn check_files(&self, files: &[Segment], share: Share) -> Result<()> {
+        let checks = stream::iter(files).map(|it| self.read_segment(it, share.positions()));
+        checks.buffered(READS_AT_ONCE).map_ok(drop).try_collect().await
     }
 }
 

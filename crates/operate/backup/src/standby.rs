@@ -3,19 +3,21 @@
 //! Invariant: it lets clients in only once it has a whole segment, and nothing of the next. So they see one epoch of its source.
 //!
 //! The two clusters never speak to each other. To promote the standby is to seal the archive, and the old primary stops
-//! taking commits when its backup meets that seal.
+//! taking commits when its backup meets that seal. [`crate::switch`] has the states of the two.
 
 mod applier;
 mod writes;
 
 use crate::archive::{Archive, Store};
-use crate::cluster::{Cluster, persist};
-use crate::format::{Beginning, Manifest};
+use crate::cluster::{Cluster, may_pass, persist};
+use crate::format::{Beginning, Heir, Manifest};
 use crate::restore::{Marker, is_loaded, load};
-use crate::take::{POLL_INTERVAL, mark};
+use crate::stream::Stream;
+use crate::switch::fresh_topology;
+use crate::take::POLL_INTERVAL;
 use crate::{Share, Snapshot, Until};
 use anyhow::{Context, Result, bail, ensure};
-use applier::{Applier, Deposed, Next};
+use applier::{Applier, Deposed, Next, last_whole_epoch};
 use protocol::{Epoch, Standing, Topology, timing};
 use std::hash::{BuildHasher, RandomState};
 use transaction::{Database, Isolation};
@@ -28,7 +30,7 @@ fn identity(manifest: &Manifest) -> u64 {
     !manifest.identity()
 }
 
-pub(crate) async fn set_standing(database: &Database, standing: Standing) -> Result<()> {
+async fn set_standing(database: &Database, standing: Standing) -> Result<()> {
     persist(database, async || database.change_topology(|it| it.standing = standing).await).await.map(drop)
 }
 
@@ -43,7 +45,7 @@ pub fn stand_by(
     archive: &Archive,
     interruption: impl Future<Output = anyhow::Error>,
 ) -> Result<()> {
-    let manifest = runtime::block_on(await_manifest(archive))?;
+    let manifest = await_manifest(cluster, archive)?;
     let beginning = &manifest.beginning;
     ensure!(beginning.slot.is_some(), "{archive} is not a continuous backup");
     ensure!(beginning.cluster != cluster.topology.cluster, "{archive} is a backup of this very cluster");
@@ -59,30 +61,35 @@ pub fn stand_by(
     };
     finish_loading(cluster, archive, marker)?;
     cluster.visit(async |database| {
-        let store = archive.open()?;
+        let stream = Stream::new(archive, beginning)?;
         let outcome = tokio::select! {
             error = interruption => Err(error),
-            outcome = keep_up(database, &store, beginning, marker, cluster.threads) => outcome,
+            outcome = keep_up(database, &stream, marker, cluster.threads) => outcome,
         };
         match outcome {
-            Err(error) if error.is::<Deposed>() && store.end(beginning).await?.1 => Ok(()),
+            Err(error) if error.is::<Deposed>() && stream.open().await?.end(beginning).await?.1 => Ok(()),
             outcome => outcome,
         }
     })
 }
 
-async fn await_manifest(archive: &Archive) -> Result<Manifest> {
-    let mut has_waited = false;
+/// The cluster is closed while this waits, so that no client takes it for an empty primary.
+fn await_manifest(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
+    let look = || match archive.may_exist() {
+        true => runtime::block_on(async { archive.open()?.manifest_if_whole().await }),
+        false => Ok(None),
+    };
+    let mut found = look();
+    if found.as_ref().map_or_else(may_pass, Option::is_none) {
+        cluster.visit(async |database| Marker::WAITING.close_cluster(database).await)?;
+        tracing::warn!("waiting for {archive} to hold a whole backup");
+    }
     loop {
-        if archive.may_exist()
-            && let Some(manifest) = archive.open()?.manifest_if_whole().await?
-        {
+        if let Some(manifest) = found? {
             return Ok(manifest);
         }
-        if !std::mem::replace(&mut has_waited, true) {
-            tracing::warn!("waiting for {archive} to hold a whole backup");
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        std::thread::sleep(POLL_INTERVAL);
+        found = look();
     }
 }
 
@@ -100,20 +107,16 @@ async fn take_over(database: &Database, marker: Marker) -> Result<Applier<'_>> {
     Applier::take_over(database, marker, RandomState::new().hash_one(0)).await
 }
 
-async fn keep_up(
-    database: &Database,
-    store: &Store<'_>,
-    beginning: &Beginning,
-    marker: Marker,
-    threads: usize,
-) -> Result<()> {
+async fn keep_up(database: &Database, stream: &Stream<'_>, marker: Marker, threads: usize) -> Result<()> {
+    let beginning = stream.beginning;
     // A command that is started again and again must not keep deposing the promotion.
-    if store.end(beginning).await?.1 {
+    if stream.open().await?.end(beginning).await?.1 {
         return Ok(());
     }
     let (mut applier, mut idle_since) = (take_over(database, marker).await?, database.now());
     loop {
-        match applier.apply_next(store, beginning, threads).await? {
+        let next = applier.apply_next(&stream.glance()?, beginning, threads).await?;
+        match next {
             Next::Seal => return Ok(()),
             Next::Segment(None) => {}
             Next::Segment(Some(mark)) => show_time(database, mark.asked).await?,
@@ -121,7 +124,7 @@ async fn keep_up(
                 database.sleep(LOOK_INTERVAL).await;
                 continue;
             }
-            Next::Nothing => ensure_none_is_lost(store, beginning, applier.epoch()).await?,
+            Next::Nothing => ensure_none_is_lost(&stream.open().await?, beginning, applier.epoch()).await?,
         }
         idle_since = database.now();
     }
@@ -151,18 +154,33 @@ async fn show_time(database: &Database, as_of: i64) -> Result<()> {
 pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<Option<Epoch>> {
     let manifest = runtime::block_on(async { archive.open()?.manifest().await })?;
     let (beginning, promoted) = (&manifest.beginning, Standing::Promoted { backup: identity(&manifest) });
-    // This comes first, because the seal stops the primary.
+    let ourselves = Heir::Standby(cluster.topology.cluster);
+    let heir = || runtime::block_on(async { archive.open()?.heir(beginning).await });
+    // All that can fail comes before the seal, because that stops the primary.
     let Some(marker) = cluster.visit(async |database| find_marker(database, &manifest).await)? else {
+        let standing = cluster.visit(async |database| Ok(fresh_topology(database).await?.standing))?;
+        ensure!(standing == promoted, "this cluster is no standby of {archive}, so nothing was done");
         ensure!(
-            cluster.topology.standing == promoted,
-            "this cluster is no standby of {archive}, so nothing was done"
+            is_drill || heir()? == Some(ourselves),
+            "this cluster is open already, but {archive} has not been handed over to it, so nothing was done. \
+             After a drill a cluster follows its backup no more: promote another standby"
         );
         return Ok(None);
     };
+    if !is_drill {
+        ensure_is_heir(archive, heir()?.unwrap_or(ourselves), ourselves)?;
+    }
     finish_loading(cluster, archive, marker)?;
     cluster.visit(async |database| {
-        let store = archive.open()?;
-        let end = if is_drill { store.end(beginning).await?.0 } else { store.put_seal(beginning).await? };
+        let store = Stream::new(archive, beginning)?.open().await?;
+        let (mut end, is_sealed) = store.end(beginning).await?;
+        if !is_drill && !is_sealed {
+            let rest = last_whole_epoch(database, marker).await?..end;
+            let check =
+                async { store.check_files(&store.files_of(beginning, rest).await?, Share::ALL).await };
+            check.await.context("the backup has not been sealed")?;
+            end = store.put_seal(beginning).await?;
+        }
         let open = async || {
             let mut applier = take_over(database, marker).await?;
             // In a drill, the last applier may have begun a segment beyond the end.
@@ -171,6 +189,10 @@ pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<O
             {}
             let epoch = applier.epoch();
             ensure!(epoch >= end, store.missing(&beginning.segment_name(epoch)));
+            // Only now, so that an heir has all of the archive, whichever command opens it.
+            if !is_drill {
+                ensure_is_heir(archive, store.settle_heir(beginning, ourselves).await?, ourselves)?;
+            }
             set_standing(database, promoted).await?;
             applier.open_cluster().await.map(|()| Some(epoch))
         };
@@ -183,38 +205,11 @@ pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<O
     })
 }
 
-/// Seals a primary, waits until `archive` has all of its commits, and seals that too. Returns the archive's last epoch.
-pub fn demote(cluster: &Cluster, archive: &Archive) -> Result<Epoch> {
-    cluster.visit(async |database| {
-        let store = archive.open()?;
-        let beginning = store.manifest().await?.beginning;
-        ensure!(beginning.cluster == cluster.topology.cluster, "{archive} is a backup of another cluster");
-        let slot =
-            beginning.slot.as_ref().with_context(|| format!("{archive} is not a continuous backup"))?;
-        let slots = persist(database, async || database.slots().await).await?;
-        ensure!(slots.contains_key(slot), "the backup to {archive} has been stopped");
-        set_standing(database, Standing::Sealed).await?;
-        let last = persist(database, async || mark(database).await).await?.epoch;
-        let mut warn_at = Some(database.now() + timing::IDLE_TIMEOUT);
-        loop {
-            match store.end(&beginning).await? {
-                (end, false) if end >= last => return store.put_seal(&beginning).await,
-                (end, true) => bail!(
-                    "this cluster takes no more commits, but {archive} had been sealed before, at {end}"
-                ),
-                _ => database.sleep(LOOK_INTERVAL).await,
-            }
-            if warn_at.take_if(|at| database.now() >= *at).is_some() {
-                tracing::warn!(
-                    "commits have stopped; waiting for `backup --follow` to store the last of them"
-                );
-            }
-        }
-    })
-}
-
-/// Lets a sealed cluster take commits again.
-pub fn undo_demotion(cluster: &Cluster) -> Result<()> {
-    ensure!(cluster.topology.standing == Standing::Sealed, "this cluster is not sealed");
-    cluster.visit(async |database| set_standing(database, Standing::Primary).await)
+fn ensure_is_heir(archive: &Archive, heir: Heir, ourselves: Heir) -> Result<()> {
+    let obstacle = match heir {
+        _ if heir == ourselves => return Ok(()),
+        Heir::Standby(_) => format!("another standby of {archive} has been promoted"),
+        Heir::Nobody => format!("{archive} has been stopped, and its cluster has gone on without it"),
+    };
+    bail!("{obstacle}. To open this cluster all the same, with what the backup has, say --drill")
 }

@@ -9,7 +9,7 @@ use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, TableScan, persist};
 use crate::format::{Beginning, Manifest, Mark, Rows, SUPERSEDED};
 use crate::share::{Share, bucket_at};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use jiff::Timestamp;
 use protocol::{Key, KeyRange, Node, TableId};
@@ -63,6 +63,11 @@ pub fn begin(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: 
 /// The start of the names of the slots of all the backups that were begun at this path.
 pub(crate) fn slot_prefix(archive: &Archive) -> String {
     format!("backup:{archive}#")
+}
+
+/// Where the backup that has `slot` was begun. `None` for a slot of another kind.
+pub(crate) fn location_in(slot: &str) -> Option<&str> {
+    Some(slot.strip_prefix("backup:")?.rsplit_once('#')?.0)
 }
 
 /// No two backups share it. But a run that is killed before it has recorded its slot leaves that to the next.
@@ -176,14 +181,10 @@ pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: 
 }
 
 async fn finish(store: &Store<'_>, beginning: &Beginning) -> Result<Manifest> {
-    let ensure_current = async || match store.beginning().await? {
-        Some((current, _)) if current == *beginning => Ok(()),
-        _ => bail!(SUPERSEDED),
-    };
     let mut has_waited = false;
     for bucket in 0..=u8::MAX {
         while store.get(&beginning.index_name(bucket)).await?.is_none() {
-            ensure_current().await?;
+            store.ensure_holds(beginning).await?;
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!("this part is done, and waits for the others");
             }
@@ -211,6 +212,7 @@ async fn copy_bucket(
     if store.get(&index).await?.is_some() {
         return Ok(());
     }
+    store.ensure_holds(beginning).await?;
     let name = |number: usize| format!("{}/{bucket:03}-{number:06}", beginning.rows_folder());
     let (mut parts, mut rows, mut bytes) = (Vec::new(), Rows::new(), 0);
     let mut scan = TableScan::new(database, beginning.epoch(), keys_of(bucket)).await?;

@@ -169,6 +169,8 @@ impl Gathered {
             (Values::Int64(all), Form::Timestamp { .. }) => {
                 append(all, since_1970(value.int(), UNIX_EPOCH, i64::MAX))
             }
+            // Parquet's day ends before 24:00.
+            (Values::Int64(all), Form::Time) => append(all, Some(value.int()).filter(|time| *time < DAY)),
             (Values::Int64(all), _) => append(all, Some(value.int())),
             (Values::Float(all), _) => append(all, Some(value.float() as f32)),
             (Values::Double(all), _) => append(all, Some(value.float())),

@@ -7,7 +7,7 @@ use crate::columns::Columns;
 use crate::schema::{Schema, storage_of};
 use anyhow::{Result, ensure};
 use backup::{Archive, Cluster, Rows, Store, TableScan, persist};
-use catalog::{CATALOG, Oid, Table};
+use catalog::{Oid, Table};
 use jiff::Timestamp;
 use protocol::{BUCKETS, Epoch, Key, KeyRange};
 use std::cell::OnceCell;
@@ -42,6 +42,9 @@ struct Plan {
     jobs: Vec<Job>,
 }
 
+/// It is there only if the export is whole.
+const SUMMARY: &str = "export.json";
+
 thread_local! {
     /// A catalog cannot leave its thread, so each of an export's threads reads the rows for itself.
     static SCHEMA: OnceCell<Rc<Schema>> = const { OnceCell::new() };
@@ -60,6 +63,7 @@ pub fn export(
         ensure!(archive.create()?.list("").await?.is_empty(), "{archive} is not empty");
         Ok(plan)
     })?;
+    let mut has_sent_summary = false;
     let outcome = cluster.holding(plan.epoch, || {
         let progress = backup::progress("exporting", plan.jobs.len());
         let counts = cluster.for_each(archive, &progress, &plan.jobs, async |database, store, job| {
@@ -76,15 +80,20 @@ pub fn export(
         let summary = serde_json::json!({
             "database": database_name, "time": time.to_string(), "epoch": plan.epoch, "rows": rows,
         });
+        has_sent_summary = true;
         runtime::block_on(async {
-            archive.open()?.put("export.json", serde_json::to_vec_pretty(&summary)?).await
+            archive.open()?.put(SUMMARY, serde_json::to_vec_pretty(&summary)?).await
         })?;
         Ok(Exported { time, rows })
     });
     if outcome.is_err() {
-        // The first failure is the one to report, and what is left has no `export.json`.
+        // The first failure is the one to report.
         let _ = runtime::block_on(async {
             let store = archive.open()?;
+            // A write that failed may have been stored. While that file may be there, so must the tables be.
+            if has_sent_summary {
+                store.delete(SUMMARY).await?;
+            }
             for job in plan.jobs.iter().filter(|job| job.buckets.start == 0) {
                 store.clear(&job.folder).await?;
             }
@@ -95,12 +104,7 @@ pub fn export(
 }
 
 async fn plan(database: &Database, database_name: &str, names: &[String]) -> Result<Plan> {
-    let epoch = persist(database, async || database.begin(Isolation::Snapshot).snapshot().await).await?;
-    let mut scan = TableScan::new(database, epoch, KeyRange::with_prefix(Key::new(0, CATALOG, &[]))).await?;
-    let mut catalog_rows = Rows::new();
-    while let Some(page) = scan.next_page().await? {
-        catalog_rows.extend(page);
-    }
+    let (epoch, catalog_rows) = crate::schema::living_catalog(database).await?;
     let schema = Schema::of(database_name, &catalog_rows)?;
     // Parquet has no file without columns.
     let is_exported = |table: &&Rc<Table>| {

@@ -6,18 +6,21 @@
 //! Invariant: that is one transaction, which commits only once the backup's last row has been read and checked. The
 //! table appears whole or not at all, and nothing that was there is changed.
 
-use crate::schema::{Schema, decode, plain, storage_of};
+mod definition;
+
+use crate::schema::{Schema, decode, living_catalog, plain, storage_of};
 use anyhow::{Context, Result};
 use backup::{Cluster, Rows, Snapshot, TIMEOUT};
 use bytes::Bytes;
-use catalog::{CATALOG, Column, FOUNDER_NAME, Object, Table};
+use catalog::{CATALOG, Column, FOUNDER_NAME, Table};
+use definition::Catalogs;
 use futures_util::future::LocalBoxFuture;
 use parser::split_identifiers;
 use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::mpsc;
-use types::{Environment, NO_MODIFIER, Type, Value, code, quote_identifier};
+use types::{Environment, Value, code, quote_identifier};
 
 /// Pieces of `COPY` data that the reader may be ahead of the session. It waits while there are more.
 const PIECES_AHEAD: usize = 8;
@@ -44,10 +47,15 @@ pub fn restore_table(
         None => vec![schema.catalog.schema_name(table.schema).to_owned(), format!("{}_restored", table.name)],
     };
     let name = parts.iter().map(|part| quote_identifier(part)).collect::<Vec<_>>().join(".");
-    let script = ["BEGIN".to_owned(), definition(&schema, &table, &name), format!("COPY {name} FROM STDIN")];
 
     let mut give_up = None;
     loop {
+        let living = Schema::of(database, &cluster.visit(living_catalog)?.1)?.catalog;
+        let is_same_cluster = snapshot.cluster() == cluster.topology.cluster;
+        let catalogs = Catalogs { old: &schema.catalog, living: &living, is_same_cluster };
+        let script =
+            ["BEGIN".to_owned(), catalogs.definition(&table, &name), format!("COPY {name} FROM STDIN")];
+        let schema = catalogs.with_living_labels(&table)?;
         let error = match try_once(cluster, snapshot, database, &schema, &table, &script) {
             Ok(rows) => return Ok((name, rows)),
             Err(error) => error.downcast::<types::Error>()?,
@@ -82,35 +90,6 @@ fn try_once(
             (_, rows) => rows,
         }
     })
-}
-
-/// Its columns and its primary key. Defaults, constraints, triggers and rights would act on the living data.
-fn definition(schema: &Schema, table: &Table, name: &str) -> String {
-    let type_name = |column: &Column| {
-        let definer = column.ty.element_or_self().user_id().and_then(|oid| schema.catalog.get(oid));
-        let Some(Object::Type(found)) = definer else {
-            let name = column.ty.format(column.modifier);
-            // Without a length, the names of SQL's standard would mean a length of one.
-            return match column.ty.element_or_self() {
-                Type::BPCHAR if column.modifier == NO_MODIFIER => name.replace("character", "bpchar"),
-                Type::BIT if column.modifier == NO_MODIFIER => name.replace("bit", "\"bit\""),
-                _ => name,
-            };
-        };
-        let names = [schema.catalog.schema_name(found.schema), &found.name].map(quote_identifier);
-        names.join(".") + if column.ty.element().is_some() { "[]" } else { "" }
-    };
-    let columns = table.visible().map(|(_, column)| {
-        let collation = column.collation.map(|it| format!(" COLLATE {}", quote_identifier(&it.name())));
-        format!("{} {}{}", quote_identifier(&column.name), type_name(column), collation.unwrap_or_default())
-    });
-    let key = table.indexes[0].keys.iter().filter_map(|key| match key.source {
-        catalog::KeySource::Column(place) => table.visible().find(|(visible, _)| *visible == place),
-        catalog::KeySource::Expression(_) => None,
-    });
-    let key: Vec<_> = key.map(|(_, column)| quote_identifier(&column.name)).collect();
-    let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({})", key.join(", ")));
-    format!("CREATE TABLE {name} ({})", columns.chain(key).collect::<Vec<_>>().join(", "))
 }
 
 /// Some rows in `COPY`'s text format, or `None` after the last.

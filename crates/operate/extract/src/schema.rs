@@ -1,12 +1,13 @@
 //! One database's catalog at a snapshot, and the reading of stored rows by it.
 
 use anyhow::{Result, anyhow, bail};
-use backup::Rows;
+use backup::{Rows, TableScan, persist};
 use catalog::system::{SYSTEM_SCHEMAS, TABLES};
-use catalog::{Catalog, Column, ColumnState, FIRST_DATABASE, Object, Oid, Table};
+use catalog::{CATALOG, Catalog, Column, ColumnState, FIRST_DATABASE, Object, Oid, Table};
 use parser::{Name, split_identifiers};
-use protocol::TableId;
+use protocol::{Epoch, Key, KeyRange, TableId};
 use std::rc::Rc;
+use transaction::{Database, Isolation};
 use types::{Enumeration, Environment, Type, Value, quote_identifier};
 
 pub struct Schema {
@@ -18,6 +19,17 @@ pub struct Schema {
 /// SQL's errors cannot leave their thread.
 pub fn plain(error: types::Error) -> anyhow::Error {
     anyhow!("{}", error.message)
+}
+
+/// A fresh snapshot, and the rows of the catalog's own table at it.
+pub async fn living_catalog(database: &Database) -> Result<(Epoch, Rows)> {
+    let epoch = persist(database, async || database.begin(Isolation::Snapshot).snapshot().await).await?;
+    let mut scan = TableScan::new(database, epoch, KeyRange::with_prefix(Key::new(0, CATALOG, &[]))).await?;
+    let mut rows = Rows::new();
+    while let Some(page) = scan.next_page().await? {
+        rows.extend(page);
+    }
+    Ok((epoch, rows))
 }
 
 impl Schema {

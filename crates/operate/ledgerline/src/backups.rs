@@ -124,9 +124,13 @@ impl Target {
     }
 
     /// Runs a cluster in the directory for as long as `load` takes. `up` refuses the directory until that succeeds.
-    fn load_new_cluster(self, counts: Counts, load: Load) -> Result<()> {
+    fn load_new_cluster(self, counts: Counts, what: &str, load: Load) -> Result<()> {
         let (directory, unfinished) = (self.directory.clone(), self.directory.unfinished_restore());
         let lock = directory.lock()?;
+        // Another run may have finished since this one looked.
+        self.ensure_restorable(Share::ALL)?;
+        // The mark says what every run so far was to restore, or nothing if they differ.
+        let is_as_before = !directory.has_cluster() || std::fs::read(&unfinished)? == what.as_bytes();
         if !directory.has_cluster() {
             // The mark is made only in an unused directory, so whatever is beside it is from an interrupted start.
             if unfinished.exists() {
@@ -134,8 +138,9 @@ impl Target {
             }
             directory.ensure_unused()?;
         }
+        crate::durable::write(&unfinished, if is_as_before { what.as_bytes() } else { &[] })?;
         drop(lock);
-        crate::durable::write(&unfinished, &[])?;
+        let mut was_loaded = false;
         // Other users of the machine can reach loopback too.
         let credentials = Some(Credentials::for_one_use(directory.restore_keys())?);
         up::serve(
@@ -147,12 +152,21 @@ impl Target {
                 tuning: Default::default(),
             },
             async |_, _| {
-                crate::on_thread(move || load(&self.reach()?)).await?;
+                match crate::on_thread(move || load(&self.reach()?)).await {
+                    // Only a restore writes here, so an earlier one was ended just after its last commit.
+                    Err(error) if error.is::<backup::HoldsData>() => was_loaded = true,
+                    outcome => outcome?,
+                }
                 Ok(crate::durable::remove_file(&unfinished)?)
             },
         )?;
         directory.forget_restore_keys()?;
         ensure!(!unfinished.exists(), "the restore was interrupted; the same command resumes it");
+        ensure!(
+            is_as_before || !was_loaded,
+            "an earlier restore into {} had finished, perhaps of another backup or moment. `up` serves that one",
+            directory.path().display()
+        );
         Ok(())
     }
 }
@@ -181,8 +195,10 @@ pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Re
     // The stream is stored while the full backup is taken, which may last longer than the cluster keeps changes.
     let interval = Duration::from_secs(interval.into());
     let follow = move || {
-        let end = target
-            .outlast(|cluster, change| backup::follow(cluster, &archive, &beginning, interval, change))?;
+        let following = backup::Following::default();
+        let end = target.outlast(|cluster, change| {
+            backup::follow(cluster, &archive, &beginning, interval, &following, change)
+        })?;
         crate::say(format_args!("{archive} has been sealed at {end}, so this cluster takes no more commits."))
     };
     let take = async {
@@ -227,13 +243,13 @@ pub fn restore(arguments: Restore) -> Result<()> {
     match target {
         None => return crate::say(format_args!("Nothing is missing or damaged in {what}.")),
         Some(target) if target.is_machine() => load(&target.reach()?)?,
-        Some(target) => target.load_new_cluster(counts, load)?,
+        Some(target) => target.load_new_cluster(counts, &what, load)?,
     }
     crate::say(format_args!("Restored {what} in {:.1?}.", started.elapsed()))
 }
 
 pub fn export(Export { target, to, database, tables }: Export) -> Result<()> {
-    let (started, archive) = (Instant::now(), Archive::at(&to));
+    let (started, archive) = (Instant::now(), Archive::exactly_at(&to));
     let extract::Exported { time, rows } = extract::export(&target.reach()?, &archive, &database, &tables)?;
     rows.iter()
         .try_for_each(|(folder, rows)| crate::say(format_args!("{rows:>12} rows in {archive}/{folder}")))?;

@@ -130,6 +130,7 @@ impl World {
             spent: Default::default(),
             stand_ins: BTreeMap::new(),
             standing: Default::default(),
+            sealed_for: Default::default(),
             distance: Default::default(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),

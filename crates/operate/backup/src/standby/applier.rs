@@ -51,6 +51,12 @@ impl Progress {
     }
 }
 
+/// The cluster has all of its source's changes through this epoch. Asking deposes nobody.
+pub async fn last_whole_epoch(database: &Database, marker: Marker) -> Result<Epoch> {
+    let read = async || Progress::read(&database.begin(Isolation::Snapshot)).await;
+    Ok(persist(database, read).await?.map_or(marker.epoch, |progress| progress.epoch))
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("another command has taken this standby over")]
 pub struct Deposed;

@@ -26,9 +26,12 @@ pub struct Demote {
     /// The continuous backup that the standby follows [default: none, which is only for --undo]
     #[arg(long, value_name = "PATH", required_unless_present = "undo")]
     to: Option<String>,
-    /// Take commits again. Only if no standby has taken any
+    /// Take commits again, unless a standby has been promoted
     #[arg(long, conflicts_with = "to")]
     undo: bool,
+    /// Undo although a standby has been promoted, or the backup is out of reach. Only if no standby takes commits
+    #[arg(long, requires = "undo", conflicts_with = "to")]
+    force: bool,
 }
 
 pub fn promote(Promote { target, from, drill }: Promote) -> Result<()> {
@@ -41,12 +44,12 @@ pub fn promote(Promote { target, from, drill }: Promote) -> Result<()> {
     }
 }
 
-pub fn demote(Demote { target, to, undo: _ }: Demote) -> Result<()> {
+pub fn demote(Demote { target, to, undo: _, force }: Demote) -> Result<()> {
     let cluster = target.reach()?;
     let Some(archive) = to.as_deref().map(Archive::at) else {
-        backup::undo_demotion(&cluster)?;
+        backup::undo_demotion(&cluster, force)?;
         return crate::say(
-            "The cluster takes commits again. If its backup was sealed, --stop that and begin another.",
+            "The cluster takes commits again. If its backup was sealed, that has ended: begin another.",
         );
     };
     let epoch = backup::demote(&cluster, &archive)?;
@@ -62,7 +65,7 @@ impl Target {
         &self,
         work: impl Fn(&Cluster, LocalBoxFuture<anyhow::Error>) -> Result<T>,
     ) -> Result<T> {
-        let (mut way_in, mut cluster, mut has_failed_requests) = (self.way_in(), self.reach()?, false);
+        let (mut way_in, mut cluster) = (self.way_in(), self.reach()?);
         loop {
             let change = async {
                 while self.way_in() == way_in {
@@ -74,12 +77,9 @@ impl Target {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => error,
             };
-            // A request that seemed to have failed may have stored its segment since.
-            let may_be_own = error.is::<backup::Rival>() && has_failed_requests;
-            if !backup::may_pass(&error) && !may_be_own && self.way_in() == way_in {
+            if !backup::may_pass(&error) && self.way_in() == way_in {
                 return Err(error);
             }
-            has_failed_requests = !may_be_own;
             cluster = loop {
                 tracing::warn!("{error:#}; trying again");
                 std::thread::sleep(timing::RENEWAL_INTERVAL);

@@ -82,6 +82,7 @@ impl TryFrom<v7::Topology> for Topology {
             spent: (NodeId(old.spent_node), JournalId(old.spent_journal)),
             stand_ins: Default::default(),
             standing: Default::default(),
+            sealed_for: Default::default(),
             distance: Default::default(),
             lineage: Default::default(),
         })

@@ -1,0 +1,279 @@
+//! The primary's side of a switch to its standby.
+//!
+//! A switch is in three places, and every command reads them afresh before it acts, and again before it reports:
+//!
+//! | where | what | who changes it |
+//! |---|---|---|
+//! | The primary | Open or sealed | `demote` and `--follow` seal it, and `--undo` opens it |
+//! | The archive's stream | Open or sealed, for good | `demote` and `promote` |
+//! | The archive's [`Heir`] | None, a standby, or nobody, for good | `promote` names its standby. `--undo` and `--stop` name nobody |
+//!
+//! Invariant: a standby opens only as the archive's heir. A primary leaves an archive behind, and goes on, only if the
+//! heir is nobody. The heir is written once, so only one of the two happens. `--drill` and `--force` are the ways around.
+
+use crate::archive::{Archive, Store};
+use crate::cluster::{Cluster, persist};
+use crate::format::{Beginning, Heir};
+use crate::stream::Stream;
+use crate::take::{drop_slot, location_in, mark, slot_prefix};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use protocol::{Changes, ClusterVersion, Epoch, KeyRange, Node, Standing, Topology, timing};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use transaction::{Database, Error, GatherParts, LogQuery, LogReader, Tables};
+
+/// How often `demote` looks whether the last commits have been stored.
+const LOOK_INTERVAL: std::time::Duration = timing::STALL;
+
+pub(crate) const STOPPED: &str = "this backup has been stopped; begin a new one elsewhere";
+
+async fn change_topology(database: &Database, edit: impl Fn(&mut Topology)) -> Result<Arc<Topology>> {
+    persist(database, async || database.change_topology(&edit).await).await
+}
+
+pub(crate) async fn fresh_topology(database: &Database) -> Result<Arc<Topology>> {
+    change_topology(database, |_| {}).await
+}
+
+/// Stops all commits for the sake of the archive that has `slot`. Fails, and changes nothing, if that has been stopped.
+pub(crate) async fn seal_cluster(database: &Database, archive: &Archive, slot: &str) -> Result<()> {
+    let seal = |topology: &mut Topology| {
+        if topology.slots.contains_key(slot) {
+            topology.standing = Standing::Sealed;
+            if topology.cluster_version >= ClusterVersion::V9 {
+                topology.sealed_for.insert(slot.to_owned(), archive.to_string());
+            }
+        }
+    };
+    let after = change_topology(database, seal).await?;
+    ensure!(after.slots.contains_key(slot), STOPPED);
+    Ok(())
+}
+
+/// All that a backup has to store after `epoch`.
+pub(crate) fn changes_after<G>(database: &Database, epoch: Epoch) -> LogReader<G>
+where
+    G: GatherParts,
+{
+    database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, epoch).without_old_rows()
+}
+
+/// Says in an operator's terms that the changes after an archive's end are gone.
+pub(crate) fn explain_loss(error: anyhow::Error, archive: &Archive) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Error::HistoryLost) => anyhow!(
+            "the cluster no longer has the changes that follow {archive}. It can be restored up to where it ends. \
+             Release it with --stop, and begin a new backup elsewhere"
+        ),
+        _ => error,
+    }
+}
+
+async fn has_commit_after(database: &Database, epoch: Epoch) -> Result<bool> {
+    struct Unread;
+    impl GatherParts for Unread {
+        fn add_part(&mut self, _: Changes) {}
+    }
+    let now = persist(database, async || mark(database).await).await?.epoch;
+    let mut log = changes_after(database, epoch);
+    while log.position() < now {
+        if !persist(database, async || log.next_into(now, |_| Unread).await).await?.epochs.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// How an archive stands beside its cluster.
+struct Look {
+    end: Epoch,
+    is_sealed: bool,
+    lacks_commits: bool,
+}
+
+/// Fails if the archive can never have all of the cluster's commits, or no standby may take it over.
+async fn look(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Look> {
+    let Stream { archive, beginning, .. } = stream;
+    loop {
+        let store = stream.open().await?;
+        let released = fresh_topology(database).await?.slots.get(slot).map(|slot| slot.after);
+        let has_no_heir = store.heir(beginning).await? == Some(Heir::Nobody);
+        let Some(released) = released.filter(|_| !has_no_heir) else {
+            bail!("the backup to {archive} has been stopped")
+        };
+        let (end, is_sealed) = store.end(beginning).await?;
+        store.ensure_unbroken(beginning, released.max(beginning.epoch())..end).await?;
+        match has_commit_after(database, end).await {
+            Ok(lacks_commits) => return Ok(Look { end, is_sealed, lacks_commits }),
+            // The backup has gone on meanwhile, and the cluster has let go of what it stored.
+            Err(_) if store.end(beginning).await?.0 > end => {}
+            Err(error) => return Err(explain_loss(error, archive)),
+        }
+    }
+}
+
+/// Seals a primary, waits until `archive` has all of its commits, and seals that too. Returns the archive's last epoch.
+pub fn demote(cluster: &Cluster, archive: &Archive) -> Result<Epoch> {
+    cluster.visit(async |database| {
+        let beginning = archive.open()?.manifest().await?.beginning;
+        ensure!(beginning.cluster == cluster.topology.cluster, "{archive} is a backup of another cluster");
+        let slot =
+            beginning.slot.as_ref().with_context(|| format!("{archive} is not a continuous backup"))?;
+        let stream = Stream::new(archive, &beginning)?;
+        look(database, &stream, slot).await?;
+        seal_cluster(database, archive, slot).await?;
+        let outcome = hand_over(database, &stream, slot).await;
+        if database.topology().standing == Standing::Sealed {
+            return outcome.context("this cluster takes no more commits, but the switch is not made");
+        }
+        outcome
+    })
+}
+
+async fn hand_over(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Epoch> {
+    let mut warn_at = Some(database.now() + timing::IDLE_TIMEOUT);
+    loop {
+        // This comes before the look, so that the archive has all of a moment at which the cluster was sealed.
+        ensure!(
+            fresh_topology(database).await?.standing == Standing::Sealed,
+            "the switch has been undone meanwhile, and the cluster takes commits"
+        );
+        match look(database, stream, slot).await? {
+            Look { end, is_sealed: true, lacks_commits: false } => return Ok(end),
+            Look { end, is_sealed: true, lacks_commits: true } => {
+                bail!("{} was sealed at {end}, and lacks later commits", stream.archive)
+            }
+            Look { end, is_sealed: false, lacks_commits: false } => {
+                stream.open().await?.put_seal_at(stream.beginning, end).await?;
+            }
+            Look { is_sealed: false, lacks_commits: true, .. } => database.sleep(LOOK_INTERVAL).await,
+        }
+        if warn_at.take_if(|at| database.now() >= *at).is_some() {
+            tracing::warn!("commits have stopped; waiting for `backup --follow` to store the last of them");
+        }
+    }
+}
+
+/// Lets a sealed cluster take commits again, unless a standby has taken over. If it `is_forced`, that is not asked.
+pub fn undo_demotion(cluster: &Cluster, is_forced: bool) -> Result<()> {
+    cluster.visit(async |database| undo(database, is_forced).await)
+}
+
+async fn undo(database: &Database, is_forced: bool) -> Result<()> {
+    let mut topology = fresh_topology(database).await?;
+    ensure!(topology.standing == Standing::Sealed, "this cluster is not sealed");
+    while topology.standing == Standing::Sealed {
+        let mut ended = Vec::new();
+        for (slot, location) in sealers(&topology) {
+            let archive = Archive::at(location);
+            match call_off(&archive, slot, topology.slots.contains_key(slot)).await {
+                Ok(has_ended) => ended.extend(has_ended.then_some(slot)),
+                Err(error) if is_forced => {
+                    tracing::warn!("{error:#}");
+                    ended.push(slot);
+                }
+                Err(error) => bail!("{error:#}. If you are sure that no standby takes commits, say --force"),
+            }
+        }
+        // The slots go in the same change, so that no `--follow` can seal the cluster again for a switch that is off.
+        let open = |now: &mut Topology| {
+            if now.sealed_for == topology.sealed_for && now.slots.keys().eq(topology.slots.keys()) {
+                now.standing = Standing::Primary;
+                now.sealed_for.clear();
+                now.slots.retain(|name, _| !ended.contains(&name.as_str()));
+            }
+        };
+        topology = change_topology(database, open).await?;
+    }
+    Ok(())
+}
+
+/// The slots and the archives that the cluster may be sealed for. Before version 9 it has not noted which.
+fn sealers(topology: &Topology) -> BTreeMap<&str, &str> {
+    if topology.sealed_for.is_empty() {
+        return topology.slots.keys().filter_map(|slot| Some((slot.as_str(), location_in(slot)?))).collect();
+    }
+    topology.sealed_for.iter().map(|(slot, location)| (slot.as_str(), location.as_str())).collect()
+}
+
+/// Returns whether the backup has ended. No standby can take it over then.
+async fn call_off(archive: &Archive, slot: &str, is_followed: bool) -> Result<bool> {
+    let store = archive.open()?;
+    let own = store.beginning().await?.filter(|(beginning, _)| beginning.slot.as_deref() == Some(slot));
+    let (beginning, _) = own.with_context(|| format!("{archive} no longer holds this cluster's backup"))?;
+    if is_followed && !store.end(&beginning).await?.1 {
+        return Ok(false);
+    }
+    let heir = store.settle_heir(&beginning, Heir::Nobody).await?;
+    ensure!(heir == Heir::Nobody, "a standby of {archive} has been promoted");
+    Ok(true)
+}
+
+/// Tells the cluster to keep no more changes for this archive. Returns false if there is no such backup to stop.
+pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
+    cluster.visit(async |database| {
+        let found = async {
+            let store = archive.open()?;
+            let beginning = store.beginning().await?.with_context(|| format!("{archive} holds no backup"))?.0;
+            anyhow::Ok((store, beginning))
+        };
+        let unread = match found.await {
+            Ok((store, beginning)) => return stop(database, archive, &store, &beginning).await,
+            Err(error) => error,
+        };
+        // The archive has been deleted or moved, or its store is lost. Its path may be given with the end of its slot's name.
+        let (exact, prefix) = (format!("backup:{archive}"), slot_prefix(archive));
+        let slots = persist(database, async || database.slots().await).await?.into_keys();
+        let mut slots: Vec<_> = slots.filter(|slot| *slot == exact || slot.starts_with(&prefix)).collect();
+        let names = Vec::from_iter(slots.iter().map(|slot| slot.trim_start_matches("backup:"))).join(", ");
+        ensure!(slots.len() < 2, "several backups were begun at {archive}; give --to one of {names}");
+        if !slots.is_empty() {
+            warn_of_standbys(&unread);
+        }
+        drop_slot(database, slots.pop()).await
+    })
+}
+
+fn warn_of_standbys(cause: &anyhow::Error) {
+    tracing::warn!("{cause:#}; so a standby of this backup would not learn that it has been stopped");
+}
+
+async fn stop(
+    database: &Database,
+    archive: &Archive,
+    store: &Store<'_>,
+    beginning: &Beginning,
+) -> Result<bool> {
+    let topology = fresh_topology(database).await?;
+    let Some(slot) = beginning.slot.as_ref().filter(|slot| topology.slots.contains_key(*slot)) else {
+        // An undo has dropped the slot of a sealed archive already.
+        return Ok(beginning.cluster == topology.cluster && store.end(beginning).await?.1);
+    };
+    // A cluster that is sealed for this archive leaves it to `promote` or to an undo to name the heir.
+    let leave_behind = async || {
+        let topology = fresh_topology(database).await?;
+        let is_for_another = !topology.sealed_for.is_empty() && !topology.sealed_for.contains_key(slot);
+        if topology.standing == Standing::Sealed && !is_for_another {
+            return Ok(());
+        }
+        match store.settle_heir(beginning, Heir::Nobody).await {
+            Ok(Heir::Standby(_)) if topology.slots.contains_key(slot) => {
+                seal_cluster(database, archive, slot).await?;
+                tracing::warn!(
+                    "a standby of {archive} has been promoted, so this cluster takes no more commits"
+                );
+            }
+            Ok(_) => {}
+            // A store that is full must not make the cluster keep its changes.
+            Err(error) => warn_of_standbys(&error),
+        }
+        anyhow::Ok(())
+    };
+    leave_behind().await?;
+    drop_slot(database, Some(slot.clone())).await?;
+    // An undo that still saw the slot has named no heir.
+    leave_behind().await.map(|()| true)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,123 @@
+//! How a backup's table is declared in the living database, whose types may have been renamed since.
+
+use crate::schema::Schema;
+use anyhow::{Result, ensure};
+use catalog::{Catalog, Column, Definition, Table, UserType};
+use types::{Collation, NO_MODIFIER, Type, quote_identifier};
+
+pub struct Catalogs<'a> {
+    pub old: &'a Catalog,
+    pub living: &'a Catalog,
+    /// Only then does an oid mean the same in both. Otherwise types are found by their names.
+    pub is_same_cluster: bool,
+}
+
+fn qualified(schema: &str, name: &str) -> String {
+    [schema, name].map(quote_identifier).join(".")
+}
+
+impl Catalogs<'_> {
+    /// Its columns and its primary key. Defaults, constraints, triggers and rights would act on the living data.
+    pub fn definition(&self, table: &Table, name: &str) -> String {
+        let columns = table.visible().map(|(_, column)| {
+            let collation = column.collation.map(|it| format!(" COLLATE {}", self.collation_name(it)));
+            format!(
+                "{} {}{}",
+                quote_identifier(&column.name),
+                self.type_name(column),
+                collation.unwrap_or_default()
+            )
+        });
+        let key = table.indexes[0].keys.iter().filter_map(|key| match key.source {
+            catalog::KeySource::Column(place) => table.visible().find(|(visible, _)| *visible == place),
+            catalog::KeySource::Expression(_) => None,
+        });
+        let key: Vec<_> = key.map(|(_, column)| quote_identifier(&column.name)).collect();
+        let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({})", key.join(", ")));
+        let create = format!("CREATE TABLE {name} ({})", columns.chain(key).collect::<Vec<_>>().join(", "));
+        // Some roles need no grant. With no policy, row security shows them no row.
+        match self.has_row_security(table) {
+            true => format!("{create}; ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"),
+            false => create,
+        }
+    }
+
+    /// Then or now, in the table or in one that holds some of its rows.
+    fn has_row_security(&self, table: &Table) -> bool {
+        let is_namesake = |it: &Table| {
+            it.name == table.name && self.living.schema_name(it.schema) == self.old.schema_name(table.schema)
+        };
+        let living =
+            self.living.tables().filter(|it| is_namesake(it) || self.is_same_cluster && it.oid == table.oid);
+        let mut all = living.flat_map(|it| self.living.family(it.oid)).chain(self.old.family(table.oid));
+        all.any(|it| it.row_security.is_enabled)
+    }
+
+    /// What `find` gives in the living catalog, if that can be asked by oid, or else in the old one.
+    fn newest<T>(&self, find: impl Fn(&Catalog) -> Option<T>) -> Option<T> {
+        find(self.living).filter(|_| self.is_same_cluster).or_else(|| find(self.old))
+    }
+
+    fn type_name(&self, column: &Column) -> String {
+        let element = column.ty.element_or_self();
+        let own_name = |catalog: &Catalog| {
+            let found = catalog.user_type(element.user_id()?)?;
+            Some(qualified(catalog.schema_name(found.schema), &found.name))
+        };
+        if let Some(name) = self.newest(own_name) {
+            return name + if column.ty.element().is_some() { "[]" } else { "" };
+        }
+        let name = column.ty.format(column.modifier);
+        // Without a length, the names of SQL's standard would mean a length of one.
+        match element {
+            Type::BPCHAR if column.modifier == NO_MODIFIER => name.replace("character", "bpchar"),
+            Type::BIT if column.modifier == NO_MODIFIER => name.replace("bit", "\"bit\""),
+            _ => self.living.extension_prefix(element.extension(), &[]) + &name,
+        }
+    }
+
+    /// A user's collation that is gone is replaced by the built-in one that it behaved like.
+    fn collation_name(&self, collation: Collation) -> String {
+        let old = self.old.definition_of(collation);
+        let namesake = self.living.collations().find(|(schema, found)| {
+            old.is_some_and(|old| {
+                (&old.0.name, &old.1.name, &old.1.like) == (&schema.name, &found.name, &found.like)
+            })
+        });
+        match self.living.definition_of(collation).or(namesake) {
+            Some((schema, found)) => qualified(&schema.name, &found.name),
+            None => qualified("pg_catalog", &collation.built_in().name()),
+        }
+    }
+
+    /// The old catalog, with the labels that the table's enums have now. A value keeps its rank through a rename.
+    pub fn with_living_labels(&self, table: &Table) -> Result<Schema> {
+        let mut catalog = self.old.clone();
+        let mut types = Vec::from_iter(table.visible().map(|(_, column)| column.ty));
+        while let Some(ty) = types.pop() {
+            let Some(old) = ty.element_or_self().user_id().and_then(|oid| self.old.user_type(oid)) else {
+                continue;
+            };
+            types.extend(old.parts().iter().map(|part| part.ty));
+            let living = self.living.user_type(old.oid);
+            let Some(living) = living.filter(|it| matches!(it.definition, Definition::Enum(_))) else {
+                continue;
+            };
+            if self.is_same_cluster {
+                catalog.put(UserType { definition: living.definition.clone(), ..UserType::clone(old) });
+                continue;
+            }
+            // This cluster may have been restored from the other, or have made a type of its own.
+            let has_moved = |(rank, label): &(i64, String)| {
+                living.labels().iter().any(|it| it.1 == *label && it.0 != *rank)
+            };
+            ensure!(
+                living.name != old.name || !old.labels().iter().any(has_moved),
+                "the labels of {} have other places here than in the backup, which is of another cluster, so its \
+                 values cannot be matched. Restore the table into a database with a new type",
+                old.name
+            );
+        }
+        Ok(Schema { catalog, names_objects: false })
+    }
+}
