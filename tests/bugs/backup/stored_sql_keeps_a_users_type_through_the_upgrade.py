@@ -10,7 +10,6 @@ look at the `Meaning::Type` that the stored SQL has for that place.
 Seen: 3 of 3.
 Control: with CONTROL=1 the types have other names.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

@@ -49,6 +49,8 @@ pub struct Execution<'a> {
     /// What the statement now has in temporary files.
     pub(crate) spilled_bytes: Cell<u64>,
     pub(crate) answers: Answers,
+    /// By the id of each subquery that keeps all of its answers.
+    pub(crate) all_answers: RefCell<HashMap<usize, crate::query::AnswersOfRun>>,
     pub(crate) ctes: OnDemand<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     /// Computed once, since tools read them again for each row of another.
     pub(crate) system_rows: OnDemand<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
@@ -157,6 +159,7 @@ impl<'a> Execution<'a> {
             memory_bytes: Cell::new(0),
             spilled_bytes: Cell::new(0),
             answers: RefCell::default(),
+            all_answers: RefCell::default(),
             ctes: OnDemand::default(),
             system_rows: OnDemand::default(),
             waits: Default::default(),

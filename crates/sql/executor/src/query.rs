@@ -24,3 +24,4 @@ mod sorter;
 mod subquery;
 mod term;
 mod window;
+pub(crate) use subquery::AnswersOfRun;

@@ -119,6 +119,8 @@ pub struct Binder<'a> {
     parameters: Vec<Type>,
     /// Those whose type a use has decided.
     inferred: BTreeSet<usize>,
+    /// Those whose first use is a cast to a domain that has a length.
+    domain_inputs: BTreeSet<usize>,
     /// One for each query that encloses what is being bound, innermost last.
     levels: Vec<Level>,
     ctes: Vec<Cte>,
@@ -291,6 +293,7 @@ impl<'a> Binder<'a> {
             slots: Vec::new(),
             parameters: Vec::new(),
             inferred: BTreeSet::new(),
+            domain_inputs: BTreeSet::new(),
             levels: Vec::new(),
             ctes: Vec::new(),
             cte_names: Vec::new(),

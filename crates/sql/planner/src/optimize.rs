@@ -16,6 +16,7 @@ mod order;
 mod outer_join;
 mod partition;
 mod postpone;
+mod read_in_part;
 mod rivals;
 mod row_by_row;
 mod semi_join;
@@ -117,6 +118,7 @@ pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Optio
         program.assumptions = assumptions;
     }
     row_by_row::arrange(program);
+    read_in_part::mark(program);
     liveness::annotate(program);
 }
 
@@ -204,7 +206,8 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
             let judges_once = kind == JoinKind::Anti && is_plainly_correlated(&mut right);
             let join =
                 Join { judges_once, subquery: Some(id), ..Join::new(kind, Vec::new(), JoinMethod::Loop) };
-            plan.inputs[0] = Plan::new(Node::Join(join), vec![std::mem::take(&mut plan.inputs[0]), right]);
+            let left = before_volatile_inputs(&mut plan.inputs[0], conjunct);
+            *left = Plan::new(Node::Join(join), vec![std::mem::take(left), right]);
             false
         }),
         _ => {}
@@ -213,6 +216,22 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
         disjunction::factor(conjuncts);
     }
     plan.inputs.iter_mut().for_each(|input| unnest(input, ctes));
+}
+
+/// The part of some joins on which to test `conjunct`, so that no volatile input runs for a row that it could reject.
+fn before_volatile_inputs<'p>(plan: &'p mut Plan, conjunct: &Expr) -> &'p mut Plan {
+    let (mut part, mut depth, mut best) = (&mut *plan, 0, 0);
+    while let Node::Join(Join { kind, .. }) = part.node
+        && kind != JoinKind::Full
+        && !join::reads(conjunct, &part.inputs[1].written())
+    {
+        depth += 1;
+        if part.inputs[1].is_volatile() {
+            best = depth;
+        }
+        part = &mut part.inputs[0];
+    }
+    (0..best).fold(plan, |plan, _| &mut plan.inputs[0])
 }
 
 fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan, usize)> {

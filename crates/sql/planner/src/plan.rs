@@ -160,6 +160,8 @@ pub struct Cte {
     /// It runs once, whether or not anything reads it.
     pub writes: bool,
     pub may_inline: bool,
+    /// Its only reader is opened once, and may stop early.
+    pub is_read_in_part: bool,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -17,6 +17,9 @@ const LATIN: [(&str, &str); 10] = [
 ];
 /// The bytes that are control characters in ISO 8859.
 const CONTROLS: std::ops::Range<u8> = 0x80..0xa0;
+/// The bytes to which the web's standard gives another meaning than their encoding's own.
+const UNLIKE_THE_WEB: [(&str, u8, Option<char>); 3] =
+    [("KOI8-U", 0xae, Some('╝')), ("KOI8-U", 0xbe, Some('╬')), ("windows-1255", 0xca, None)];
 
 pub struct Encoding {
     name: String,
@@ -42,6 +45,9 @@ impl Encoding {
         let character = |byte: u8| {
             if iso_part.is_some() && CONTROLS.contains(&byte) {
                 return Some(byte.into());
+            }
+            if let Some(own) = UNLIKE_THE_WEB.iter().find(|it| (it.0, it.1) == (table.name(), byte)) {
+                return own.2;
             }
             let decoded = table.decode_without_bom_handling_and_without_replacement(&[byte])?.chars().next();
             decoded.filter(|&it| !u8::try_from(it).is_ok_and(|it| CONTROLS.contains(&it)))

@@ -177,7 +177,8 @@ impl Execution<'_> {
     }
 
     pub(crate) async fn cte_scan(&self, cte: usize, slots: &[Slot]) -> Outcome<()> {
-        if self.is_read_in_part(cte) || self.is_looped_through(cte) {
+        if self.program.ctes[cte].is_read_in_part || self.is_read_in_part(cte) || self.is_looped_through(cte)
+        {
             // It makes only the rows that are asked for, which matters if it locks, has effects or has no end.
             let body = &self.program.ctes[cte];
             let (mut cursor, mut row) = (self.open(&body.plan), Vec::new());

@@ -6,10 +6,17 @@ use context::failure::Outcome;
 use futures_util::future::Either;
 use governor::pinned;
 use planner::expression::{Expr, Inputs, Notes, Op, Subquery, SubqueryKind, Suspended};
-use protocol::rarely;
+use protocol::{HashMap, rarely};
 use types::{Error, Result, Value, code};
 
 use crate::Execution;
+
+/// What a subquery that [keeps all its answers](Subquery::keeps_all_answers) has said in one run of its query.
+#[derive(Default)]
+pub(crate) struct AnswersOfRun {
+    run: Option<Value>,
+    answers: HashMap<Vec<Value>, Value>,
+}
 
 impl Execution<'_> {
     /// Not an async function, so that the usual case costs no more than a call.
@@ -66,6 +73,9 @@ impl Execution<'_> {
         loop {
             let ((node, arguments), mut notes) = *suspended;
             let answer = match &node.op {
+                Op::Subquery(subquery) if subquery.keeps_all_answers => {
+                    pinned(|| self.remembered_subquery(subquery, arguments)).await?
+                }
                 Op::Subquery(subquery) => self.subquery(subquery, arguments).await?,
                 Op::Effect(effect) => pinned(|| self.effect(*effect, &arguments)).await?,
                 Op::Routine(callee) => {
@@ -79,6 +89,22 @@ impl Execution<'_> {
                 Err(again) => suspended = again,
             }
         }
+    }
+
+    async fn remembered_subquery(&self, subquery: &Subquery, outer: Vec<Value>) -> Outcome<Value> {
+        if let Some(answer) =
+            self.all_answers.borrow().get(&subquery.id).and_then(|it| it.answers.get(&outer))
+        {
+            return Ok(answer.clone());
+        }
+        let answer = self.subquery(subquery, outer.clone()).await?;
+        let mut all = self.all_answers.borrow_mut();
+        let known = all.entry(subquery.id).or_default();
+        if known.run.as_ref() != outer.last() {
+            *known = AnswersOfRun { run: outer.last().cloned(), ..Default::default() };
+        }
+        known.answers.insert(outer, answer.clone());
+        Ok(answer)
     }
 
     async fn subquery(&self, subquery: &Subquery, outer: Vec<Value>) -> Outcome<Value> {

@@ -77,7 +77,7 @@ impl Binder<'_> {
         let columns = Some(query.outputs).filter(|columns| !writes || !columns.is_empty());
         let (cte, generation) = self.name_cte(
             definition,
-            Cte { plan: query.plan, outputs, references: 0, writes, may_inline },
+            Cte { plan: query.plan, outputs, references: 0, writes, may_inline, is_read_in_part: false },
             columns,
         );
         self.cte_names.last_mut().expect("it has just been named").is_fixed = reads.is_empty();

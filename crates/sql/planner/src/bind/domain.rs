@@ -41,7 +41,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         let name = Name::from_nodes(&written.names)?;
-        let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
+        let is_builtin = !self.is_resolved() && name.schema.is_none() && Type::from_name(name.name).is_some();
         let found = self.type_object(written)?.filter(|_| !is_builtin);
         Ok(self.catalog.domains(found.map(Object::oid)).next())
     }

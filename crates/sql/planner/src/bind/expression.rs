@@ -173,7 +173,18 @@ impl Binder<'_> {
         if domain.is_some() && self.domain_of(&value) == domain {
             return Ok(value);
         }
-        let mut value = self.cast(value, ty, modifier)?;
+        // A parameter without a type is read as the domain, so it must fit and is not cut short.
+        let is_input = domain.is_some()
+            && modifier != NO_MODIFIER
+            && matches!(value.op, Op::Parameter(place) if value.ty == Type::UNKNOWN || self.domain_inputs.contains(&place));
+        let mut value = match value.op {
+            Op::Parameter(place) if is_input => {
+                self.domain_inputs.insert(place);
+                self.needs_literals = true;
+                self.assign(value, &catalog::Column::new("", ty, modifier))?
+            }
+            _ => self.cast(value, ty, modifier)?,
+        };
         self.casts_to_domain |= domain.is_some();
         // An explicit collation outlasts the cast, even if the domain has one of its own.
         if let (Op::Collate(_), Some(_)) = (&value.op, domain) {
@@ -463,6 +474,7 @@ impl Binder<'_> {
             output,
             volatile,
             keeps_answer: false,
+            keeps_all_answers: false,
             is_in_policy: false,
         };
         let mut subquery = Expr::new(Op::Subquery(Box::new(subquery)), outer, ty);

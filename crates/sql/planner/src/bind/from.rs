@@ -504,6 +504,11 @@ impl<'a> Binder<'a> {
         let lockable =
             join.alias.as_ref().map(|_| Lockable::of(&[&left, &right], self.uses[earlier_uses..].to_vec()));
         let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
+        if condition.iter().any(Expr::is_volatile) {
+            let from = if is_outer(ast::JoinType::JoinLeft) { middle } else { start };
+            let to = if is_outer(ast::JoinType::JoinRight) { middle } else { self.level().relations.len() };
+            self.once_for_each_row(&mut condition, &(&left.written() | &right.written()), from..to);
+        }
         if is_outer(ast::JoinType::JoinRight) {
             left = self.mark_presence(left, start..middle);
         }

@@ -255,10 +255,13 @@ impl Binder<'_> {
             let (before, value) = (self.operators, self.expression(left)?);
             let (spent, values) = (self.operators - before, self.expressions(items)?);
             let types: Vec<_> = std::iter::once(value.ty).chain(types_of(&values)).collect();
+            let is_constant = |item: &Expr| !item.reads(|_| true);
+            let constants = values.iter().filter(|item| is_constant(item));
+            let joined = Vec::from_iter(std::iter::once(&value).chain(constants).map(|it| it.ty));
             let common =
-                common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && !ty.is_record());
-            let common = common.filter(|_| !super::letter::comes_from_letter(&value));
-            let Some(ty) = common.filter(|_| !values.iter().any(|value| value.reads(|_| true))) else {
+                common_type("IN", &joined).ok().filter(|ty| ty.element().is_none() && !ty.is_record());
+            let common = common.filter(|_| joined.len() > 2 && !super::letter::comes_from_letter(&value));
+            let Some(ty) = common.filter(|_| joined.len() == types.len()) else {
                 self.spend_on_copies(self.operators - spent, values.len())?;
                 if let (Some(Syntax::AConst(literal)), Type::UNKNOWN) = (&left.node, value.ty)
                     && types[1..].iter().any(|&ty| ty != types[1])
@@ -266,7 +269,14 @@ impl Binder<'_> {
                 {
                     self.note_edit(literal.location, || Edit::SpreadList);
                 }
-                let tests = values.into_iter().map(|item| self.operator(name, vec![value.clone(), item]));
+                let tests = values.into_iter().map(|item| {
+                    // The constants get one type even beside columns.
+                    let item = match common.filter(|_| is_constant(&item)) {
+                        Some(ty) => self.coerce(item, ty)?,
+                        None => item,
+                    };
+                    self.operator(name, vec![value.clone(), item])
+                });
                 return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests.collect::<Result<_>>()?));
             };
             let values = values.into_iter().map(|value| self.coerce(value, ty)).collect::<Result<_>>()?;

@@ -13,6 +13,9 @@ use types::{Extension, NO_MODIFIER, Type, quote_identifier, quote_literal};
 use super::Binder;
 use super::row_type::{fields_of, known_places, reshaped};
 
+/// The operators that match a pattern and heed case, as the deparser writes them.
+const MATCHES: [&str; 6] = [" LIKE ", " NOT LIKE ", " ~ ", " !~ ", " ~~ ", " !~~ "];
+
 /// What the columns in an expression are those of.
 #[derive(Clone, Copy)]
 pub enum Subject<'a> {
@@ -91,6 +94,13 @@ impl Printer<'_> {
                 if self.sql.text.contains("SELECT ") && self.has_subquery() =>
             {
                 Some(format!("{}.{}", quote_identifier(&table.name), self.column(table, *place)))
+            }
+            // A `citext` has its own operators for a pattern that is text.
+            (Meaning::Column(place), Subject::Table(table))
+                if table.columns[*place].ty == Type::TEXT
+                    && MATCHES.iter().any(|it| self.sql.text[reference.span.end..].starts_with(it)) =>
+            {
+                Some(quote_identifier(&table.columns[*place].name))
             }
             (Meaning::Column(place), Subject::Table(table)) => Some(self.column(table, *place)),
             (Meaning::Column(place), Subject::Trigger(table)) => {

@@ -54,6 +54,7 @@ impl Binder<'_> {
 
     fn within_query(&mut self, bind: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Query> {
         self.within_level(|binder| {
+            binder.level().is_query = true;
             let Query { mut plan, outputs } = bind(binder)?;
             if let Some(run) = binder.level().run {
                 plan = binder.sealed(plan, Vec::new(), Some(run));
@@ -114,7 +115,8 @@ impl Binder<'_> {
         if !select.distinct_clause.is_empty() || !select.group_clause.is_empty() {
             super::volatile::tell_apart(&mut outputs);
         }
-        let mut plan = from.filter(self.condition("WHERE", &select.where_clause)?);
+        let conjuncts = self.where_clause(&mut from, &select.where_clause)?;
+        let mut plan = from.filter(conjuncts);
         if self.level().has_doubtful_lock {
             let has_limit = select.limit_count.is_some() || select.limit_offset.is_some();
             self.require_rows_to_lock(&mut plan, Slots::new(), has_limit)?;

@@ -45,8 +45,7 @@ impl Binder<'_> {
             && self.may_be_built_in(name)
             && self.require_home_of_built_in(name).is_ok()
             && names.iter().all(Option::is_none);
-        let ahead =
-            &self.search_path[..self.search_path.iter().position(|it| it == "pg_catalog").unwrap_or(0)];
+        let ahead = self.schemas_before_built_in(name.name);
         let is_ahead =
             |it: &&Candidate| ahead.iter().any(|name| name == self.catalog.schema_name(it.routine.schema));
         let ahead = candidates.iter().take_while(is_ahead).count();
@@ -122,6 +121,18 @@ impl Binder<'_> {
         let is_plain =
             matches!(call.op, Op::Inline(_)) || !routine.returns_set && named_results(&call).is_empty();
         self.enter_domain(call, routine.result_domain.filter(|_| is_plain)).map(Some)
+    }
+
+    /// The schemas whose functions hide a built-in one. In an extension's own schema, the user's was there first.
+    fn schemas_before_built_in(&self, function: &str) -> &[String] {
+        let place_of = |schema: &str| self.search_path.iter().position(|it| it == schema);
+        let end = match types::Extension::providing(function).and_then(|it| self.catalog.extension(it.name)) {
+            Some((home, _)) if !self.is_lenient() => {
+                place_of(&home.name).map_or(self.search_path.len(), |place| place + 1)
+            }
+            _ => place_of("pg_catalog").unwrap_or(0),
+        };
+        &self.search_path[..end]
     }
 
     /// A dump says only the schema and the name of what stored SQL calls. That must be enough to find it again.

@@ -37,6 +37,8 @@ pub struct Level {
     pub is_recursive: bool,
     /// Slots from this one on belong to this level or to those within it.
     pub first_slot: Slot,
+    /// It is no write, and so may run many times.
+    pub is_query: bool,
     /// Changes each time that the query runs, if a subquery needs to know.
     pub run: Option<Slot>,
     /// Its select list has been bound, so a call that is written again means the one there.

@@ -32,8 +32,12 @@ impl Binder<'_> {
             return self.column_named(&parser::strings(&written.names)?).map(|it| (it.ty, it.modifier));
         }
         let name = Name::from_nodes(&written.names)?;
-        let builtin = Type::from_name(name.name).filter(|_| matches!(name.schema, None | Some("pg_catalog")));
-        let element = match (builtin, self.type_object(written)?) {
+        let object = self.type_object(written)?;
+        // Stored SQL may be older than a built-in type of the same name.
+        let is_own = self.is_resolved() && object.is_some();
+        let builtin = Type::from_name(name.name)
+            .filter(|_| !is_own && matches!(name.schema, None | Some("pg_catalog")));
+        let element = match (builtin, object) {
             (Some(ty), _) if ty.category() != Category::Pseudo || matches!(ty, Type::RECORD | Type::VOID) => {
                 ty
             }

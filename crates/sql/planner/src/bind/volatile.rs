@@ -4,7 +4,11 @@
 //! expression that [is volatile](Expr::is_volatile), and each asks. Apart from that, the optimizer and the executor go by
 //! slots: what reads none that changes may be run once. This module turns "again for each row" into such a reading.
 
-use types::Type;
+use std::ops::Range;
+
+use catalog::IndexKind;
+use parser::ast;
+use types::{Result, Type};
 
 use super::window::PendingWindow;
 use super::{Binder, Output, Query};
@@ -75,6 +79,44 @@ impl Binder<'_> {
         }
         self.once_for_each_run(&mut once);
         once
+    }
+
+    /// Has each volatile conjunct that reads only one table of a join tested once for a row of that table, however many
+    /// partners the row has. It is still tested after the join, so a row that has none is spared. The join writes the
+    /// `joined` slots, and only the relations in these `places` count.
+    pub(super) fn once_for_each_row(&mut self, conjuncts: &mut [Expr], joined: &Slots, places: Range<usize>) {
+        for conjunct in
+            conjuncts.iter_mut().filter(|it| it.is_volatile() && it.reads(|slot| joined.contains(&slot)))
+        {
+            let relations = self.level().relations[places.clone()].iter().filter(|it| it.presence.is_none());
+            let only = relations.filter_map(|it| it.table.clone()).find(|(layout, first)| {
+                let has_key = layout.family.is_none() || layout.table.indexes[0].kind != IndexKind::RowId;
+                has_key
+                    && !conjunct.reads(|slot| joined.contains(&slot) && !layout.slots(*first).contains(&slot))
+            });
+            let Some((layout, first)) = only else { continue };
+            *conjunct = self.subquery(SubqueryKind::Scalar, Query::default(), conjunct.clone(), Type::BOOL);
+            let run = self.level().is_query.then(|| Expr::slot(self.run_of_level(), Type::UNKNOWN));
+            conjunct.arguments.extend(layout.key_slots(first).map(|slot| Expr::slot(slot, Type::UNKNOWN)));
+            conjunct.arguments.push(run.unwrap_or(Expr::null(Type::UNKNOWN)));
+            if let Op::Subquery(subquery) = &mut conjunct.op {
+                subquery.keeps_all_answers = true;
+            }
+        }
+    }
+
+    /// The WHERE of a query or a write that has these `rows`.
+    pub(super) fn where_clause(
+        &mut self,
+        rows: &mut Plan,
+        written: &Option<Box<ast::Node>>,
+    ) -> Result<Vec<Expr>> {
+        let mut conjuncts = self.condition("WHERE", written)?;
+        if matches!(rows.node, Node::Join(_)) {
+            let all = 0..self.level().relations.len();
+            self.once_for_each_row(&mut conjuncts, &rows.written(), all);
+        }
+        Ok(conjuncts)
     }
 
     /// The slot that has a new value each time that this level's query runs.
@@ -156,7 +198,7 @@ impl Binder<'_> {
         let mut reads = self.varying_slots(&mut rows, &outputs);
         reads.push(self.run_of_level());
         let (cte, generation) = (self.ctes.len(), self.new_slot("run"));
-        self.ctes.push(Cte { plan: rows, outputs, references: 1, writes: false, may_inline: false });
+        self.ctes.push(Cte { plan: rows, outputs, references: 1, ..Cte::default() });
         let scan = Plan::leaf(Node::CteScan { cte, generation, slots: wanted.into_iter().collect() });
         (scan, Node::With { cte, generation, volatile: true, reads })
     }

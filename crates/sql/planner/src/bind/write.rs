@@ -507,8 +507,8 @@ impl<'a> Binder<'a> {
     pub(super) fn update(&mut self, statement: &ast::UpdateStmt) -> Result<Query> {
         self.within_level(|binder| {
             let (layout, first) = binder.target(Privileges::UPDATE, &statement.relation)?;
-            let rows = binder.rows_to_change(&layout, first, &statement.from_clause)?;
-            let filter = binder.condition("WHERE", &statement.where_clause)?;
+            let mut rows = binder.rows_to_change(&layout, first, &statement.from_clause)?;
+            let filter = binder.where_clause(&mut rows, &statement.where_clause)?;
             let outputs = binder.returning(&statement.returning_clause)?;
             let assignments = binder.assignments(&statement.target_list, &layout.table, first)?;
             binder.require_select_if_read(&layout.table)?;
@@ -543,8 +543,8 @@ impl<'a> Binder<'a> {
     pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
         self.within_level(|binder| {
             let (layout, first) = binder.target(Privileges::DELETE, &delete.relation)?;
-            let rows = binder.rows_to_change(&layout, first, &delete.using_clause)?;
-            let filter = binder.condition("WHERE", &delete.where_clause)?;
+            let mut rows = binder.rows_to_change(&layout, first, &delete.using_clause)?;
+            let filter = binder.where_clause(&mut rows, &delete.where_clause)?;
 
             let outputs = binder.returning(&delete.returning_clause)?;
             binder.require_select_if_read(&layout.table)?;

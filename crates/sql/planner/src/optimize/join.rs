@@ -3,7 +3,7 @@
 
 use super::outer_join::{self, rejects_nulls};
 use super::postpone::Postponed;
-use super::{Optimized, Wish, access, estimate, optimize, order, rivals, semi_join, thinned};
+use super::{Optimized, Wish, access, estimate, optimize, order, partition, rivals, semi_join, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Slots};
 
@@ -114,7 +114,10 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
     }
     doubt_start(&mut inputs, &conjuncts, &waiting, wish);
     let (mut joined, mut done) = (None::<Optimized>, Slots::new());
+    let slots = waiting.clone();
     while !inputs.is_empty() {
+        let first_call =
+            inputs.iter_mut().position(|it| !it.needs.is_disjoint(&slots) && it.plan.is_volatile());
         let is_ready = |conjunct: &Expr, input: &Input| {
             !conjunct.reads(|slot| waiting.contains(&slot) && !input.writes.contains(&slot))
         };
@@ -128,7 +131,21 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
             let rows = guess(&input.plan, &own, wish, done.is_empty());
             (!is_connected && rows > 1.0, rows)
         };
-        let candidates = inputs.iter().enumerate().filter(|(_, input)| input.needs.is_disjoint(&waiting));
+        // A volatile lateral input runs for each row before it. So it waits for all that are written before it, and a
+        // later one may go ahead only if that adds no rows.
+        let keeps_calls = |place: usize, input: &Input| match first_call {
+            Some(call) if place == call => call == 0,
+            Some(call) if place > call => {
+                let own = conjuncts.iter().filter(|conjunct| is_ready(conjunct, input)).cloned().collect();
+                matches!(input.plan.node, Node::Scan(_))
+                    && has_one_row_at_most(&optimize(input.plan.clone(), own, &Wish::default()).plan)
+            }
+            _ => true,
+        };
+        let candidates = inputs
+            .iter()
+            .enumerate()
+            .filter(|&(place, input)| input.needs.is_disjoint(&waiting) && keeps_calls(place, input));
         let costs = candidates.map(|(place, input)| (cost(input), place));
         let best = costs.min_by(|left, right| left.0.0.cmp(&right.0.0).then(left.0.1.total_cmp(&right.0.1)));
         let input = inputs.remove(best.expect("the first input needs none of the others").1);
@@ -223,8 +240,12 @@ pub(super) fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool
         Node::Join(_) | Node::Project(_) | Node::With { .. } => {
             guess(&plan.inputs[0], conjuncts, wish, is_first)
         }
-        Node::Partitions(_) if let Some(leaf) = plan.inputs.first() => {
-            guess(leaf, conjuncts, wish, is_first).max(super::UNCERTAIN_ROWS)
+        Node::Partitions(node)
+            if let Some((scan, leaf)) = plan.inputs.first().zip(node.family.leaves.first()) =>
+        {
+            let (conjuncts, wish) =
+                (partition::moved_to(leaf, node, conjuncts), partition::wish_of(leaf, node, wish));
+            guess(scan, &conjuncts, &wish, is_first).max(super::UNCERTAIN_ROWS)
         }
         Node::Filter(own) => guess(&plan.inputs[0], &[own, conjuncts].concat(), wish, is_first),
         node => {
@@ -242,7 +263,9 @@ pub(super) fn attach(
     mut condition: Vec<Expr>,
     wish: &Wish,
 ) -> Optimized {
-    while let Node::Filter(own) = &mut right.node {
+    while let Node::Filter(own) = &mut right.node
+        && !own.iter().any(Expr::is_volatile)
+    {
         condition.append(own);
         right = right.inputs.remove(0);
     }

@@ -38,16 +38,12 @@ pub(super) fn optimize_partitions(
     }
     let (mut rows, mut ordered, mut scans) = (0.0, !wish.order.is_empty(), Vec::new());
     for (mut input, leaf) in inputs.into_iter().zip(&node.family.leaves) {
-        let moved =
-            |all: &[Expr]| all.iter().map(|it| it.moved(|slot| own_slot(&node, leaf, slot))).collect();
         if let Node::Scan(scan) = &mut input.node {
-            (scan.policy, scan.hides_rows) = (moved(&policy), hides_rows);
+            (scan.policy, scan.hides_rows) = (moved_to(leaf, &node, &policy), hides_rows);
             // A leaf has to stay a bare scan.
             scan.may_join_sets = false;
         }
-        let order =
-            wish.order.iter().map(|key| SortKey { slot: own_slot(&node, leaf, key.slot), ..*key }).collect();
-        let scan = optimize(input, moved(&conjuncts), &Wish { order, ..wish.clone() });
+        let scan = optimize(input, moved_to(leaf, &node, &conjuncts), &wish_of(leaf, &node, wish));
         rows = if node.tests.is_empty() { rows + scan.rows } else { scan.rows.max(rows) };
         ordered &= scan.ordered;
         scans.push(scan.plan);
@@ -58,6 +54,16 @@ pub(super) fn optimize_partitions(
     }
     Optimized { plan: Plan::new(Node::Partitions(node), scans), ordered, rows: f64::max(rows, 1.0) }
         .filter(above)
+}
+
+/// Conditions on the whole table, as conditions on a leaf, which may have its columns in other places.
+pub(super) fn moved_to(leaf: &Leaf, node: &Partitions, conjuncts: &[Expr]) -> Vec<Expr> {
+    conjuncts.iter().map(|it| it.moved(|slot| own_slot(node, leaf, slot))).collect()
+}
+
+pub(super) fn wish_of(leaf: &Leaf, node: &Partitions, wish: &Wish) -> Wish {
+    let order = wish.order.iter().map(|key| SortKey { slot: own_slot(node, leaf, key.slot), ..*key });
+    Wish { order: order.collect(), limit: wish.limit.clone() }
 }
 
 fn own_slot(node: &Partitions, leaf: &Leaf, slot: usize) -> usize {

@@ -55,6 +55,7 @@ pub(super) fn sought_keys(left: &mut Plan, conjuncts: &[Expr], right: &Plan, id:
         output,
         volatile: false,
         keeps_answer: false,
+        keeps_all_answers: false,
         is_in_policy: false,
     };
     let is_any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };

@@ -204,6 +204,8 @@ pub struct Subquery {
     pub volatile: bool,
     /// Although it is volatile, its answer holds until one of its arguments changes.
     pub keeps_answer: bool,
+    /// It is run once for each list of arguments, for as long as the last of them keeps its value.
+    pub keeps_all_answers: bool,
     /// It is part of a policy, or of the conditions of a security barrier that is written through.
     pub is_in_policy: bool,
 }
