@@ -10,7 +10,6 @@ has its indexes refilled, but the conversion in crates/sql/catalog/src/format/v7
 Seen: 3 of 3.
 Control: with CONTROL=1 the user's function has another name.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

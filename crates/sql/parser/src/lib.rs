@@ -9,6 +9,7 @@ mod deparse;
 pub mod plpgsql;
 mod printing;
 mod spans;
+mod version_15;
 mod walk;
 
 use std::sync::Arc;
@@ -136,7 +137,13 @@ fn most_tokens(text: &str) -> usize {
 }
 
 fn parse_here(text: &str) -> Result<Vec<Syntax>> {
-    let statements = pg_query::parse(text, 0).map_err(from_parser)?.protobuf.stmts;
+    let edited = version_15::without_later_escapes(text);
+    let text = edited.as_deref().unwrap_or(text);
+    let parsed = pg_query::parse(text, 0).or_else(|error| {
+        let quoted = version_15::with_later_keywords_quoted(text);
+        quoted.and_then(|text| pg_query::parse(&text, 0).ok()).ok_or(error)
+    });
+    let statements = parsed.map_err(from_parser)?.protobuf.stmts;
     Ok(statements.into_iter().filter_map(|statement| statement.stmt?.node).collect())
 }
 

@@ -174,6 +174,8 @@ pub struct Binder<'a> {
     named_objects: Rc<RefCell<Vec<Oid>>>,
     /// Likewise the schemas of the functions that are named by the bodies within a table's expressions.
     homes: Rc<RefCell<Vec<Oid>>>,
+    /// Likewise whether a built-in function has taken a call that a user's would have fitted.
+    has_hidden_routine: Rc<Cell<bool>>,
     /// Within stored SQL, where each `ROW(…)` is. It is known by the address of the names of its fields.
     rows: Vec<(Rc<[Text]>, i32)>,
     /// Likewise in a draft, the edits that would make a row list its values, should it be given a row type.
@@ -329,6 +331,7 @@ impl<'a> Binder<'a> {
             callees: Rc::default(),
             named_objects: Rc::default(),
             homes: Rc::default(),
+            has_hidden_routine: Rc::default(),
             rows: Vec::new(),
             unlisted_rows: Vec::new(),
             casts_to_domain: false,

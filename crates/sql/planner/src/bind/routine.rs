@@ -69,6 +69,10 @@ impl Binder<'_> {
         let chosen = Function::choose(name.name, with_builtins, &signatures, ahead, &types_of(&arguments))?;
         let Some(Candidate { routine, places, spread }) = chosen.and_then(|place| candidates.get(place))
         else {
+            let fitting = Function::choose(name.name, false, &signatures, 0, &types_of(&arguments));
+            if matches!(fitting, Ok(Some(place)) if place < candidates.len()) {
+                self.has_hidden_routine.set(true);
+            }
             let missing =
                 Error::new(code::UNDEFINED_FUNCTION, format!("function {name} has no such parameters"));
             return if self.is_resolved() || names.iter().any(Option::is_some) {

@@ -23,6 +23,7 @@ impl Binder<'_> {
             callees: self.callees.clone(),
             named_objects: self.named_objects.clone(),
             homes: self.homes.clone(),
+            has_hidden_routine: self.has_hidden_routine.clone(),
             role: self.role.map(|_| self.context.role()),
             resolving: self.resolving.clone(),
             is_checking: self.is_checking,
@@ -161,7 +162,8 @@ impl Binder<'_> {
             (bound.reads_times, bound.is_unsteady) = (true, true);
         }
         for (index, bound) in table.indexes.iter().zip(&mut layout.indexes) {
-            if self.catalog.stale_storage.contains(&index.storage) {
+            if self.catalog.stale_storage.contains(&index.storage) || self.may_predate_built_in(table, index)
+            {
                 put_out_of_use(index, bound);
             }
         }
@@ -171,6 +173,16 @@ impl Binder<'_> {
             self.catalog.keep_derived(table.oid, layout.clone());
         }
         Ok(layout)
+    }
+
+    /// Whether format 7 may have computed an index's entries with a user's function that a built-in one now hides.
+    fn may_predate_built_in(&self, table: &Table, index: &Index) -> bool {
+        let is_of_format_7 = (index.method, index.encoding)
+            == (catalog::IndexMethod::Btree, catalog::IndexEncoding::AscendingKeys);
+        is_of_format_7 && index.sql().any(|sql| sql.routines().next().is_some()) && {
+            let mut binder = Binder::new(self.context, self.catalog).unrestricted().over_table(table);
+            binder.index_layout(table, index).is_ok() && binder.has_hidden_routine.get()
+        }
     }
 
     /// Whether sessions would bind an index differently, as they may if a literal in it was stored as text alone.
