@@ -18,6 +18,8 @@ A write's target takes no aliases for its columns, so each use of one has its ow
 
 Pinning the path always was the other option. It closes the hole, but follows no rename, and keeps the function out of indexes.
 
+The first version also looked for the index of an `ON CONFLICT (…)` when the body was made. Restoring a dump showed that to be wrong, since indexes come last.
+
 ## Tests
 
 `tests/bugs/queries/a_standard_body_keeps_its_meaning_through_a_rename.py`, `tests/bugs/access/a_standard_body_ignores_its_callers_search_path.py` and `crates/sql/session/tests/scripts/standard_bodies.sql`.

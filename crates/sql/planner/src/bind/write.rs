@@ -372,7 +372,13 @@ impl<'a> Binder<'a> {
                 && (is_stale || predicate.iter().all(|needed| follows(&condition, needed)))
         });
         let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-        if unique.is_empty() { Err(Error::new(code::INVALID_COLUMN_REFERENCE, message)) } else { Ok(unique) }
+        // A body needs the index only when it runs. A dump restores it before any index.
+        let is_only_defined = self.role.is_none() && self.level().target.is_some();
+        if unique.is_empty() && !is_only_defined {
+            Err(Error::new(code::INVALID_COLUMN_REFERENCE, message))
+        } else {
+            Ok(unique)
+        }
     }
 
     /// The new value of each column that is set. The old row's slots start at `first`.

@@ -163,3 +163,18 @@ SELECT proname FROM pg_proc WHERE pronamespace = 'public'::regnamespace;
 --> idle
 --> quiet
 --> total
+
+-- A dump restores a body before the index that its upsert needs.
+CREATE TABLE tags (name text);
+--> CREATE TABLE
+SET check_function_bodies = off;
+--> SET
+CREATE FUNCTION tag(word text) RETURNS text BEGIN ATOMIC INSERT INTO tags VALUES (word) ON CONFLICT (name) DO NOTHING RETURNING name; END;
+--> CREATE FUNCTION
+SELECT tag('a');
+--> ERROR 42P10
+ALTER TABLE tags ADD PRIMARY KEY (name);
+--> ALTER TABLE
+SELECT tag('a'), tag('a');
+--> tag:text | tag:text
+--> a | NULL

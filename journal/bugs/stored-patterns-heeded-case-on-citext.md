@@ -1,0 +1,19 @@
+# Stored patterns heeded case after their column became citext
+
+Found by the tester of public reports, a model.
+
+## How it showed
+
+After `ALTER … TYPE citext`, `CHECK (mail NOT LIKE 'admin@%')` let 'ADMIN@…' in.
+
+## Cause
+
+Every use of the column was cast back to `text`. That is right for `=`, but `citext` has its own operators for a pattern that is `text`.
+
+## Fix
+
+A `text` column before LIKE or `~` gets no cast.
+
+## Tests
+
+`tests/bugs/queries/a_stored_pattern_ignores_case_once_its_column_is_citext.py`.
