@@ -100,7 +100,8 @@ fn with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum()
             status["processes"].as_array()?.iter().filter(|process| process["state"] == "rejoining");
         Some(rejoining.map(|process| process["node"].clone()).collect::<Vec<_>>()).filter(|it| it.len() == 3)
     });
-    psql(&fleet.url(1), "INSERT INTO t VALUES (0)").fails_with("40001");
+    // It is the login that fails, and psql prints no code for that. This is the text of its 40001.
+    psql(&fleet.url(1), "INSERT INTO t VALUES (0)").fails_with("timed out waiting for a snapshot");
     let nodes = waiting.iter().map(|node| format!("n{node}")).collect::<Vec<_>>().join(" ");
     fleet.command("status", 1).fails_with(&format!("rejoining  {nodes}"));
     fleet.command(&format!("force-rejoin {nodes}"), 1).succeeds();
