@@ -232,7 +232,10 @@ impl<'a> Load<'a> {
         // A row may refer to a later one, so a table that refers to itself is checked at the end.
         let is_due = self.rows.len() >= BATCH_ROWS
             && (matches!(self.writing, Writing::InBatches) || self.is_read_whole && self.is_plain())
-            && table.foreign_keys.iter().all(|key| key.parent != table.oid);
+            && table
+                .foreign_keys
+                .iter()
+                .all(|key| key.parent != table.oid && !table.ancestors.contains(&key.parent));
         if is_due { self.write().await } else { Ok(()) }
     }
 

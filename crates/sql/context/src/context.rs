@@ -19,10 +19,10 @@ use parser::Syntax;
 use planner::plan::Program;
 use protocol::{Seldom, Vacant};
 use transaction::{Isolation, Transaction, Wait};
-use types::{Error, Result, Value, code};
+use types::{Error, Result, code};
 
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
-pub use self::deferral::{DeferredFiring, Firings};
+pub use self::deferral::{DeferredFiring, Obligation, Side, Turn};
 pub use self::exports::{Exporter, Exports};
 pub use self::packed_keys::PackedKeys;
 pub use self::plan_cache_key::PlanCacheKey;
@@ -118,8 +118,8 @@ pub struct Revocable {
     pub constraint_modes: Seldom<Vec<(Option<Oid>, bool)>>,
     /// How many checks have been put off until commit.
     pub obligations: usize,
-    /// The constraints whose checks are still to be made, each with a table whose change called for that.
-    pub pending_checks: Seldom<BTreeSet<(Oid, Oid)>>,
+    /// For each constraint that has been checked ahead of the commit, how many obligations there were then.
+    pub discharged: Seldom<BTreeMap<Oid, usize>>,
     pub staged: Seldom<Staged>,
     /// As they will be once the transaction commits.
     pub channels: Channels,
@@ -184,29 +184,6 @@ impl Staged {
     }
 }
 
-/// Which table was changed, which decides how a violation is worded.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Side {
-    Child,
-    Parent,
-}
-
-/// A check that has been put off until commit: of values of a foreign key, of rows by their primary keys, or by a trigger.
-#[derive(Clone)]
-pub struct Obligation {
-    pub constraint: Oid,
-    pub side: Side,
-    pub keys: BTreeSet<Vec<Value>>,
-    /// For each of a child's `keys`, where it comes among the checks that PostgreSQL would make. Empty if that is of no account.
-    pub turns: Vec<Turn>,
-    /// Further `keys`, of which a load may have millions.
-    pub packed: Option<Rc<PackedKeys>>,
-    pub firings: Option<Firings>,
-}
-
-/// How many obligations there were before a table's changes, and the place of a row among those.
-pub type Turn = (usize, usize);
-
 pub struct AheadOfClient<'a>(&'a Context);
 
 impl Drop for AheadOfClient<'_> {
@@ -240,7 +217,7 @@ impl Context {
             read_only: false,
             constraint_modes,
             obligations: 0,
-            pending_checks: Seldom::default(),
+            discharged: Seldom::default(),
             staged: Seldom::default(),
             channels: None,
             temporary: None,
@@ -296,31 +273,6 @@ impl Context {
     #[inline]
     pub fn catalog(&self) -> Rc<Catalog> {
         self.state.borrow().catalog.clone()
-    }
-
-    /// Leaves a check for the commit, unless what calls for it is undone first.
-    pub fn put_off(&self, obligation: Obligation) {
-        let (mut deferred, count) = (self.deferred.borrow_mut(), &mut self.state.borrow_mut().obligations);
-        deferred.truncate(*count);
-        deferred.push(obligation);
-        *count = deferred.len();
-    }
-
-    pub fn obligations(&self) -> Vec<Obligation> {
-        self.deferred.borrow()[..self.state.borrow().obligations].to_vec()
-    }
-
-    #[inline]
-    pub fn has_obligations(&self) -> bool {
-        self.state.borrow().obligations > 0
-    }
-
-    /// To be called as a transaction ends, however it does.
-    #[inline]
-    pub fn forget_obligations(&self) {
-        self.deferred.borrow_mut().clear();
-        self.state.borrow_mut().obligations = 0;
-        self.state.borrow_mut().pending_checks = Seldom::default();
     }
 
     #[inline]

@@ -8,7 +8,6 @@ use std::rc::Rc;
 
 use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
 use context::failure::Outcome;
-use executor::carried_values;
 use parser::{Name, ast, refuse, required, syntax_error, unpack, unsupported};
 use planner::expression::Expr;
 use planner::plan::Layout;
@@ -146,17 +145,13 @@ impl Editor<'_> {
             self.catalog.put(table);
         }
         self.review_foreign_keys(&alteration)?;
-        if !self.needs_rewrite(&alteration)? {
+        let needs_rewrite = self.needs_rewrite(&alteration)?;
+        self.old_rows_values.insert(oid, alteration.values);
+        if !needs_rewrite {
             return Ok(());
         }
-        let (Alteration { old, values: changed, .. }, mut table) =
-            (alteration, Table::clone(self.catalog.table(oid)));
-        let mut values = carried_values(&self.binder(), &old.table, &table)?;
-        changed.into_iter().for_each(|(place, value)| values[place] = value);
-        table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
-        table.columns.iter_mut().for_each(|column| column.missing_value = None);
-        // Writing the rows afresh fills every index, and tests all but foreign keys.
-        self.tasks.retain(|task| matches!(task, Task::Validate { .. }) || task.table() != oid);
+        let old = alteration.old;
+        let (mut table, values) = self.plan_rewrite(&old.table)?;
         self.online = false;
         if !(is_alone && self.rewrite_online(alter, commands[0], &old, &mut table)?) {
             self.tasks.insert(0, Task::Rewrite { old, values });

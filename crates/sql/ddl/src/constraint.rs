@@ -199,6 +199,10 @@ impl Editor<'_> {
     }
 
     fn add_key(&mut self, table: &mut Table, constraint: &ast::Constraint) -> Result<()> {
+        refuse([(
+            table.partitioning.is_some() && !constraint.indexname.is_empty(),
+            "a constraint USING INDEX on a partitioned table",
+        )])?;
         let is_primary = constraint.contype() == ast::ConstrType::ConstrPrimary;
         if is_primary && table.indexes.first().is_some_and(|first| first.kind == IndexKind::PrimaryKey) {
             let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
@@ -283,16 +287,6 @@ impl Editor<'_> {
             let message = "foreign key referenced-columns list must not contain duplicates";
             return Err(Error::new(code::INVALID_FOREIGN_KEY, message));
         }
-        // A partition's writers find the key's columns by these places.
-        let is_moved = |partition: &&std::rc::Rc<Table>| {
-            parent_columns
-                .iter()
-                .any(|&place| partition.place_of(&parent.columns[place].name).is_ok_and(|own| own != place))
-        };
-        refuse([(
-            parent.partitions().flat_map(|oid| self.catalog.family(oid)).any(|it| is_moved(&it)),
-            "a foreign key to a partition whose columns are in other places than its parent's",
-        )])?;
         let is_exact = |index: &&Index| {
             let own = index.columns().filter(|own| own.len() == parent_columns.len());
             let is_whole = index.is_unique()

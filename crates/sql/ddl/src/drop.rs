@@ -418,6 +418,13 @@ impl Editor<'_> {
             &format!("index {name}"),
             &format!("constraint {name} on table {}", table.name),
         )?;
+        for partition in &self.catalog.family(table.oid)[1..] {
+            let copy = self.catalog.copy_in(partition, table.oid, oid);
+            for own in partition.indexes.iter().filter(|it| Some(it.oid) == copy && it.is_constraint()) {
+                let dependant = format!("constraint {} on table {}", own.name, partition.name);
+                depended_on(cascade, &format!("index {name}"), &dependant)?;
+            }
+        }
         self.drop_part(&mut table, oid, cascade)?;
         self.catalog.put(table);
         Ok(())
@@ -425,6 +432,8 @@ impl Editor<'_> {
 
     /// Drops an index or a constraint. Without its primary key, a table's rows have to be moved.
     pub(super) fn drop_part(&mut self, table: &mut Table, oid: Oid, cascade: bool) -> Result<()> {
+        // That goes for its copies in partitions too.
+        self.cascaded.extend(cascade.then_some(oid));
         self.drop_references(
             &format!("a key of table {}", table.name),
             |_, key| key.parent_index == oid,

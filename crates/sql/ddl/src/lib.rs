@@ -61,6 +61,7 @@ use executor::change_list;
 use introspection::distinct_labels;
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
+use planner::expression::Expr;
 use protocol::{HashSet, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
@@ -99,6 +100,8 @@ struct Editor<'a> {
     stand_ins: Vec<Oid>,
     /// The tables whose new storage is meant to stay empty.
     truncated: BTreeMap<Oid, Truncation>,
+    /// For each table that it has altered without a rewrite so far, what the old rows have in its added columns, by place.
+    old_rows_values: BTreeMap<Oid, BTreeMap<usize, Expr>>,
     /// The routine that the statement has defined, until its body has been checked.
     unchecked_routine: Option<Oid>,
     /// The temporary table that the statement has made, if it does not simply keep its rows.
@@ -313,6 +316,7 @@ impl<'a> Editor<'a> {
             online: false,
             only: None,
             truncated: BTreeMap::new(),
+            old_rows_values: BTreeMap::new(),
             rewriting: Rewriting::Offline,
             stand_ins: Vec::new(),
             unchecked_routine: None,
@@ -354,6 +358,7 @@ impl<'a> Editor<'a> {
         self.require_whole_families_published()?;
         self.carry_rows_over(&before)?;
         self.settle_sql(&before)?;
+        self.check_families(&before)?;
         self.keep_temporary_objects_apart(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
             self.context.services.reserve_oids(needed, self.catalog.wraparound).await?;
@@ -474,7 +479,7 @@ impl<'a> Editor<'a> {
     fn require_idle(&self, table: &Table, command: &str) -> Result<()> {
         let why = if self.context.looped_tables.borrow().contains(&table.oid) {
             "it is being used by active queries in this session"
-        } else if self.context.state.borrow().pending_checks.iter().any(|&(_, oid)| oid == table.oid) {
+        } else if self.context.pending::<_, BTreeSet<_>>(|it| it.busy_table).contains(&table.oid) {
             "it has pending trigger events"
         } else {
             return Ok(());

@@ -1,5 +1,6 @@
 //! PARTITION BY, PARTITION OF, ATTACH and DETACH. What a partition then inherits is left to [`self::conform`].
 
+mod check;
 mod conform;
 
 use catalog::{
@@ -261,6 +262,15 @@ impl Editor<'_> {
 pub fn is_for_partitions_too(table: &Table, command: &ast::AlterTableCmd, is_only: bool) -> Result<bool> {
     use ast::AlterTableType::*;
     let changes_shape = matches!(command.subtype(), AtAddColumn | AtDropColumn | AtAlterColumnType);
+    let adds = |kind| {
+        command.def.as_deref().is_some_and(|it| unpack!(it, Constraint).is_ok_and(|it| it.contype() == kind))
+    };
+    let check = table.own_checks().find(|check| check.name == command.name);
+    let changes_check = match command.subtype() {
+        AtDropConstraint => check.is_some(),
+        AtValidateConstraint => check.is_some_and(|it| !it.validated),
+        _ => adds(ast::ConstrType::ConstrCheck),
+    };
     if changes_shape && !table.ancestors.is_empty() {
         return Err(match command.subtype() {
             AtAddColumn => wrong_object("cannot add column to a partition"),
@@ -268,12 +278,9 @@ pub fn is_for_partitions_too(table: &Table, command: &ast::AlterTableCmd, is_onl
         });
     } else if changes_shape && is_only && table.partitions().next().is_some() {
         return Err(invalid_table("the column must be changed in the partitions too"));
-    } else if is_only
-        && table.partitioning.is_some()
-        && command.def.as_deref().is_some_and(|it| {
-            unpack!(it, Constraint).is_ok_and(|it| it.contype() == ast::ConstrType::ConstrForeign)
-        })
-    {
+    } else if is_only && table.partitions().next().is_some() && changes_check {
+        return Err(invalid_table("the constraint must be changed in the partitions too"));
+    } else if is_only && table.partitioning.is_some() && adds(ast::ConstrType::ConstrForeign) {
         return Err(wrong_object("cannot use ONLY for a foreign key of a partitioned table"));
     }
     Ok(!is_only

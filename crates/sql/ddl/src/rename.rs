@@ -28,6 +28,17 @@ pub(super) fn tag(kind: ast::ObjectType) -> &'static str {
     }
 }
 
+/// Fails if ONLY would have a name differ between `table` and its partitions.
+fn require_partitions_named(table: &Table, rename: &ast::RenameStmt) -> Result<()> {
+    if required(&rename.relation)?.inh || table.partitions().next().is_none() {
+        return Ok(());
+    }
+    Err(super::partition::invalid_table(format!(
+        "\"{}\" must be renamed in child tables too",
+        rename.subname
+    )))
+}
+
 impl Editor<'_> {
     /// ALTER TABLE may name any kind of relation.
     fn subject(&self, kind: ast::ObjectType, name: Name) -> Result<Object> {
@@ -70,6 +81,7 @@ impl Editor<'_> {
                         rename.subname
                     )));
                 }
+                require_partitions_named(&table, rename)?;
                 for member in
                     Vec::from_iter(self.catalog.family(table.oid).into_iter().map(|it| Table::clone(it)))
                 {
@@ -79,6 +91,9 @@ impl Editor<'_> {
             }
             ast::ObjectType::ObjectTabconstraint => {
                 let table = self.own_table(required(&rename.relation)?)?;
+                if table.own_checks().any(|check| check.name == rename.subname) {
+                    require_partitions_named(&table, rename)?;
+                }
                 self.rename_part(constraint_oid(&table, &rename.subname)?, table, new)?;
             }
             _ => match &self.subject(kind, name)? {

@@ -3,7 +3,7 @@
 //! A trigger is part of its table's definition. So a transaction that writes the table cannot commit across a
 //! change of its triggers, and no row slips past one.
 
-use catalog::{Deferral, Event, Privileges, Table, Timing, Trigger};
+use catalog::{Deferral, Event, Oid, Privileges, Table, Timing, Trigger};
 use context::failure::Outcome;
 use executor::fire_truncate_triggers;
 use parser::{Name, ast, refuse, required, strings};
@@ -59,6 +59,7 @@ impl Editor<'_> {
             enabled: true,
             comment: replaced.and_then(|old| old.comment),
         };
+        self.switch_copies(table.oid, trigger.oid, true);
         self.add_trigger(table, trigger).map(|()| "CREATE TRIGGER")
     }
 
@@ -80,7 +81,7 @@ impl Editor<'_> {
         fire_truncate_triggers(self.context, self.transaction, &tables, Timing::After).await.map(|()| TAG)
     }
 
-    fn trigger_function(&self, create: &ast::CreateTrigStmt) -> Result<catalog::Oid> {
+    fn trigger_function(&self, create: &ast::CreateTrigStmt) -> Result<Oid> {
         if let ["tsvector_update_trigger"] | ["pg_catalog", "tsvector_update_trigger"] =
             strings(&create.funcname)?[..]
         {
@@ -166,7 +167,7 @@ impl Editor<'_> {
     }
 
     /// `ENABLE TRIGGER` and `DISABLE TRIGGER`.
-    pub(super) fn switch_triggers(&self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<()> {
+    pub(super) fn switch_triggers(&mut self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<()> {
         use ast::AlterTableType::*;
         // In PostgreSQL, ALL includes the triggers that enforce foreign keys.
         let has_keys =
@@ -177,8 +178,25 @@ impl Editor<'_> {
             _ => 0..table.triggers.len(),
         };
         let enabled = matches!(command.subtype(), AtEnableTrig | AtEnableTrigAll | AtEnableTrigUser);
-        table.triggers[places].iter_mut().for_each(|trigger| trigger.enabled = enabled);
+        for trigger in &mut table.triggers[places] {
+            trigger.enabled = enabled;
+            if self.only != Some(table.oid) {
+                self.switch_copies(table.oid, trigger.oid, enabled);
+            }
+        }
         Ok(())
+    }
+
+    /// Enables or disables the copies that the partitions of `table` have of its `trigger`.
+    fn switch_copies(&mut self, table: Oid, trigger: Oid, enabled: bool) {
+        for partition in Vec::from_iter(self.catalog.family(table).into_iter().skip(1).cloned()) {
+            let copy = self.catalog.copy_in(&partition, table, trigger);
+            if let Some(place) = partition.triggers.iter().position(|it| Some(it.oid) == copy) {
+                let mut partition = Table::clone(&partition);
+                partition.triggers[place].enabled = enabled;
+                self.cascade_to(partition);
+            }
+        }
     }
 }
 

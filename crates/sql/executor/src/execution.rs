@@ -28,7 +28,7 @@ use crate::locking::{candidates, first_run, row_in_turn};
 use crate::query::rescan;
 use crate::routine::{self, nesting, trigger};
 use crate::write::apply::{Changes, apply};
-use crate::write::with_writes;
+use crate::write::{routing, with_writes};
 
 pub type Lookout<'a> = &'a dyn Fn(&[Value]);
 
@@ -64,7 +64,7 @@ pub struct Execution<'a> {
     pub(crate) join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
     pub(crate) changes: RefCell<Vec<Changes>>,
     /// The moves between partitions that are among those.
-    pub(crate) crossings: RefCell<Seldom<Vec<transaction::Crossing>>>,
+    pub(crate) crossings: routing::Crossings,
     /// The keys of rows that the statement has changed, where it could meet one again.
     pub(crate) changed: OnDemand<HashSet<Key>>,
     /// How many rows some operators have locked at a time, since their consumers may stop early.
@@ -168,7 +168,7 @@ impl<'a> Execution<'a> {
             rescans: OnDemand::default(),
             join_filters: RefCell::default(),
             changes: RefCell::default(),
-            crossings: RefCell::default(),
+            crossings: Default::default(),
             changed: OnDemand::default(),
             lock_steps: RefCell::default(),
             is_looped_over: false,

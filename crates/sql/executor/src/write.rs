@@ -10,9 +10,10 @@ pub(crate) mod exclusion;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
-mod routing;
+pub(crate) mod routing;
 pub(crate) mod unsteady;
 pub(crate) mod update;
+mod upsert;
 pub(crate) mod with_writes;
 
 use std::ops::RangeInclusive;
@@ -24,13 +25,12 @@ use context::pace;
 use futures_util::future::LocalBoxFuture;
 use governor::pinned;
 use planner::expression::{Comparison, Expr, Op};
-use planner::plan::{Action, Layout, Node, OnConflict, Plan, Update, Write};
-use protocol::{HashSet, Key};
+use planner::plan::{Action, Layout, Node, Plan, Update, Write};
+use protocol::Key;
 use transaction::Isolation;
-use types::{Error, Value, Volatility, code};
+use types::{Value, Volatility};
 
 use self::apply::{Change, Changes, complete_row};
-use self::conflicts::find_conflicts;
 use self::update::Updating;
 use crate::Execution;
 use crate::locking::found_rows::Finder;
@@ -310,132 +310,6 @@ impl Execution<'_> {
                 Box::pin(self.before_row(operation, Some(old), new, &is_in_domain, None)).await
             }
             new => Ok(new.map(|new| Change::Row { old: Some(old), new: Some(new) })),
-        }
-    }
-
-    async fn upsert(&self, write: &Write, values: &[Expr], clause: &OnConflict, input: &Plan) -> Outcome<()> {
-        self.try_constants(values, input).await?;
-        let settled = match self::unsteady::unsettled_indexes(&write.layout).next() {
-            Some(_) => Some(
-                Box::pin(self::unsteady::settle_keys(self.context, self.transaction, &write.layout)).await?,
-            ),
-            None => None,
-        };
-        let (layout, mut scratch) = (settled.as_ref().unwrap_or(&write.layout), Vec::new());
-        let (mut cursor, mut memory) = (self.open(input), self.reservation());
-        let mut arbiter_keys = |row: &[Value]| -> Outcome<Vec<(usize, Key)>> {
-            if let Some(family) = &layout.family {
-                return self.arbiter_keys_in_leaf(family, clause, row);
-            }
-            let mut keys = Vec::new();
-            for &index in &clause.arbiters {
-                let entry = layout.entry(index, row, self.context, &mut scratch)?;
-                keys.extend(entry.filter(|entry| entry.unique).map(|entry| (index, entry.key)));
-            }
-            Ok(keys)
-        };
-        let inserting = self.begin_operation(layout, Event::Insert, Vec::new).await?;
-        let updating = match clause.update {
-            Some(_) => self.begin_operation(layout, Event::Update, || write.assigned()).await?,
-            None => None,
-        };
-        // A routine must see each row's outcome before the next row is made. Otherwise all are looked up at once.
-        let batch = if self.program.nesting.is_interleaved { 1 } else { usize::MAX };
-        // The unique keys that this statement has written.
-        let (mut taken, mut known_changes) = (HashSet::default(), 0);
-        let mut claims =
-            (layout.family.is_some() || layout.table.has_exclusions()).then(exclusion::Claims::default);
-        loop {
-            let mut proposals = Vec::new();
-            while proposals.len() < batch && cursor.next().await? {
-                let Some(row) = self.proposed_row(write, inserting.as_ref(), values).await? else {
-                    continue;
-                };
-                memory.add_row(&row)?;
-                proposals.push((arbiter_keys(&row)?, row));
-            }
-            let is_last = proposals.len() < batch;
-            // The statement's other parts may have written the table too.
-            if !self.program.ctes.is_empty() {
-                let (written, gathered) = (self.interference.unchecked.borrow(), self.changes.borrow());
-                for (family, changes) in layout
-                    .family
-                    .iter()
-                    .flat_map(|it| written.iter().chain(&*gathered).map(move |changes| (it, changes)))
-                {
-                    for row in routing::new_rows(family, changes) {
-                        taken.extend(arbiter_keys(&row)?.into_iter().map(|(_, key)| key));
-                    }
-                }
-                let own =
-                    written.iter().chain(&*gathered).filter(|it| it.layout.table.oid == layout.table.oid);
-                for change in own.flat_map(|changes| &changes.rows).skip(known_changes) {
-                    pace(1);
-                    known_changes += 1;
-                    let Change::Row { new: Some(row), .. } = change else { continue };
-                    taken.extend(arbiter_keys(row)?.into_iter().map(|(_, key)| key));
-                }
-            }
-            let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
-            for (index, key) in
-                probes.iter().filter(|probe| layout.family.is_none() && layout.indexes[probe.0].is_unsteady)
-            {
-                let (context, transaction) = (self.context, self.transaction);
-                Box::pin(self::apply::remove_if_left_over(context, transaction, layout, *index, key)).await?;
-            }
-            let mut found =
-                find_conflicts(self.context, self.transaction, clause, &probes).await?.into_iter();
-            for (keys, row) in proposals {
-                pace(1);
-                let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
-                let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
-                let is_own = keys.iter().any(|(_, key)| taken.contains(key))
-                    || clause.update.is_some()
-                        && existing.as_ref().is_some_and(|it| self.is_overtaken_at(&it.0));
-                let (operation, change) = match (is_own, existing, &clause.update) {
-                    (false, None, _) => {
-                        if let Some(claims) = &mut claims
-                            && Box::pin(self.is_excluded(layout, clause, &row, claims)).await?
-                        {
-                            continue;
-                        }
-                        taken.extend(keys.into_iter().map(|(_, key)| key));
-                        (&inserting, Change::Row { old: None, new: Some(row) })
-                    }
-                    (_, _, None) => continue,
-                    (true, _, Some(_)) => {
-                        let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-                        return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
-                    }
-                    (false, Some((key, stored)), Some(update)) => {
-                        let old = routing::decode_found(layout, &key, &stored)?;
-                        self.set_row(write.first, &old);
-                        self.set_row(clause.excluded, &row);
-                        let Some(change) =
-                            self.updated(write, updating.as_ref(), update, key.clone(), old).await?
-                        else {
-                            continue;
-                        };
-                        // Its assignments may have run a WITH query that changed the row first.
-                        if !self.changed.borrow_mut().insert(key) {
-                            continue;
-                        }
-                        let keys = if let Change::Row { new: Some(new), .. } = &change {
-                            arbiter_keys(new)?
-                        } else {
-                            keys
-                        };
-                        taken.extend(keys.into_iter().map(|(_, key)| key));
-                        (&updating, change)
-                    }
-                };
-                self.set(clause.xmax, i64::from(!matches!(change, Change::Row { old: None, .. })).into());
-                self.record(write, operation.as_ref(), change);
-                self.emit().await;
-            }
-            if is_last {
-                return Ok(());
-            }
         }
     }
 }

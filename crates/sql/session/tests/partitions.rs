@@ -40,6 +40,49 @@ fn no_row_stays_in_the_default_partition_beside_a_new_one() {
 }
 
 #[test]
+fn a_partition_keeps_what_its_parent_is_coming_to_ask_of_it() {
+    tell(
+        &format!("{SETUP}; ALTER TABLE early ALTER total SET NOT NULL"),
+        "
+        a BEGIN; ALTER TABLE orders ALTER total SET NOT NULL
+        b ALTER TABLE early ALTER total DROP NOT NULL => …
+        a COMMIT
+        b …                                           => ERROR 42P16
+        a ALTER TABLE orders ALTER total DROP NOT NULL; ALTER TABLE early ALTER total SET NOT NULL
+        b BEGIN; ALTER TABLE early ALTER total DROP NOT NULL
+        a ALTER TABLE orders ALTER total SET NOT NULL => …
+        b COMMIT
+        a …                                           => ALTER TABLE
+        b INSERT INTO early VALUES (2, 5)             => ERROR 23502",
+    );
+}
+
+#[test]
+fn a_partition_gets_no_new_key_under_a_check_that_knows_its_rows_by_the_old() {
+    tell(
+        &format!("{SETUP}; ALTER TABLE orders ADD UNIQUE (year, total) INITIALLY DEFERRED"),
+        "
+        a BEGIN; INSERT INTO orders VALUES (2, 5, 0)
+        a ALTER TABLE orders DROP CONSTRAINT orders_pkey => ERROR 55006",
+    );
+}
+
+#[test]
+fn a_waiter_follows_a_row_that_a_trigger_has_found_gone() {
+    tell_at_read_committed(
+        "CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS
+             'BEGIN ASSERT NOT EXISTS (SELECT FROM orders WHERE id = new.id); RETURN new; END';
+         CREATE TRIGGER once BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION once()",
+        "
+        a BEGIN; UPDATE orders SET year = 15 WHERE id = 1; UPDATE orders SET year = 25 WHERE id = 1
+        b UPDATE orders SET total = 7 WHERE id = 1 => …
+        a COMMIT
+        b …                                        => UPDATE 1
+        b SELECT total FROM rest                   => 7",
+    );
+}
+
+#[test]
 fn a_waiter_follows_a_row_to_its_new_partition() {
     tell_at(
         "READ COMMITTED",

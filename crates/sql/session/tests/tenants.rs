@@ -95,7 +95,9 @@ fn a_row_that_a_policy_or_its_new_partitions_trigger_changes_is_not_overwritten(
         ),
         "
         ann UPDATE events SET title = 'new' => ERROR 27000
-        a UPDATE tours SET year = 2         => ERROR 27000",
+        a UPDATE tours SET year = 2         => UPDATE 1
+        a SELECT array_agg(year || ':' || n) FROM tours                    => {2:0}
+        a SELECT array_agg(year || ':' || n) FROM tours WHERE n IN (0, 1)  => {2:0}",
     );
 }
 

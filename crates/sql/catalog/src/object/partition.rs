@@ -100,6 +100,12 @@ impl Table {
             .chain(self.triggers.iter().map(|it| it.oid))
     }
 
+    /// Whether both have the same of all that a partition inherits.
+    pub fn asks_same_of_partitions(&self, other: &Table) -> bool {
+        (&self.columns, &self.indexes, &self.checks, &self.foreign_keys, &self.triggers)
+            == (&other.columns, &other.indexes, &other.checks, &other.foreign_keys, &other.triggers)
+    }
+
     /// Its own copy of an index, a constraint or a trigger of its parent.
     pub fn copy_of(&self, part: Oid) -> Option<Oid> {
         self.inherited.iter().find(|it| *it.1 == part).map(|it| *it.0)

@@ -1,21 +1,43 @@
-//! Which constraints are deferred, and the calls of triggers that have been put off.
+//! Which constraints are deferred, and the checks and calls of triggers that have been put off.
+//!
+//! Invariant: all that is put off is in one list, and is pending until its own constraint is discharged. No transaction
+//! commits while any of it is. A rollback to a savepoint takes back both the obligations and their discharges.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Deferral, Event, Oid, TEMPORARY_SCHEMA};
 use parser::{ast, unpack};
+use protocol::Seldom;
 use types::{Error, Result, Value, code};
 
-use super::{Context, Obligation, Side};
+use super::{Context, PackedKeys};
 
-/// What an [`Obligation`] says of a trigger. A rollback to a savepoint takes back either kind.
-#[derive(Clone)]
-pub enum Firings {
-    One(Rc<DeferredFiring>),
-    /// All earlier ones have been made.
-    Done,
+/// Which table was changed, which decides how a violation is worded.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Side {
+    #[default]
+    Child,
+    Parent,
 }
+
+/// A check that has been put off until commit: of values of a foreign key, of rows by their primary keys, or by a trigger.
+#[derive(Clone, Default)]
+pub struct Obligation {
+    pub constraint: Oid,
+    /// The table whose change called for it, if that must not be altered meanwhile.
+    pub busy_table: Option<Oid>,
+    pub side: Side,
+    pub keys: BTreeSet<Vec<Value>>,
+    /// For each of a child's `keys`, where it comes among the checks that PostgreSQL would make. Empty if that is of no account.
+    pub turns: Vec<Turn>,
+    /// Further `keys`, of which a load may have millions.
+    pub packed: Option<Rc<PackedKeys>>,
+    pub firing: Option<Rc<DeferredFiring>>,
+}
+
+/// How many obligations there were before a table's changes, and the place of a row among those.
+pub type Turn = (usize, usize);
 
 pub struct DeferredFiring {
     pub table: Oid,
@@ -32,36 +54,67 @@ impl Context {
         is_deferrable && said().map_or(at_first, |mode| mode.1)
     }
 
-    /// Leaves the rows with these primary `keys` to be checked against an index of `table`.
-    pub fn put_off_rows(&self, table: Oid, index: Oid, keys: BTreeSet<Vec<Value>>) {
-        self.state.borrow_mut().pending_checks.insert((index, table));
-        self.put_off(obligation(index, keys, None));
+    /// Leaves a check for the commit, unless what calls for it is undone first.
+    pub fn put_off(&self, obligation: Obligation) {
+        let (mut deferred, count) = (self.deferred.borrow_mut(), &mut self.state.borrow_mut().obligations);
+        deferred.truncate(*count);
+        deferred.push(obligation);
+        *count = deferred.len();
+    }
+
+    /// What `pick` makes of each obligation that has yet to be met, in order.
+    pub fn pending<T, C: FromIterator<T>>(&self, pick: impl Fn(&Obligation) -> Option<T>) -> C {
+        let (all, state) = (self.deferred.borrow(), self.state.borrow());
+        let is_pending = |(place, it): &(usize, &Obligation)| {
+            state.discharged.get(&it.constraint).is_none_or(|met| place >= met)
+        };
+        let obligations = governor::paced(&all[..state.obligations]).enumerate();
+        obligations.filter(is_pending).filter_map(|(_, it)| pick(it)).collect()
+    }
+
+    /// Notes that all of a constraint's obligations so far have been met.
+    pub fn discharge(&self, constraint: Oid) {
+        let state = &mut *self.state.borrow_mut();
+        state.discharged.insert(constraint, state.obligations);
+    }
+
+    /// Whether the transaction has ever put anything off.
+    #[inline]
+    pub fn has_obligations(&self) -> bool {
+        self.state.borrow().obligations > 0
+    }
+
+    /// Due just before a commit.
+    #[inline]
+    pub fn assert_nothing_pending(&self) {
+        if self.has_obligations() {
+            let left: BTreeSet<Oid> = self.pending(|it| Some(it.constraint));
+            assert!(left.is_empty(), "a commit would leave the constraints {left:?} unchecked");
+        }
+    }
+
+    /// To be called as a transaction ends, however it does.
+    #[inline]
+    pub fn forget_obligations(&self) {
+        self.deferred.borrow_mut().clear();
+        let state = &mut *self.state.borrow_mut();
+        (state.obligations, state.discharged) = (0, Seldom::default());
     }
 
     pub fn put_off_firing(&self, firing: DeferredFiring) {
-        self.state.borrow_mut().pending_checks.insert((firing.trigger, firing.table));
-        self.put_off(obligation(firing.trigger, BTreeSet::new(), Some(Firings::One(Rc::new(firing)))));
+        let (constraint, busy_table) = (firing.trigger, Some(firing.table));
+        self.put_off(Obligation {
+            constraint,
+            busy_table,
+            firing: Some(Rc::new(firing)),
+            ..Default::default()
+        });
     }
 
     /// Those that have been put off and are due now, in order. From here on they count as made.
     pub fn take_firings(&self, is_due: impl Fn(&DeferredFiring) -> bool) -> Vec<Rc<DeferredFiring>> {
-        let (mut done, mut due) = (BTreeSet::new(), Vec::new());
-        for obligation in
-            governor::paced(self.deferred.borrow()[..self.state.borrow().obligations].iter().rev())
-        {
-            match &obligation.firings {
-                Some(Firings::Done) => _ = done.insert(obligation.constraint),
-                Some(Firings::One(firing)) if !done.contains(&firing.trigger) && is_due(firing) => {
-                    due.push(firing.clone())
-                }
-                _ => {}
-            }
-        }
-        for (trigger, table) in BTreeMap::from_iter(due.iter().map(|it| (it.trigger, it.table))) {
-            self.state.borrow_mut().pending_checks.remove(&(trigger, table));
-            self.put_off(obligation(trigger, BTreeSet::new(), Some(Firings::Done)));
-        }
-        due.reverse();
+        let due: Vec<_> = self.pending(|it| it.firing.clone().filter(|firing| is_due(firing)));
+        due.iter().for_each(|firing| self.discharge(firing.trigger));
         due
     }
 
@@ -106,8 +159,4 @@ impl Context {
         let temporary = catalog.temporary_schema.filter(|_| path.iter().all(|it| it != TEMPORARY_SCHEMA));
         Ok(temporary.into_iter().chain(path.iter().filter_map(|it| catalog.schema_oid(it).ok())).find(has_it))
     }
-}
-
-fn obligation(constraint: Oid, keys: BTreeSet<Vec<Value>>, firings: Option<Firings>) -> Obligation {
-    Obligation { constraint, side: Side::Child, keys, turns: Vec::new(), packed: None, firings }
 }

@@ -1,7 +1,8 @@
 //! Keeps partitions like their parents.
 //!
-//! Invariant: a partition has its parent's columns, and a copy of each of its checks, foreign keys, triggers for each row
-//! and complete indexes. All its rows are within its bounds. This goes by the catalogs before and after, so no statement can forget it.
+//! A partition has its parent's columns, and a copy of each of its checks, foreign keys, triggers for each row and complete
+//! indexes. All its rows are within its bounds. This goes by how the catalogs before and after differ, so no statement can
+//! forget it. [`super::check`] then judges the result.
 
 use catalog::{
     Catalog, Check, ForeignKey, Generated, Index, IndexKind, KeySource, Object, Oid, PartitionBound, Sql,
@@ -87,16 +88,6 @@ impl Editor<'_> {
             }
         }
         require_same_columns(parent, child).map_err(|error| invalid_table(&error.message))?;
-        let is_moved = |(_, key): (_, &ForeignKey)| {
-            let referenced = self.catalog.table(key.parent);
-            key.parent_columns
-                .iter()
-                .any(|&place| child.place_of(&referenced.columns[place].name) != Ok(place))
-        };
-        refuse([(
-            self.catalog.references_to(parent.oid).any(is_moved),
-            "a foreign key to a partition whose columns are in other places than its parent's",
-        )])?;
         self.resolver()?.table(child)?;
         self.drop_orphaned_parts(child, parent)?;
         let model = in_shape_of(parent, child);
@@ -120,8 +111,9 @@ impl Editor<'_> {
         for (trigger, own) in model.triggers.iter().zip(&parent.triggers).filter(|it| it.0.for_each_row) {
             if old.is_none_or(|old| !old.triggers.contains(own)) {
                 let oid = child.copy_of(trigger.oid).unwrap_or_else(|| self.catalog.allocate_oid());
-                child.triggers.retain(|it| it.oid != oid);
-                crate::trigger::insert_trigger(child, Trigger { oid, comment: None, ..trigger.clone() })?;
+                let known = child.triggers.extract_if(.., |it| it.oid == oid).next();
+                let (enabled, comment) = known.map_or((trigger.enabled, None), |it| (it.enabled, it.comment));
+                crate::trigger::insert_trigger(child, Trigger { oid, enabled, comment, ..trigger.clone() })?;
                 child.inherited.insert(oid, trigger.oid);
             }
         }
@@ -130,10 +122,11 @@ impl Editor<'_> {
 
     fn drop_orphaned_parts(&mut self, child: &mut Table, parent: &Table) -> Result<()> {
         for (own, theirs) in child.inherited.clone() {
-            if parent.parts().all(|part| part != theirs) {
+            let is_for_statement = parent.triggers.iter().any(|it| it.oid == theirs && !it.for_each_row);
+            if is_for_statement || parent.parts().all(|part| part != theirs) {
                 child.inherited.remove(&own);
                 child.triggers.retain(|trigger| trigger.oid != own);
-                self.drop_part(child, own, false)?;
+                self.drop_part(child, own, self.cascaded.contains(&theirs))?;
             } else if child.parts().all(|part| part != own) {
                 let is_constraint = parent.triggers.iter().all(|it| it.oid != theirs)
                     && parent.indexes.iter().all(|it| it.oid != theirs || it.is_constraint());
@@ -152,8 +145,11 @@ impl Editor<'_> {
     }
 
     fn inherit_index(&mut self, child: &mut Table, model: &Index) -> Result<()> {
-        let is_fit =
-            |own: &&Index| !child.inherited.contains_key(&own.oid) && self.is_same_index(child, own, model);
+        let is_fit = |own: &&Index| {
+            !child.inherited.contains_key(&own.oid)
+                && self.is_same_index(child, own, model)
+                && self.catalog.is_complete(child.oid, own.oid)
+        };
         if let Some(own) = child.indexes.iter().find(is_fit) {
             child.inherited.insert(own.oid, model.oid);
             return Ok(());
@@ -217,6 +213,12 @@ impl Editor<'_> {
                 child.name, model.name
             );
             return Err(Error::new(code::DATATYPE_MISMATCH, message));
+        }
+        if known.as_ref().is_some_and(|it| it.options.is_not_inherited) {
+            return Err(super::invalid_object(format!(
+                "constraint \"{}\" conflicts with non-inherited constraint on child table \"{}\"",
+                model.name, child.name
+            )));
         }
         crate::constraint::check_constraint_is_new(child, &model.name)?;
         let oid = known.as_ref().map_or_else(|| self.catalog.allocate_oid(), |it| it.oid);

@@ -164,6 +164,10 @@ impl Difference {
             let default = all.filter(|it| it.1 == catalog::PartitionBound::Default);
             relatives.extend(default.flat_map(|it| after.family(it.0)).map(|it| it.oid));
         }
+        if !table.asks_same_of_partitions(old) {
+            // One that complies already, and so is left as it is, must not cease to meanwhile.
+            self.relied_on.extend(after.family(table.oid).iter().filter_map(|it| key_of_name(after, it.oid)));
+        }
         relatives.retain(|&oid| before.get(oid).is_some());
         self.altered.extend(relatives.iter().filter_map(|&oid| key_of_name(after, oid)));
         self.redefined.extend(relatives);

@@ -468,7 +468,7 @@ impl<'a> Activation<'a> {
         self.caller.write_early(None).await?;
         if let Syntax::ConstraintsSetStmt(set) = statement {
             context.set_constraint_modes(set)?;
-            return Box::pin(self.caller.catch_up_on_constraints()).await.map(|()| Answer::default());
+            return Box::pin(self.caller.catch_up_on_constraints(false)).await.map(|()| Answer::default());
         }
         let count = (context.run_utility)(context, transaction, statement).await?;
         self.caller.require_same_tables()?;

@@ -148,6 +148,10 @@ impl Agenda {
 }
 
 impl Operation {
+    pub(crate) fn has_triggers_before_row(&self) -> bool {
+        self.triggers(Timing::Before, true).next().is_some()
+    }
+
     /// The places, among the table's triggers, of those that fire.
     fn triggers(&self, timing: Timing, for_each_row: bool) -> impl Iterator<Item = usize> {
         let triggers = &self.layout.table.triggers;
@@ -191,7 +195,7 @@ impl Execution<'_> {
         checked: Option<&Write>,
     ) -> Outcome<Option<Change>> {
         let layout = &operation.layout;
-        let has_triggers = operation.triggers(Timing::Before, true).next().is_some();
+        let has_triggers = operation.has_triggers_before_row();
         let watched = old.as_ref().filter(|_| has_triggers);
         let version = watched.map(|old| self.transaction.version_of(layout.row_key(old, &mut Vec::new())));
         let writes_before = self.writes_to(layout.table.oid);

@@ -29,9 +29,10 @@ impl Execution<'_> {
                     .await?
             }
         };
-        // A policy's function, or a trigger of the partition that the row moves to, may have changed it meanwhile.
+        // A policy's function may have changed it meanwhile.
         if let Some(Change::Row { old: Some(old), .. }) = &change {
             match write.layout.family.as_ref().map(|family| family.leaf_of(old)) {
+                Some(leaf) if self.has_departed(leaf, old) => {}
                 Some(leaf) => self.require_unchanged(&leaf.layout, &leaf.own_row(old)).await?,
                 None => self.require_unchanged(&write.layout, old).await?,
             }

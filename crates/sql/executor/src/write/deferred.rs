@@ -1,6 +1,8 @@
 //! The checks and triggers that have been put off until commit, or until `SET CONSTRAINTS`.
 
-use catalog::{Catalog, Object, Trigger};
+use std::collections::BTreeSet;
+
+use catalog::{Catalog, Deferral, Object, Oid, Trigger};
 use context::failure::{Failure, Outcome};
 use context::{Context, DeferredFiring};
 use planner::bind::Binder;
@@ -13,14 +15,11 @@ use crate::routine::trigger::{Firing, Operation};
 
 /// Does what is no longer deferred, which is everything if the transaction `is_ending`. It counts as a statement.
 pub async fn check_deferred(context: &Context, transaction: &Transaction, is_ending: bool) -> Outcome<()> {
-    if is_ending {
-        context.state.borrow_mut().constraint_modes.push((None, false));
-    }
     transaction.begin_statement();
     let (program, mark) =
         (Program { writes: true, ..Program::internal(Plan::default(), Vec::new(), 0) }, context.mark());
     loop {
-        match Execution::new(context, transaction, &program, &[]).catch_up_on_constraints().await {
+        match Execution::new(context, transaction, &program, &[]).catch_up_on_constraints(is_ending).await {
             Err(failure) if failure.is_rerun() => context.go_back_to(&mark),
             Err(Failure::Sql(error)) => return Err(Failure::confirmed(error, transaction).await),
             done => return done,
@@ -35,14 +34,15 @@ fn trigger_of<'c>(firing: &DeferredFiring, catalog: &'c Catalog) -> Option<&'c T
 }
 
 impl Execution<'_> {
-    /// Triggers come first, since what they write has to be checked too.
-    pub(crate) async fn catch_up_on_constraints(&self) -> Outcome<()> {
+    /// Triggers come first, since what they write has to be checked too. Their own statements go by the modes that are
+    /// set, even if the transaction `is_ending`. What they put off is then done in a further round.
+    pub(crate) async fn catch_up_on_constraints(&self, is_ending: bool) -> Outcome<()> {
         let (context, catalog) = (self.context, self.context.catalog());
-        let is_due = |firing: &DeferredFiring| {
-            trigger_of(firing, &catalog)
-                .is_none_or(|it| !context.defers(it.oid, it.constraint.unwrap_or_default()))
+        let is_due = |constraint: Oid, deferral: Deferral| is_ending || !context.defers(constraint, deferral);
+        let must_fire = |firing: &DeferredFiring| {
+            trigger_of(firing, &catalog).is_none_or(|it| is_due(it.oid, it.constraint.unwrap_or_default()))
         };
-        while let due @ [_, ..] = &context.take_firings(is_due)[..] {
+        while let due @ [_, ..] = &context.take_firings(must_fire)[..] {
             for firing in due {
                 let Some(trigger) = trigger_of(firing, &catalog) else { continue };
                 let layout = Binder::new(context, &catalog).layout(catalog.table(firing.table))?;
@@ -51,7 +51,19 @@ impl Execution<'_> {
                 Box::pin(self.call_trigger(Firing { operation, trigger, old, new })).await?;
             }
         }
-        Box::pin(exclusion::check_put_off(context, self.transaction)).await?;
-        foreign::check_obligations(context, self.transaction, |key| context.is_deferred(key)).await
+        let mut unmatched: BTreeSet<Oid> = context.pending(|it| it.firing.is_none().then_some(it.constraint));
+        let mut keys = Vec::new();
+        for table in governor::paced(catalog.tables()) {
+            for (place, index) in table.indexes.iter().enumerate() {
+                if unmatched.remove(&index.oid) && is_due(index.oid, index.deferral()) {
+                    Box::pin(exclusion::check_put_off(context, self.transaction, table, place)).await?;
+                }
+            }
+            let pending = table.foreign_keys.iter().filter(|key| unmatched.remove(&key.oid));
+            keys.extend(pending.filter(|key| is_due(key.oid, key.deferral())).map(|key| (table, key)));
+        }
+        // These constraints have been dropped.
+        unmatched.into_iter().for_each(|constraint| context.discharge(constraint));
+        foreign::check_put_off(context, self.transaction, &keys).await
     }
 }

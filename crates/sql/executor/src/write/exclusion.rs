@@ -8,21 +8,21 @@
 //! So where the only other operator is `&&` of ranges, it is enough to read a new entry's two neighbours.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use catalog::{Exclusion, IndexKind, Table};
 use context::failure::{Outcome, show};
 use context::report::with_values;
-use context::{Context, pace};
+use context::{Context, Obligation, pace};
 use planner::bind::Binder;
-use planner::plan::{Layout, OnConflict};
+use planner::plan::Layout;
 use protocol::message::read::Scan;
 use protocol::row::Columns;
-use protocol::{HashMap, Key, KeyRange, Spread};
+use protocol::{HashMap, HashSet, Key, KeyRange, Spread};
 use transaction::{LockMode, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
 use super::apply::{duplicate_in_new_index, duplicate_key, key_names};
-use crate::Execution;
 use crate::locking::lock_rows;
 
 /// The searches for so many rows share a round trip.
@@ -38,8 +38,14 @@ pub(super) struct Claim {
     values: Vec<Value>,
 }
 
-/// What an upsert has inserted so far, by group.
-pub(super) type Claims = HashMap<Key, Vec<Claim>>;
+/// What changes that have yet to be written do to the indexes.
+#[derive(Default)]
+pub(super) struct Claims {
+    /// The entries that come, by group.
+    made: HashMap<Key, Vec<Claim>>,
+    /// The keys of those that go.
+    given_up: HashSet<Key>,
+}
 
 /// One constraint, as a transaction checks it.
 #[derive(Clone, Copy)]
@@ -71,7 +77,13 @@ impl<'a> Excluder<'a> {
     fn put_off(self, rows: &[&[Value]]) {
         let (table, key) = (&self.layout.table, &self.layout.key);
         let keys = rows.iter().map(|row| key.iter().map(|&place| row[place].clone()).collect());
-        self.context.put_off_rows(table.oid, table.indexes[self.index].oid, keys.collect());
+        let (constraint, busy_table) = (table.indexes[self.index].oid, Some(table.oid));
+        self.context.put_off(Obligation {
+            constraint,
+            busy_table,
+            keys: keys.collect(),
+            ..Default::default()
+        });
     }
 
     /// Follows the write that has taken the entries of the `old` rows out of the index, and put those of the `new` in.
@@ -104,6 +116,17 @@ impl<'a> Excluder<'a> {
         }
     }
 
+    /// Checks those rows that are at these `keys` now.
+    async fn check_stored(self, keys: BTreeSet<Key>) -> Outcome<()> {
+        for keys in Vec::from_iter(keys).chunks(ROWS_AT_ONCE) {
+            let stored = self.transaction.get(keys, Reading::Untracked).await?;
+            let rows =
+                stored.iter().flatten().map(|row| self.layout.decode_all(row)).collect::<Result<Vec<_>>>()?;
+            self.check(&Vec::from_iter(rows.iter().map(Vec::as_slice))).await?;
+        }
+        Ok(())
+    }
+
     /// Checks `rows` against an index that is filled, and that nobody else can write. If they `are_loaded`, they are
     /// newer than the constraint.
     pub async fn validate(self, rows: &[Vec<Value>], are_loaded: bool) -> Outcome<()> {
@@ -121,17 +144,18 @@ impl<'a> Excluder<'a> {
         // Of two that clash, the later is the one to blame.
         for rows in rows.rchunks(ROWS_AT_ONCE) {
             let claims = rows.iter().rev().filter_map(|row| self.claim_of(row).transpose());
-            if let Some(pair) = self.search(&claims.collect::<Result<Vec<_>>>()?, true, reading).await? {
+            if let Some(pair) = self.search(&claims.collect::<Result<Vec<_>>>()?, None, reading).await? {
                 return Ok(Some(pair));
             }
         }
         Ok(None)
     }
 
+    /// The `claims` are in the index, unless there are `unwritten` changes, which then count too.
     async fn search(
         self,
         claims: &[Claim],
-        are_written: bool,
+        unwritten: Option<&Claims>,
         reading: Reading,
     ) -> Outcome<Option<[Vec<Value>; 2]>> {
         let index = &self.layout.indexes[self.index];
@@ -147,6 +171,11 @@ impl<'a> Excluder<'a> {
         };
         let (mut owners, mut scans) = (Vec::new(), Vec::new());
         for claim in claims {
+            for earlier in unwritten.and_then(|it| it.made.get(&claim.group)).into_iter().flatten() {
+                if self.clash(claim, earlier)? {
+                    return Ok(Some([claim.values.clone(), earlier.values.clone()]));
+                }
+            }
             let buckets = index
                 .spread
                 .common_home()
@@ -154,7 +183,7 @@ impl<'a> Excluder<'a> {
             for bucket in buckets {
                 let (KeyRange { start, end }, own) =
                     (KeyRange::with_prefix(claim.group.in_bucket(bucket)), claim.key.in_bucket(bucket));
-                let next = if are_written { own.successor() } else { own.clone() };
+                let next = if unwritten.is_none() { own.successor() } else { own.clone() };
                 scans.extend([
                     scan(KeyRange { start, end: own }, true),
                     scan(KeyRange { start: next, end }, false),
@@ -167,19 +196,43 @@ impl<'a> Excluder<'a> {
             for ((claim, asked), page) in
                 std::mem::take(&mut owners).into_iter().zip(std::mem::take(&mut scans)).zip(pages)
             {
-                if let Some(rest) = page.rest.filter(|_| limit > 1 || page.rows.is_empty()) {
-                    scans.push(scan(rest, asked.reverse));
-                    owners.push(claim);
-                }
+                let mut goes_on = limit > 1 || page.rows.is_empty();
                 for (key, _) in page.rows {
                     let other = self.read(key)?;
-                    if self.clash(claim, &other)? {
+                    if !self.clash(claim, &other)? {
+                        continue;
+                    } else if unwritten.is_none_or(|it| !it.given_up.contains(&other.key)) {
                         return Ok(Some([claim.values.clone(), other.values]));
                     }
+                    // The range may reach past this neighbour.
+                    goes_on = true;
+                }
+                if let Some(rest) = page.rest.filter(|_| goes_on) {
+                    scans.push(scan(rest, asked.reverse));
+                    owners.push(claim);
                 }
             }
         }
         Ok(None)
+    }
+
+    /// Adds the change of a row to those that are `unwritten`.
+    pub(super) fn note(self, [old, new]: [Option<&[Value]>; 2], unwritten: &mut Claims) -> Result<()> {
+        let [old, new] = [old, new].map(|row| row.map_or(Ok(None), |row| self.claim_of(row)));
+        unwritten.given_up.extend(old?.map(|claim| claim.key));
+        if let Some(claim) = new? {
+            unwritten.made.entry(claim.group.clone()).or_default().push(claim);
+        }
+        Ok(())
+    }
+
+    /// Whether a new `row` would clash with another, once the changes that are `unwritten` have been made.
+    pub(super) async fn excludes(self, row: &[Value], unwritten: &Claims) -> Outcome<bool> {
+        let Some(claim) = self.claim_of(row)? else { return Ok(false) };
+        if self.context.locks_keys() {
+            self.take_turn(std::slice::from_ref(&claim.group), Some(self.context.lock_wait())).await?;
+        }
+        Ok(self.search(&[claim], Some(unwritten), Columns::NONE.into()).await?.is_some())
     }
 
     /// Of rows that are given as they were and as they become: each pair of places at which the first's new form clashes
@@ -287,74 +340,19 @@ impl<'a> Excluder<'a> {
     }
 }
 
-/// Checks the rows that were put off, for the constraints that are deferred no longer.
-pub(super) async fn check_put_off(context: &Context, transaction: &Transaction) -> Outcome<()> {
-    let (catalog, pending) = (context.catalog(), BTreeSet::clone(&context.state.borrow().pending_checks));
-    for (constraint, table) in pending {
-        let place = |table: &Table| table.indexes.iter().position(|index| index.oid == constraint);
-        let Some(catalog::Object::Table(table)) = catalog.get(table) else { continue };
-        let Some(index) = place(table) else { continue };
-        let layout = Binder::new(context, &catalog).layout(table)?;
-        let Some(excluder) =
-            Excluder::new(context, transaction, &layout, index).filter(|it| !it.is_deferred())
-        else {
-            continue;
-        };
-        let due =
-            context.obligations().into_iter().filter(|it| it.constraint == constraint).flat_map(|it| it.keys);
-        let keys = BTreeSet::from_iter(due.map(|values| layout.indexes[0].key(&values, &mut Vec::new())));
-        for keys in Vec::from_iter(keys).chunks(ROWS_AT_ONCE) {
-            let stored = transaction.get(keys, Reading::Untracked).await?;
-            let rows =
-                stored.iter().flatten().map(|row| layout.decode_all(row)).collect::<Result<Vec<_>>>()?;
-            excluder.check(&Vec::from_iter(rows.iter().map(Vec::as_slice))).await?;
-        }
-        context.state.borrow_mut().pending_checks.remove(&(constraint, table.oid));
-    }
+/// Checks the rows that were put off for the constraint whose index is at this place.
+pub(super) async fn check_put_off(
+    context: &Context,
+    transaction: &Transaction,
+    table: &Rc<Table>,
+    index: usize,
+) -> Outcome<()> {
+    let (layout, constraint) =
+        (Binder::new(context, &context.catalog()).layout(table)?, table.indexes[index].oid);
+    let excluder = Excluder::new(context, transaction, &layout, index).expect("it has put rows off");
+    let due: Vec<_> = context.pending(|it| (it.constraint == constraint).then(|| it.keys.clone()));
+    let keys = due.iter().flatten().map(|values| layout.indexes[0].key(values, &mut Vec::new()));
+    excluder.check_stored(keys.collect()).await?;
+    context.discharge(constraint);
     Ok(())
-}
-
-impl Execution<'_> {
-    /// Whether `ON CONFLICT DO NOTHING` skips a row for an exclusion constraint. If not, it is added to `taken`.
-    pub(super) async fn is_excluded(
-        &self,
-        layout: &Layout,
-        clause: &OnConflict,
-        row: &[Value],
-        taken: &mut Claims,
-    ) -> Outcome<bool> {
-        let leaf = layout.family.as_ref().map(|family| family.leaf_of(row));
-        let (layout, row) =
-            leaf.map_or_else(|| (layout, row.to_vec()), |leaf| (&leaf.layout, leaf.own_row(row)));
-        let is_arbiter = |index: &usize| {
-            clause.names_no_key
-                || clause
-                    .arbiters
-                    .iter()
-                    .any(|&it| leaf.map_or(Some(it), |leaf| leaf.indexes[it]) == Some(*index))
-        };
-        let mut claims = Vec::new();
-        for index in (0..layout.indexes.len()).filter(is_arbiter) {
-            let Some(excluder) = Excluder::new(self.context, self.transaction, layout, index) else {
-                continue;
-            };
-            let Some(claim) = excluder.claim_of(&row)? else { continue };
-            if self.context.locks_keys() {
-                excluder
-                    .take_turn(std::slice::from_ref(&claim.group), Some(self.context.lock_wait()))
-                    .await?;
-            }
-            for earlier in taken.get(&claim.group).into_iter().flatten() {
-                if excluder.clash(&claim, earlier)? {
-                    return Ok(true);
-                }
-            }
-            if excluder.search(std::slice::from_ref(&claim), false, Columns::NONE.into()).await?.is_some() {
-                return Ok(true);
-            }
-            claims.push(claim);
-        }
-        claims.into_iter().for_each(|claim| taken.entry(claim.group.clone()).or_default().push(claim));
-        Ok(false)
-    }
 }

@@ -168,17 +168,15 @@ pub(crate) async fn enforce(
                     true => replaced::turns(changes, key, &keys, earlier),
                     false => Vec::new(),
                 };
+                let busy_table = leaves_check_pending(changes, key, side).then_some(table.oid);
                 context.put_off(Obligation {
                     constraint: key.oid,
+                    busy_table,
                     side,
                     keys,
                     turns,
-                    packed: None,
-                    firings: None,
+                    ..Default::default()
                 });
-                if leaves_check_pending(changes, key, side) {
-                    context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
-                }
             } else {
                 verify_for(statement, child, key, side, keys, wait).await?;
             }
@@ -319,19 +317,18 @@ async fn keep_out_children(
     Ok(())
 }
 
-/// Checks what was put off, but for constraints that are `still_deferred`.
-pub(super) async fn check_obligations(
+/// Checks what was put off for these `constraints`, each of which comes with its table.
+pub(super) async fn check_put_off(
     context: &Context,
     transaction: &Transaction,
-    still_deferred: impl Fn(&ForeignKey) -> bool,
+    constraints: &[(&Rc<Table>, &ForeignKey)],
 ) -> Outcome<()> {
-    let (catalog, obligations) = (context.catalog(), context.obligations());
+    let oids = BTreeSet::from_iter(constraints.iter().map(|(_, key)| key.oid));
+    let obligations: Vec<_> = context.pending(|it| oids.contains(&it.constraint).then(|| it.clone()));
     let mut checks = Vec::new();
     let wait = context.locks_keys().then(|| context.lock_wait());
-    for (child, key) in
-        catalog.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
-    {
-        for side in [Side::Child, Side::Parent].into_iter().filter(|_| !still_deferred(key)) {
+    for &(child, key) in constraints {
+        for side in [Side::Child, Side::Parent] {
             let due = obligations
                 .iter()
                 .filter(|obligation| obligation.constraint == key.oid && obligation.side == side);
@@ -369,9 +366,7 @@ pub(super) async fn check_obligations(
         }
         verify(context, transaction, child, key, side, keys, wait).await?;
     }
-    let keys = catalog.tables().flat_map(|table| &table.foreign_keys);
-    let deferred: BTreeSet<_> = keys.filter(|key| still_deferred(key)).map(|key| key.oid).collect();
-    context.state.borrow_mut().pending_checks.retain(|(constraint, _)| deferred.contains(constraint));
+    oids.into_iter().for_each(|constraint| context.discharge(constraint));
     Ok(())
 }
 
@@ -444,13 +439,11 @@ fn put_off_children(
 ) {
     context.put_off(Obligation {
         constraint: key.oid,
-        side: Side::Child,
+        busy_table: Some(child.oid),
         keys,
-        turns: Vec::new(),
         packed,
-        firings: None,
+        ..Default::default()
     });
-    context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
 }
 
 /// With a `wait` it locks what it relies on, and the caller must be ready to run the statement again.
@@ -492,8 +485,12 @@ async fn verify_with(
         && catalog.table(key.parent).indexes[0].oid != key.parent_index
     {
         // FOR UPDATE knows a parent only by the key of its row.
+        // A partition may have made its copy of the index its primary key, and what was found there is the row.
+        let of_rows = BTreeSet::from_iter(catalog.family(key.parent).iter().map(|it| it.indexes[0].storage));
+        let entries =
+            parents.iter().zip(&found).filter(|it| it.0.table().is_some_and(|it| !of_rows.contains(&it.0)));
         let rows: types::Result<Vec<Key>> =
-            found.iter().flatten().map(|entry| Layout::decode_entry(entry)).collect();
+            entries.filter_map(|it| it.1.as_deref()).map(Layout::decode_entry).collect();
         hold_parents(transaction, &rows?, wait).await?;
     }
     let missing = keys

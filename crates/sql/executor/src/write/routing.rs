@@ -1,17 +1,32 @@
 //! Writes through a partitioned table. The statement works on rows of the [family's shape](planner::plan::Family), and only
 //! here do they become those of a leaf: for its triggers and constraints, and when they are gathered.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use catalog::{Event, IndexKind, ReferentialAction};
 use context::failure::Outcome;
-use planner::plan::{Family, Layout, Leaf, OnConflict, Write};
-use protocol::{Key, TableId};
+use planner::plan::{Action, Family, Layout, Leaf, Write};
+use protocol::{Key, Seldom, TableId};
+use transaction::Crossing;
 use types::{Result, Value};
 
-use super::apply::{Change, Changes, complete_update};
+use super::apply::{Change, complete_update};
 use crate::Execution;
 use crate::routine::trigger::Operation;
+
+/// The rows that a statement is moving between partitions.
+#[derive(Default)]
+pub(crate) struct Crossings {
+    /// Those whose deletions have been gathered, while the triggers of their new partitions run.
+    departed: RefCell<Seldom<Vec<Crossing>>>,
+    /// Those that have yet to be written to their new partitions. They are kept only where keys are locked.
+    gathered: RefCell<Seldom<Vec<Crossing>>>,
+}
+
+fn key_in(leaf: &Leaf, row: &[Value]) -> Key {
+    leaf.layout.row_key(&leaf.own_row(row), &mut Vec::new())
+}
 
 fn operation(leaf: &Leaf, event: Event, assigned: &[usize]) -> Operation {
     let assigned = assigned.iter().filter_map(|&place| leaf.own_place(place)).collect();
@@ -53,11 +68,25 @@ impl Execution<'_> {
         }
         if placed.is_none() {
             let (leaf, own) = self.place(family, &new)?;
+            if let Some(old) =
+                old.as_ref().filter(|_| operation(leaf, Event::Insert, &[]).has_triggers_before_row())
+            {
+                self.depart(write, family.leaf_of(old), old)?;
+            }
             placed = pass_triggers(leaf, Event::Insert, None, own).await?.map(|own| (leaf, own));
         }
         // As in PostgreSQL, a row that has left its partition is gone if a trigger keeps it out of the next.
         let Some((leaf, mut own)) = placed else {
-            return Ok(old.map(|old| Change::Row { old: Some(old), new: None }));
+            if let Some(old) = old {
+                self.changed.borrow_mut().insert(key_in(family.leaf_of(&old), &old));
+                let named = Operation {
+                    layout: write.layout.clone(),
+                    event: Event::Update,
+                    assigned: write.assigned(),
+                };
+                self.gather(&write.layout, Some(&Rc::new(named)), Change::Row { old: Some(old), new: None });
+            }
+            return Ok(None);
         };
         let (new, checks) =
             (family.shared_row(leaf, &own), write.checks.as_ref().expect("a routed write has checks"));
@@ -67,7 +96,22 @@ impl Execution<'_> {
         Ok(Some(Change::Row { old, new: Some(new) }))
     }
 
-    /// The same for a row of `COPY`, to which no policy applies.
+    /// Gathers the deletion of a row ahead of the rest of its move, so that the triggers of its new partition find it gone.
+    fn depart(&self, write: &Write, leaf: &Leaf, row: &[Value]) -> Result<()> {
+        // It may yet give the change up. PostgreSQL lets it move no row at all.
+        let is_upsert = matches!(write.action, Action::Insert { .. });
+        parser::refuse([(
+            is_upsert,
+            "ON CONFLICT DO UPDATE that moves a row to a partition with a BEFORE INSERT trigger",
+        )])?;
+        // Until it has a new key, it is known by its old one.
+        let key = key_in(leaf, row);
+        self.crossings.departed.borrow_mut().push(self.transaction.begin_crossing(key.clone(), key));
+        self.gather_in_leaf(leaf, Event::Delete, &[], [Some(row), None]);
+        Ok(())
+    }
+
+    /// As [`Self::routed_change`], for a row of `COPY`, to which no policy applies.
     pub(crate) async fn routed_copy(&self, family: &Family, new: Vec<Value>) -> Outcome<Option<Change>> {
         let (leaf, own) = self.place(family, &new)?;
         let operation = operation(leaf, Event::Insert, &[]);
@@ -130,54 +174,48 @@ impl Execution<'_> {
             Change::Row { old, new } => (old, new),
             Change::Add { ref key, .. } => return self.gather(&family.leaf_at(key).layout, None, change),
         };
-        let gather = |leaf: &Leaf, event, old: Option<&[Value]>, new: Option<&[Value]>| {
-            let operation =
-                (!leaf.layout.table.triggers.is_empty()).then(|| Rc::new(operation(leaf, event, assigned)));
-            let [old, new] = [old, new].map(|row| row.map(|row| leaf.own_row(row)));
-            self.gather(&leaf.layout, operation.as_ref(), Change::Row { old, new });
-        };
-        let [old, new] = [&old, &new].map(|row| row.as_deref().map(|row| (family.leaf_of(row), row)));
-        if let (Some((from, old)), Some((to, new))) = (old, new) {
-            if std::ptr::eq(from, to) {
-                return gather(from, Event::Update, Some(old), Some(new));
-            } else if self.context.locks_keys() {
-                // Whoever waits for the row follows it, as to any other new key.
-                let [from, to] = [(from, old), (to, new)]
-                    .map(|(leaf, row)| leaf.layout.row_key(&leaf.own_row(row), &mut Vec::new()));
-                self.crossings.borrow_mut().push(self.transaction.begin_crossing(from, to));
-            }
+        let gather = |leaf, event, old, new| self.gather_in_leaf(leaf, event, assigned, [old, new]);
+        let [mut old, new] = [&old, &new].map(|row| row.as_deref().map(|row| (family.leaf_of(row), row)));
+        let departed = old.take_if(|(leaf, row)| self.has_departed(leaf, row));
+        let mut crossing = departed.and_then(|_| self.crossings.departed.borrow_mut().pop());
+        if let (Some((from, old)), Some((to, new))) = (old, new)
+            && std::ptr::eq(from, to)
+        {
+            return gather(from, Event::Update, Some(old), Some(new));
+        }
+        if let Some((leaf, row)) =
+            new.filter(|_| (old.is_some() || crossing.is_some()) && self.context.locks_keys())
+        {
+            // Whoever waits for the row follows it, as to any other new key.
+            let to = key_in(leaf, row);
+            crossing.iter_mut().for_each(|it| it.to = to.clone());
+            let begun = old.map(|(leaf, row)| self.transaction.begin_crossing(key_in(leaf, row), to));
+            self.crossings.gathered.borrow_mut().extend(crossing.or(begun));
         }
         old.inspect(|(leaf, row)| gather(leaf, Event::Delete, Some(row), None));
         new.inspect(|(leaf, row)| gather(leaf, Event::Insert, None, Some(row)));
     }
 
+    fn gather_in_leaf(&self, leaf: &Leaf, event: Event, assigned: &[usize], sides: [Option<&[Value]>; 2]) {
+        let operation =
+            (!leaf.layout.table.triggers.is_empty()).then(|| Rc::new(operation(leaf, event, assigned)));
+        let [old, new] = sides.map(|row| row.map(|row| leaf.own_row(row)));
+        self.gather(&leaf.layout, operation.as_ref(), Change::Row { old, new });
+    }
+
+    /// Whether `row` is on its way to another partition, and has [left](Self::depart) this `leaf` already.
+    pub(super) fn has_departed(&self, leaf: &Leaf, row: &[Value]) -> bool {
+        self.crossings.departed.borrow().last().is_some_and(|it| it.to == key_in(leaf, row))
+    }
+
     /// Must come once all that was gathered for a table has been written. Tells of the rows that came from other partitions.
     #[inline]
     pub(crate) fn end_crossings_to(&self, leaf: &Layout) {
-        let mut crossings = self.crossings.borrow_mut();
+        let mut crossings = self.crossings.gathered.borrow_mut();
         if !crossings.is_empty() {
             let arrived = crossings.extract_if(.., |it| it.to.table() == Some(leaf.indexes[0].storage));
             arrived.for_each(|crossing| self.transaction.end_crossing(crossing));
         }
-    }
-
-    /// The keys in its leaf's indexes by which an upsert's `row` may conflict.
-    pub(super) fn arbiter_keys_in_leaf(
-        &self,
-        family: &Family,
-        clause: &OnConflict,
-        row: &[Value],
-    ) -> Outcome<Vec<(usize, Key)>> {
-        let (leaf, mut keys) = (family.leaf_of(row), Vec::new());
-        let own = leaf.own_row(row);
-        for (index, definition) in leaf.layout.table.indexes.iter().enumerate() {
-            let is_named = clause.arbiters.iter().any(|&arbiter| leaf.indexes[arbiter] == Some(index));
-            if definition.is_unique() && (clause.names_no_key || is_named) {
-                let entry = leaf.layout.entry(index, &own, self.context, &mut Vec::new())?;
-                keys.extend(entry.filter(|entry| entry.unique).map(|entry| (index, entry.key)));
-            }
-        }
-        Ok(keys)
     }
 }
 
@@ -186,19 +224,4 @@ pub(super) fn decode_found(layout: &Layout, key: &Key, stored: &[u8]) -> Result<
     let Some(family) = &layout.family else { return layout.decode_all(stored) };
     let leaf = family.leaf_at(key);
     Ok(family.shared_row(leaf, &leaf.layout.decode_all(stored)?))
-}
-
-/// Those of `changes`, in the family's shape. There are none unless the changes are of one of its leaves.
-pub(super) fn new_rows(family: &Family, changes: &Changes) -> Vec<Vec<Value>> {
-    let Some(leaf) = family.leaves.iter().find(|it| it.layout.table.oid == changes.layout.table.oid) else {
-        return Vec::new();
-    };
-    let shared = |change: &Change| {
-        if let Change::Row { new: Some(row), .. } = change {
-            Some(family.shared_row(leaf, row))
-        } else {
-            None
-        }
-    };
-    governor::paced(&changes.rows).filter_map(shared).collect()
 }

@@ -147,6 +147,7 @@ impl Session {
                 let checks = executor::check_deferred(&self.context, &open.transaction, true);
                 rarely(|| self.interruptible(checks)).await?;
             }
+            self.context.assert_nothing_pending();
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 let fence = self.context.locks.fence(&self.context.services, &open.transaction);
                 rarely(|| self.interruptible(fence)).await?;
@@ -246,7 +247,7 @@ impl Session {
             read_only: _,
             constraint_modes: _,
             obligations: _,
-            pending_checks: _,
+            discharged: _,
             staged: _,
         } = &*self.context.state.borrow();
         !lasting_settings.is_same_as(&before.lasting_settings)

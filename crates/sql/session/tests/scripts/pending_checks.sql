@@ -1,0 +1,98 @@
+-- A check that has been put off is made, whatever is said of other constraints meanwhile.
+CREATE TABLE seats (id int PRIMARY KEY, place int CONSTRAINT one_each UNIQUE INITIALLY DEFERRED);
+--> CREATE TABLE
+CREATE TABLE stays (days int4range, CONSTRAINT apart EXCLUDE USING gist (days WITH &&) INITIALLY DEFERRED);
+--> CREATE TABLE
+CREATE TABLE scans (seat int CONSTRAINT scanned REFERENCES seats INITIALLY DEFERRED);
+--> CREATE TABLE
+INSERT INTO seats VALUES (1, 1), (2, 2);
+--> INSERT 0 2
+INSERT INTO stays VALUES ('[1,5)');
+--> INSERT 0 1
+DO $$ BEGIN INSERT INTO seats VALUES (3, 1); SET CONSTRAINTS ALL DEFERRED; END $$;
+--> ERROR 23505
+DO $$ BEGIN INSERT INTO seats VALUES (3, 1); SET CONSTRAINTS scanned, apart IMMEDIATE; END $$;
+--> ERROR 23505
+DO $$ BEGIN INSERT INTO stays VALUES ('[3,9)'); SET CONSTRAINTS one_each IMMEDIATE; END $$;
+--> ERROR 23P01
+DO $$ BEGIN INSERT INTO scans VALUES (9); SET CONSTRAINTS one_each IMMEDIATE; END $$;
+--> ERROR 23503
+-- A check covers only what came before it.
+DO $$ BEGIN INSERT INTO seats VALUES (3, 3); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED; INSERT INTO seats VALUES (4, 3); END $$;
+--> ERROR 23505
+DO $$ BEGIN INSERT INTO scans VALUES (1); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED; DELETE FROM seats; END $$;
+--> ERROR 23503
+-- One that has failed, or has been rolled back, is made again.
+DO $$ BEGIN INSERT INTO seats VALUES (3, 1); BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN unique_violation THEN END; END $$;
+--> ERROR 23505
+BEGIN;
+--> BEGIN
+INSERT INTO scans VALUES (9);
+--> INSERT 0 1
+SAVEPOINT orphaned;
+--> SAVEPOINT
+INSERT INTO seats VALUES (9, 9);
+--> INSERT 0 1
+SET CONSTRAINTS ALL IMMEDIATE;
+--> SET CONSTRAINTS
+ROLLBACK TO orphaned;
+--> ROLLBACK
+COMMIT;
+--> ERROR 23503
+-- A table is busy until its own checks have been made.
+BEGIN;
+--> BEGIN
+INSERT INTO seats VALUES (3, 1);
+--> INSERT 0 1
+SET CONSTRAINTS scanned IMMEDIATE;
+--> SET CONSTRAINTS
+ALTER TABLE seats ADD note text;
+--> ERROR 55006
+ROLLBACK;
+--> ROLLBACK
+BEGIN;
+--> BEGIN
+INSERT INTO seats VALUES (3, 3);
+--> INSERT 0 1
+SET CONSTRAINTS one_each IMMEDIATE;
+--> SET CONSTRAINTS
+ALTER TABLE seats ADD note text;
+--> ALTER TABLE
+ROLLBACK;
+--> ROLLBACK
+-- A deferred trigger runs under the modes that are set. The commit then checks everything, whatever those are.
+CREATE TABLE requests (steps text[]);
+--> CREATE TABLE
+CREATE FUNCTION serve() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE new.steps[1]; EXECUTE new.steps[2]; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE CONSTRAINT TRIGGER serve AFTER INSERT ON requests INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION serve();
+--> CREATE TRIGGER
+INSERT INTO requests VALUES (ARRAY['SET CONSTRAINTS ALL DEFERRED', 'INSERT INTO scans VALUES (9)']);
+--> ERROR 23503
+INSERT INTO requests VALUES (ARRAY['SET CONSTRAINTS ALL DEFERRED', 'INSERT INTO seats VALUES (9, 1)']);
+--> ERROR 23505
+INSERT INTO requests VALUES (ARRAY['SET CONSTRAINTS ALL DEFERRED', 'INSERT INTO requests VALUES (''{SELECT 1, SELECT 1 / 0}'')']);
+--> ERROR 22012
+INSERT INTO requests VALUES (ARRAY['INSERT INTO scans VALUES (9)', 'SET CONSTRAINTS ALL IMMEDIATE']);
+--> ERROR 23503
+INSERT INTO requests VALUES (ARRAY['INSERT INTO scans VALUES (9)', 'INSERT INTO seats VALUES (9, 9)']);
+--> INSERT 0 1
+INSERT INTO requests VALUES (ARRAY['UPDATE seats SET place = 2 WHERE id = 1', 'UPDATE seats SET place = 1 WHERE id = 2']);
+--> INSERT 0 1
+TABLE seats;
+--> id:int4 | place:int4
+--> 1 | 2
+--> 2 | 1
+--> 9 | 9
+TABLE scans;
+--> seat:int4
+--> 9
+-- A constraint that is dropped meanwhile needs no check.
+BEGIN;
+--> BEGIN
+INSERT INTO scans VALUES (77);
+--> INSERT 0 1
+DROP TABLE seats CASCADE;
+--> DROP TABLE
+COMMIT;
+--> COMMIT
