@@ -82,6 +82,9 @@ pub struct Topology {
     /// The slot and the place of each backup for whose standby the cluster is [sealed](Standing::Sealed). From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub sealed_for: BTreeMap<String, String>,
+    /// The storage nodes whose disks are down to their reserve. Empty before [`ClusterVersion::V9`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub full_disks: Vec<NodeId>,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -265,6 +268,7 @@ impl Topology {
             standing: Standing::Primary,
             sealed_for: BTreeMap::new(),
             distance: Duration::ZERO,
+            full_disks: Vec::new(),
             lineage: Lineage::default(),
         }
     }
@@ -346,6 +350,15 @@ impl Topology {
         let rank =
             |spec: &NodeSpec| (spec.draining, spec.role != Role::Checker, spec.role != Role::Sequencer);
         here.min_by_key(|(_, spec)| rank(spec)).map(|(id, _)| *id)
+    }
+
+    /// The machines with full disks that keep `key` from being given a row. Those are most of its replicas, since a
+    /// range can do without the few.
+    pub fn machines_too_full_for(&self, key: &[u8]) -> Option<Vec<&str>> {
+        let replicas = &self.ranges.get(key).1.replicas;
+        let full = replicas.iter().filter(|node| self.full_disks.contains(node));
+        (2 * full.clone().count() > replicas.len())
+            .then(|| full.filter_map(|node| Some(self.nodes.get(node)?.machine.as_str())).collect())
     }
 
     /// Whether `node` waits to take over from one of the [stand-ins](Self::stand_ins).

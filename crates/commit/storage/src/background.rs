@@ -67,9 +67,9 @@ impl Background {
                 Work::RowLog(reader, rows) => reader
                     .read(&rows, &rows.keys.end, Effort::Any)
                     .map(|page| Done::Finding(page.map(Finding::RowLog))),
-                Work::Page { mut cursor, rows, most, effort } => cursor
-                    .advance(&rows, &rows.keys, most, effort, None)
-                    .map(|delay| Done::Page(cursor, delay)),
+                Work::Page { mut cursor, rows, most, effort } => {
+                    cursor.advance_through(&rows, most, effort).map(|delay| Done::Page(cursor, delay))
+                }
             };
             _ = outcomes.send((asker, done));
             waker.wake();

@@ -115,6 +115,11 @@ pub struct Space {
     pub saved_bytes: u64,
 }
 
+/// The free disk that compaction needs to work in.
+pub const fn reserve_bytes(stored_bytes: u64) -> u64 {
+    (256 << 20) + stored_bytes / 10
+}
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 pub trait Engine: Sized + 'static {
@@ -264,6 +269,11 @@ pub trait Snapshot {
         mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<()> {
         self.scan(keys, walk, |key, value| visit(key, Some(value)))
+    }
+
+    /// As much of `keys` as a scan gets through in some tens of milliseconds, even if all rows there are deleted.
+    fn first_part(&self, keys: &KeyRange, _reverse: bool) -> KeyRange {
+        keys.clone()
     }
 
     /// A bulk scan in key order, whose `visit` decodes what it is shown. The first malformed value ends it.

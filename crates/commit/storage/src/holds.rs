@@ -13,7 +13,7 @@ use crate::index::{Index, Stamp};
 use crate::record::Record;
 use crate::store::View;
 use crate::version::Version;
-use protocol::{Context, Epoch, KeySet, Time};
+use protocol::{Context, Epoch, KeySet, Time, limits, timing};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Beyond this many, the newest is let go, since the retention will cover it the longest.
-const MOST_HELD: usize = 1024;
+const MOST_HELD: usize = limits::LONG_QUEUE;
 /// Each may come to keep its own copy of the rows. Further holds last as long as the process does.
 const MOST_SAVED: usize = 4;
 /// A reader renews its hold more often than this in one lease. One that has not has probably ended.
@@ -59,6 +59,8 @@ pub struct Holds<E: Engine> {
     /// Saving flushes the engine, so it is done seldom. Every node is asked to hold a snapshot at the same moment, so
     /// each has its own chances to begin, which come at random whether or not there is anything to save.
     next_saving: Time,
+    /// Many holds are too much to look through in every turn.
+    next_review: Time,
     /// The node has been behind, and may be so again before this.
     strained_until: Time,
     /// The next to be saved has writes that have not reached the engine.
@@ -74,6 +76,7 @@ impl<E: Engine> Holds<E> {
             holds: BTreeMap::new(),
             saving: None,
             next_saving: Time::ZERO,
+            next_review: Time::ZERO,
             strained_until: Time::ZERO,
             awaits_flush: false,
             evicted: None,
@@ -134,6 +137,10 @@ impl<E: Engine> Holds<E> {
         if is_behind {
             self.strained_until = now + self.saving_age();
         }
+        if self.holds.len() > limits::SHORT_LIST && now < self.next_review && !self.awaits_flush {
+            return;
+        }
+        self.next_review = now + timing::REVIEW_INTERVAL;
         let Config { hold_lease, snapshot_lifetime, .. } = self.config;
         let lapsed = self.holds.iter_mut().filter_map(|(epoch, hold)| {
             let is_abandoned = now - *hold.renewed.get_or_insert(now) > hold_lease;

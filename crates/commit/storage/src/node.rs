@@ -2,7 +2,7 @@
 
 use crate::Config;
 use crate::copier::{Copier, Delivery};
-use crate::engine::{Complaint, Engine, Error, Result, Space};
+use crate::engine::{Complaint, Engine, Error, Result, Space, reserve_bytes};
 use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
@@ -39,8 +39,7 @@ const DOZING_ERROR_POLL: Duration = timing::RENEWAL_INTERVAL;
 const STALE: Duration = timing::MAX_DELAY;
 /// How often the disk's free space is measured, besides after each flush.
 const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
-/// Compaction needs room to work in: this much, and a tenth of what is stored.
-const LEAST_RESERVE_BYTES: u64 = 256 << 20;
+const LEAST_RESERVE_BYTES: u64 = reserve_bytes(0);
 /// Old versions may always take this much, so that transactions can go on reading from a full disk.
 const LEAST_HISTORY_BYTES: u64 = LEAST_RESERVE_BYTES / 16;
 
@@ -72,6 +71,8 @@ pub struct Storage<E: Engine> {
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
     space: Option<Space>,
+    /// As of when that was measured.
+    reserve_bytes: u64,
     next_space_poll: Time,
     next_row_log_trim: Time,
     /// The newest epoch that readers, routers or the sequencer's topology have shown to exist.
@@ -101,6 +102,7 @@ impl<E: Engine> Storage<E> {
             backlog: VecDeque::new(),
             long_rows: LongRows::default(),
             space: None,
+            reserve_bytes: 0,
             next_space_poll: Time::ZERO,
             next_row_log_trim: Time::ZERO,
             reader: Reader::new(config.clone()),
@@ -481,6 +483,9 @@ impl<E: Engine> Storage<E> {
         log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine, index);
         if now >= self.next_space_poll {
             (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);
+            // Or a very small disk would take no rows at all.
+            let most_bytes = self.space.map_or(0, |space| space.total_bytes / 3 * 2);
+            self.reserve_bytes = reserve_bytes(self.stored_bytes()).min(most_bytes);
             // Old versions get half of the room that there would be without them, so they give way before holds and the row log.
             if let Some(room_bytes) = self.room_bytes_after_freeing(self.store.index.history_bytes()) {
                 // Their snapshots also keep deleted rows in the engine's files.
@@ -522,8 +527,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn room_bytes_after_freeing(&self, bytes: u64) -> Option<u64> {
-        let free_bytes = self.space?.free_bytes + bytes;
-        Some(free_bytes.saturating_sub(LEAST_RESERVE_BYTES + self.stored_bytes() / 10))
+        Some((self.space?.free_bytes + bytes).saturating_sub(self.reserve_bytes))
     }
 
     fn stored_bytes(&self) -> u64 {
@@ -597,7 +601,9 @@ impl<E: Engine> Storage<E> {
             ranges: self.safe_ranges().map(kept).collect(),
             reads_per_second,
             reads,
-            room_bytes: self.room_bytes(),
+            room_bytes: self
+                .room_bytes()
+                .map(|room| room.saturating_sub(self.store.index.log_bytes() as u64)),
             lacks_log: self.flusher.durable.whole.without(&self.flusher.durable.logged),
             holds_history: self.store.holds.count() > 0,
             row_log_overrun: self.store.row_log.overrun_through,

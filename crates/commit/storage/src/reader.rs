@@ -748,7 +748,7 @@ impl Reader {
             // It is the disk that is to be checked.
             Sink::Checksum(_) => {
                 let rows = cursor.excerpt(&view, most);
-                cursor.advance(&rows, &rows.keys, most, Effort::Any, None)
+                cursor.advance_through(&rows, most, Effort::Any)
             }
         }
     }

@@ -148,6 +148,30 @@ impl Cursor {
         Ok(delay)
     }
 
+    /// As [`Self::advance`]. Among very many deleted rows it ends early, if only with no row, so that its reader
+    /// hears of its progress.
+    pub fn advance_through<S: Snapshot>(
+        &mut self,
+        rows: &Excerpt<S>,
+        most: PageLimit,
+        effort: Effort,
+    ) -> Result<Option<Delay>> {
+        if effort != Effort::Any {
+            return self.advance(rows, &rows.keys, most, effort, None);
+        }
+        let delay = self.advance(rows, &rows.keys, most, Effort::Disk, None)?;
+        let Some(rest) = delay.and_then(|_| self.scan.range.intersection(&rows.keys)) else {
+            return Ok(None);
+        };
+        let part = rows.first_part(&rest, self.scan.reverse);
+        self.advance(rows, &part, most, Effort::Any, None)?;
+        if part != rest && self.scan.range.intersection(&part).is_none() {
+            // The deleted rows were at least a page's work.
+            self.examined += most.rows;
+        }
+        Ok(None)
+    }
+
     fn see(&mut self, key: &[u8], row: &[u8]) {
         self.examined += 1;
         if !passes(&self.scan.filters, row) {

@@ -16,11 +16,12 @@ pub(crate) mod read_write_set;
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
+use crate::state::buffer::Write;
 use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use protocol::message::check::{QueueMode, Refusal};
-use protocol::{Epoch, Key, Node, NodeId, TableId, rarely};
+use protocol::{Epoch, Key, Node, NodeId, Operation, TableId, rarely};
 use std::future::poll_fn;
 use std::hash::BuildHasher;
 use std::task::{self, Poll};
@@ -143,6 +144,7 @@ impl Transaction {
         let (lane, mut give_up, mut hurry_until) = (self.lane(), None, None);
         loop {
             self.database.ensure_unsealed()?;
+            self.ensure_room()?;
             self.check_rows_of_deltas().await?;
             let may_hurry = hurry_until.is_none_or(|time| self.database.now() < time);
             let fate = self.attempt_in_lane(lane.as_ref(), &machine, may_hurry).await?;
@@ -186,6 +188,31 @@ impl Transaction {
                 return Err(machine.obstacle);
             }
         }
+    }
+
+    /// Storage must apply whatever commits, and stops if it cannot. SQL's own tables may always be written, or
+    /// nothing could be dropped.
+    fn ensure_room(&self) -> Result<()> {
+        let topology = self.database.topology();
+        if topology.full_disks.is_empty() {
+            return Ok(());
+        }
+        let state = self.state();
+        let puts = state
+            .writes
+            .iter()
+            .filter(|(_, write)| matches!(write, Write::Put(_)))
+            .map(|(key, _)| key.clone());
+        let keys = puts.chain(
+            state
+                .loaded
+                .iter()
+                .filter(|it| matches!(it.operation, Operation::Load(_)))
+                .map(|it| it.key.into()),
+        );
+        keys.filter(|key| key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS))
+            .find_map(|key| topology.machines_too_full_for(&key))
+            .map_or(Ok(()), |machines| Err(Error::DisksFull(machines.join(", ").into())))
     }
 
     async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine, may_hurry: bool) -> Result<Fate> {

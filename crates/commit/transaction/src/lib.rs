@@ -78,6 +78,9 @@ pub enum Error {
     /// 40001.
     #[error("the cluster is overloaded")]
     Overloaded,
+    /// Names the machines. 40001.
+    #[error("the disks of {0} are full, so rows can only be read or deleted")]
+    DisksFull(Box<str>),
     /// 40001.
     #[error("snapshot too old")]
     SnapshotTooOld,

@@ -126,6 +126,11 @@ impl Monitor {
             }
         }
         problems.extend(throttled(topology, &processes));
+        let full =
+            topology.ranges.pieces().iter().find_map(|(keys, _)| topology.machines_too_full_for(&keys.start));
+        problems.extend(
+            full.map(|it| format!("rows are refused, because the disks of {} are full", it.join(", "))),
+        );
         if topology.checkers.values().any(Option::is_none) {
             problems.push("some keys have no checker".to_owned());
         }

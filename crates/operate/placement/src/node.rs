@@ -125,6 +125,9 @@ impl Placement {
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
         next.maintenance.retain(|_, until| survey.epoch < *until);
         self.distance.plan(&mut next);
+        if next.cluster_version >= protocol::ClusterVersion::V9 {
+            next.full_disks = survey.full_disks(&next);
+        }
         groups::plan(&mut next, survey, &self.config, &mut steps);
         self.followers.plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);

@@ -249,6 +249,15 @@ impl Survey {
         topology.ranges_since <= load.durable && load.ranges.iter().any(|kept| kept.keys == *keys)
     }
 
+    /// The storage nodes that have no room. A silent one stays as it was, since it may have stopped for lack of room.
+    pub fn full_disks(&self, topology: &Topology) -> Vec<NodeId> {
+        let is_full = |node: &NodeId| match self.word(*node) {
+            Some(Word::Load(load)) => load.room_bytes == Some(0),
+            _ => topology.full_disks.contains(node),
+        };
+        topology.nodes_in(Role::Storage).filter(is_full).collect()
+    }
+
     /// The load of a storage node that keeps up.
     pub fn load(&self, node: NodeId) -> Option<&Load> {
         let Some(Word::Load(load)) = self.word(node) else { return None };

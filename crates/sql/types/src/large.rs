@@ -170,6 +170,6 @@ impl Environment for Detached {
     }
 
     fn inquire(&self, _: &str, _: &[Value]) -> Result<Value> {
-        self.guess(Ok(Value::Null))
+        self.guess(Err(crate::Error::unsupported("a question to the session from another thread")))
     }
 }

@@ -235,6 +235,7 @@ fn name_of(error: &Error) -> &'static str {
         | Error::InTheFuture(_)
         | Error::NotificationsMissed(_)
         | Error::Sealed
+        | Error::DisksFull(_)
         | Error::OutOfMemory
         | Error::HistoryLost => {
             panic!("wrong error: {error:?}")

@@ -17,7 +17,9 @@ mod waits;
 
 use super::{
     Complaint, Damage, Delay, Effort, Engine, Error, FailedRead, Result, Scratch, Snapshot, Space, Walk,
+    reserve_bytes,
 };
+use crate::bisect::boundary;
 use batch::RocksWriter;
 use bytes::Bytes;
 use compaction::{Compaction, Settings};
@@ -73,6 +75,7 @@ const DELETED_RUN_KEYS: usize = 16_384;
 /// Each one makes reads of its write buffer slower, so a buffer that has this many is flushed.
 const MOST_RANGE_DELETIONS: usize = 1024;
 
+const LEVEL_ZERO_FILES: &str = "level0_file_num_compaction_trigger";
 const REWRITE_DELAY: &str = "bottommost_file_compaction_delay";
 
 pub struct Rocks {
@@ -196,7 +199,8 @@ impl Rocks {
     }
 
     fn open_with(&mut self, options: &Options) -> Result<()> {
-        self.compaction.told = None;
+        self.compaction = Compaction::default();
+        self.compaction.deleted.load(&self.directory);
         manifest::check(&self.directory)?;
         // Whatever keeps them from being listed, opening will tell of it.
         let names = DB::list_cf(options, &self.directory).unwrap_or_default();
@@ -261,8 +265,11 @@ impl Rocks {
             // Until something is known of the page cache, its reads are taken to need the disk.
             self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);
         }
-        if let Some(Settings { level_zero_files, rewrite_delay }) =
-            self.compaction.review(stored_bytes, stored_bytes < self.memory_bytes / 4)
+        let disk = || rustix::fs::statvfs(&self.directory);
+        let is_disk_short =
+            || disk().is_ok_and(|it| it.f_bavail * it.f_frsize < 2 * reserve_bytes(stored_bytes));
+        if let Some(Settings { level_zero_files, long_level_zero_files, rewrite_delay }) =
+            self.compaction.review(stored_bytes, stored_bytes < self.memory_bytes / 4, is_disk_short)
         {
             let database = self.database().clone();
             let (files, seconds) = (level_zero_files.to_string(), rewrite_delay.as_secs().to_string());
@@ -270,10 +277,11 @@ impl Rocks {
             let earlier = self.tuning.take();
             self.tuning = Some(std::thread::spawn(move || {
                 _ = earlier.map(JoinHandle::join);
-                _ = database.set_options(&[
-                    ("level0_file_num_compaction_trigger", &files),
-                    (REWRITE_DELAY, &seconds),
-                ]);
+                _ = database.set_options(&[(LEVEL_ZERO_FILES, &files), (REWRITE_DELAY, &seconds)]);
+                if let Some(long) = database.cf_handle(long::FAMILY) {
+                    _ = database
+                        .set_options_cf(&long, &[(LEVEL_ZERO_FILES, &long_level_zero_files.to_string())]);
+                }
             }));
         }
         Ok(())
@@ -431,7 +439,7 @@ impl Engine for Rocks {
             database: self.database().clone(),
             options: self.options.clone(),
             path: (!self.has_damaged_file).then(|| self.next_incoming_path()),
-            deleted_bytes: self.compaction.deleted_bytes.clone(),
+            deleted: self.compaction.deleted.clone(),
         }
     }
 
@@ -683,6 +691,23 @@ impl Snapshot for RocksSnapshot {
             short => visit(key, short),
         })?;
         outcome
+    }
+
+    fn first_part(&self, keys: &KeyRange, reverse: bool) -> KeyRange {
+        let is_large = |start: &[u8], end: &[u8]| {
+            self.owned.borrow_owner().get_approximate_sizes(&[rocksdb::Range::new(start, end)])[0]
+                > MIB as u64
+        };
+        // A single row may be as large as that, so the part is the shortest that is large.
+        match (is_large(&keys.start, &keys.end), reverse) {
+            (false, _) => keys.clone(),
+            (true, false) => {
+                KeyRange { end: boundary(keys, |end| is_large(&keys.start, end)).1, ..keys.clone() }
+            }
+            (true, true) => {
+                KeyRange { start: boundary(keys, |start| !is_large(start, &keys.end)).0, ..keys.clone() }
+            }
+        }
     }
 
     fn skim(

@@ -127,7 +127,10 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
             (sync_channel(1), self.base().clone(), self.fill_limit(widening));
         self.cache.fills.push((self.base_number, receiver));
         move || {
-            let fill = Fill::read(&keys, &*base, most, Effort::Any);
+            let fill = match Fill::read(&keys, &*base, most, Effort::Disk) {
+                Err(Error::Slow(_)) => Fill::read(&base.first_part(&keys, false), &*base, most, Effort::Any),
+                fill => fill,
+            };
             // Whoever has the outcome may close the engine.
             drop(base);
             _ = sender.send(fill);
@@ -165,7 +168,7 @@ impl<S> Index<S> {
     /// Notes that `keys` have no rows, so that the tree can answer for all that they will get.
     pub fn note_empty(&mut self, keys: &KeyRange) {
         // Under a wipe that is not flushed, the engine still has rows.
-        if !self.is_cache_full() && !self.wipes.keys().overlaps(keys) {
+        if !self.is_cache_full() && !self.wipes.overlaps(keys) {
             self.fill(Fill { keys: keys.clone(), rows: Vec::new() });
         }
     }
@@ -210,13 +213,12 @@ impl<S> Index<S> {
         let flushed = self.flushed;
         if most_blocks == 0 {
             return false;
-        } else if let Some(index) = self.wipes.all().iter().position(|wipe| wipe.stamp <= flushed) {
-            let wipe = self.wipes.all()[index].clone();
+        } else if let Some(wipe) = self.wipes.oldest().filter(|wipe| wipe.stamp <= flushed).cloned() {
             let next = self.edit_blocks(&wipe.keys, most_blocks, |block| {
                 block.retain(|entry| !wipe.hides(entry.key, entry.stamp, flushed));
                 block.since = block.since.max(wipe.stamp);
             });
-            self.wipes.note_swept(index, next);
+            self.wipes.note_swept(next);
             return true;
         }
         for _ in 0..most_blocks {

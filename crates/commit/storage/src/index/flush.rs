@@ -79,7 +79,11 @@ impl<S> Flushes<S> {
 impl<S> Index<S> {
     /// Whether enough has been committed for a flush. Until that has begun, writers should wait.
     pub fn is_buffer_full(&self) -> bool {
-        self.flushes.committed_bytes >= self.flushes.buffer_bytes || self.flushes.wipes >= MOST_WIPES
+        self.flushes.committed_bytes >= self.flushes.buffer_bytes || self.has_many_wipes()
+    }
+
+    pub fn has_many_wipes(&self) -> bool {
+        self.flushes.wipes >= MOST_WIPES
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -127,7 +131,7 @@ impl<S> Index<S> {
 
     fn batch(&mut self) -> Batch {
         let (after, through) = (self.flushed, self.committed);
-        let wipes = self.wipes.all().iter().filter(|wipe| after < wipe.stamp && wipe.stamp <= through);
+        let wipes = self.wipes.iter().filter(|wipe| after < wipe.stamp && wipe.stamp <= through);
         Batch { after, through, wipes: wipes.cloned().collect(), chunks: self.log.share() }
     }
 
@@ -141,15 +145,12 @@ impl<S> Index<S> {
     /// Whether the engine can be given a file of these keys now. A flush must not delete them afterwards, and
     /// the snapshot that has the file must not have the writes of a flush that is under way.
     pub fn can_ingest(&self, keys: &KeyRange) -> bool {
-        self.flushes.running.is_none() && !self.wipes.keys().overlaps(keys)
+        self.flushes.running.is_none() && !self.wipes.overlaps(keys)
     }
 
     /// Whether [`Self::can_ingest`] needs another flush first.
     pub fn has_unflushed_wipe(&self, keys: &KeyRange) -> bool {
-        self.wipes
-            .all()
-            .iter()
-            .any(|wipe| wipe.stamp > self.flushed && wipe.keys.intersection(keys).is_some())
+        self.wipes.among(keys).any(|wipe| wipe.stamp > self.flushed)
     }
 }
 

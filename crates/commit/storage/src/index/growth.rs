@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 /// Bytes are booked in lots of this many, to whichever table the last of them went to. That spares most writes a search.
 const LOT_BYTES: i64 = 1024;
+/// Of more wiped runs of keys than this, only a sample is measured.
+const MOST_ESTIMATES: usize = protocol::BUCKETS;
 
 #[derive(Default)]
 pub struct Growth {
@@ -44,9 +46,21 @@ impl Growth {
 impl<S> Index<S> {
     /// About how much disk `keys` will take, once all is flushed.
     pub fn size_bytes(&self, keys: &KeyRange, engine: &impl Engine) -> u64 {
-        let wiped = super::wipes::hidden(self.wipes.all(), keys, self.flushed, self.now);
-        let unwiped = KeySet::from_iter([keys.clone()]).without(&wiped);
-        let stored: u64 = unwiped.ranges().iter().map(|keys| engine.size_bytes(keys)).sum();
+        let wiped = self.wipes.hidden(keys, self.flushed, self.now);
+        let size_bytes = |keys| engine.size_bytes(keys);
+        // Each estimate seeks in every file, and a dropped table of many partitions leaves tens of thousands of wipes.
+        let stored: u64 = match wiped.ranges().len().div_ceil(MOST_ESTIMATES) {
+            0 | 1 => KeySet::from_iter([keys.clone()])
+                .without(&wiped)
+                .ranges()
+                .iter()
+                .map(|keys| engine.size_bytes(keys))
+                .sum(),
+            stride => {
+                let sample: u64 = wiped.ranges().iter().step_by(stride).map(size_bytes).sum();
+                size_bytes(keys).saturating_sub(sample * stride as u64)
+            }
+        };
         let Growth { flushing, later, .. } = &self.growth;
         let grown = [flushing, later].into_iter().flat_map(|it| it.range::<Key, _>(&keys.start..&keys.end));
         stored.saturating_add_signed(grown.map(|(_, bytes)| bytes).sum())

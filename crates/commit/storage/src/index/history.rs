@@ -11,7 +11,7 @@
 
 use super::entry::{Entry, Link, Stamp, Value};
 use super::overlay::{self, Found, in_order};
-use super::wipes::{self, Wipe};
+use super::wipes::{Wipe, Wipes};
 use crate::engine::{Delay, Effort, Error, Result, Scratch, Snapshot, Walk};
 use bytes::Bytes;
 use protocol::{Key, KeyRange, codec, limits};
@@ -40,7 +40,7 @@ pub struct History {
     pub through: Stamp,
     /// Its share of the file.
     pub size_bytes: u64,
-    wipes: Vec<Wipe>,
+    wipes: Wipes,
     file: Arc<dyn Scratch>,
     /// Each with its last key.
     directories: Vec<(Key, Extent)>,
@@ -66,7 +66,9 @@ impl HistoryWriter {
         page_bytes: usize,
     ) -> Self {
         let (page, directory, levels, unwritten, directories) = Default::default();
-        let history = History { after, through, size_bytes: 0, wipes, file, directories };
+        let mut history =
+            History { after, through, size_bytes: 0, wipes: Wipes::default(), file, directories };
+        wipes.into_iter().for_each(|wipe| history.wipes.push(wipe));
         HistoryWriter { history, page_bytes, page, directory, levels, unwritten }
     }
 
@@ -187,33 +189,23 @@ impl History {
         effort: Effort,
     ) -> Result<Vec<(Bytes, Place)>> {
         let (page, mut rows) = (self.read(page, effort)?, Vec::new());
-        let wipes = Vec::from_iter(self.wipes.iter().filter(|wipe| wipe.keys.intersection(keys).is_some()));
         let entries = Entry::read_all(&page).map(|(_, entry)| entry).filter(|it| keys.contains(it.key));
         for versions in Vec::from_iter(entries).chunk_by(|one, next| one.key == next.key) {
-            let place = self.place(&page, versions, stamp, &wipes, effort)?;
+            let place = self.place(&page, versions, stamp, effort)?;
             rows.push((page.slice_ref(versions[0].key), place));
         }
         Ok(rows)
     }
 
     /// Where the row of `stamp` is, given the `versions` that `page` has of one key.
-    fn place(
-        &self,
-        page: &Bytes,
-        versions: &[Entry],
-        stamp: Stamp,
-        wipes: &[&Wipe],
-        effort: Effort,
-    ) -> Result<Place> {
+    fn place(&self, page: &Bytes, versions: &[Entry], stamp: Stamp, effort: Effort) -> Result<Place> {
         Ok(match versions.iter().rfind(|version| version.stamp <= stamp) {
             Some(Entry { value: Value::Row(extent), link: VERSIONS, .. }) => {
                 let page = self.read(codec::decode(extent)?, effort)?;
                 let versions = Vec::from_iter(Entry::read_all(&page).map(|(_, entry)| entry));
-                self.place(&page, &versions, stamp, wipes, effort)?
+                self.place(&page, &versions, stamp, effort)?
             }
-            Some(it) if wipes.iter().any(|wipe| wipe.hides(it.key, it.stamp, stamp)) => {
-                Place::Page(Found::Nothing)
-            }
+            Some(it) if self.wipes.hide(it.key, it.stamp, stamp) => Place::Page(Found::Nothing),
             Some(Entry { value: Value::Row(extent), link: INDIRECT, .. }) => {
                 Place::File(codec::decode(extent)?)
             }
@@ -280,7 +272,7 @@ impl<S: Snapshot> Snapshot for Stored<S> {
             .next()
             .transpose()?;
         row.map_or(Found::Unknown, |(_, found)| found).or_else(|| {
-            let is_wiped = history.wipes.iter().any(|wipe| wipe.hides(key, history.after, *stamp));
+            let is_wiped = history.wipes.hide(key, history.after, *stamp);
             if is_wiped { Ok(None) } else { self.snapshot.get_with(key, effort) }
         })
     }
@@ -294,7 +286,7 @@ impl<S: Snapshot> Snapshot for Stored<S> {
         let Some((history, stamp, after)) = &self.history else {
             return self.snapshot.scan(keys, walk, visit);
         };
-        let wiped = wipes::hidden(&history.wipes, keys, history.after, *stamp);
+        let wiped = history.wipes.hidden(keys, history.after, *stamp);
         overlay::scan(
             (&*self.snapshot, &wiped),
             history.changes(keys, *stamp, walk, &**after),

@@ -4,7 +4,6 @@ use super::Index;
 use super::entry::{Entry, Link, Stamp, Value};
 use super::history::Stored;
 use super::overlay::{self, Found, in_order};
-use super::wipes;
 use crate::engine::{Delay, Effort, Error, Result, Snapshot, Walk};
 use bytes::Bytes;
 use protocol::{Key, KeyRange, KeySet, limits};
@@ -78,7 +77,7 @@ impl<'a, S: Snapshot> Rows<'a, S> {
     }
 
     fn wiped(&self, keys: &KeyRange) -> KeySet {
-        wipes::hidden(self.index.wipes.all(), keys, self.index.flushed, self.stamp)
+        self.index.wipes.hidden(keys, self.index.flushed, self.stamp)
     }
 
     /// Goes through `keys` for as long as the blocks are complete. Continues with what they could not do.
@@ -213,6 +212,10 @@ pub struct Excerpt<S> {
 }
 
 impl<S: Snapshot> Snapshot for Excerpt<S> {
+    fn first_part(&self, keys: &KeyRange, reverse: bool) -> KeyRange {
+        self.stored.snapshot.first_part(keys, reverse)
+    }
+
     fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
         let found = match self.changed.binary_search_by(|(changed, _)| changed[..].cmp(key)) {
             Ok(index) => self.changed[index].1.clone(),

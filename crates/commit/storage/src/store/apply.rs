@@ -197,6 +197,11 @@ impl<E: Engine> Store<E> {
 
     /// Deletes the rows that `keys` had before `stamp`, in a time that does not depend on how many there are.
     pub(super) fn empty(&mut self, keys: &KeyRange, stamp: Stamp) -> Result<()> {
+        // To look at the rows of so many large tables would keep the turn for seconds.
+        if self.index.has_many_wipes() {
+            self.index.wipe(stamp, keys);
+            return Ok(());
+        }
         let most = self.config.most_rows_deleted_singly;
         match self.index.at(stamp).first_keys_with(keys, most + 1, Effort::Disk) {
             Ok(rows) if rows.len() <= most => {

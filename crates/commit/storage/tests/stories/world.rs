@@ -132,6 +132,7 @@ impl World {
             standing: Default::default(),
             sealed_for: Default::default(),
             distance: Default::default(),
+            full_disks: Vec::new(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),
             journals: BTreeMap::new(),

@@ -87,15 +87,20 @@ impl<'a> Divider<'a> {
         divided.dedup();
         // The lowest rank for each table. A rank's last byte is the bucket.
         let mut lowest = SmallVec::<[_; 8]>::from_iter(tables.map(|table| (table, u32::MAX)));
-        let lowest = &mut lowest[..];
+        lowest.sort_unstable();
+        lowest.dedup();
+        // A key ranks a little higher for any table but its own.
+        let mut of_others = u32::MAX;
         for (key, access) in &self.keys {
             let (own, is_divided) = (key.table(), divided.contains(&key.bucket()));
             let rank = u32::from_be_bytes([(!access.changes()).into(), is_divided.into(), 0, key.bucket()]);
-            for (table, lowest) in lowest.iter_mut() {
-                *lowest = (rank | u32::from(own != Some(*table)) << 8).min(*lowest);
+            of_others = of_others.min(rank | 1 << 8);
+            if let Ok(place) = lowest.binary_search_by_key(&own, |(table, _)| Some(*table)) {
+                lowest[place].1 = lowest[place].1.min(rank);
             }
         }
-        for &(table, rank) in lowest.iter().filter(|(_, rank)| *rank != u32::MAX) {
+        let ranks = lowest.into_iter().map(|(table, rank)| (table, rank.min(of_others)));
+        for (table, rank) in ranks.filter(|(_, rank)| *rank != u32::MAX) {
             self.keys.push((guard_key(rank as u8, table), Access::reading(Columns::NONE)));
         }
     }

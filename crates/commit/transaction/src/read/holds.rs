@@ -5,14 +5,12 @@
 
 use crate::Config;
 use protocol::message::read::Hold;
-use protocol::{Context, Epoch, NodeId, Role, Time, Topology, limits};
+use protocol::{Context, Epoch, NodeId, Role, Time, Topology};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-/// Only this many of one thread's snapshots are held, the oldest. The others have storage's retention.
-const MOST_HELD: usize = limits::SHORT_LIST;
 /// A storage node that is leaving is told of younger snapshots, and more often, since it stays only for those it holds.
 const LEAVERS_HOLD_AFTER: Duration = Duration::from_secs(1);
 const LEAVERS_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,7 +46,7 @@ impl Holds {
     /// The oldest snapshots in use, oldest first.
     pub fn oldest(&self) -> impl Iterator<Item = Epoch> + use<> {
         let all: BTreeSet<_> = self.in_use.iter().filter_map(|it| Some(it.upgrade()?.get())).collect();
-        all.into_iter().take(MOST_HELD)
+        all.into_iter()
     }
 
     fn tell_leavers(&self, present: Epoch, topology: &Topology, context: &mut Context) {

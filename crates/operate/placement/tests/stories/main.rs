@@ -172,6 +172,17 @@ fn a_full_disk_is_given_no_ranges() {
 }
 
 #[test]
+fn rows_are_refused_while_most_replicas_have_full_disks() {
+    let mut fleet = selling(3, 0, GB);
+    fleet.edit(|topology| topology.cluster_version = protocol::ClusterVersion::V9);
+    for (full, named) in [(&["m0"][..], 0), (&["m0", "m2"], 2), (&["m2"], 0)] {
+        fleet.full = full.iter().map(|machine| machine.to_string()).collect();
+        fleet.run(5);
+        assert_eq!(fleet.topology().machines_too_full_for(&[7]).map_or(0, |it| it.len()), named, "{full:?}");
+    }
+}
+
+#[test]
 fn a_node_that_seems_dead_stays_until_every_slot_has_passed_its_row_log() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();

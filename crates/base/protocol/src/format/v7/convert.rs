@@ -84,6 +84,7 @@ impl TryFrom<v7::Topology> for Topology {
             standing: Default::default(),
             sealed_for: Default::default(),
             distance: Default::default(),
+            full_disks: Vec::new(),
             lineage: Default::default(),
         })
     }

@@ -3,10 +3,11 @@
 //! As a rule there is one file, which goes to level 0. But a long run of rows between which the store has none gets a file of its own. That
 //! can go straight to the last level, so a load or an index build in key order is written once and never compacted.
 
+use super::compaction::Deleted;
 use super::file::Table;
 use super::long::{self, Staged};
-use super::{DB, MIB, MOST_SKIPPED_KEYS, flush, manifest, unlogged};
-use crate::engine::{BatchWriter, Result};
+use super::{DB, MIB, MOST_SKIPPED_KEYS, families, flush, manifest, unlogged};
+use crate::engine::{BatchWriter, LONG_BYTES, Result};
 use crate::version::table_prefix;
 use protocol::{Key, KeyRange};
 use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, ReadOptions, properties};
@@ -16,16 +17,16 @@ use std::io::{self, BufReader};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// A shorter run is not worth a file.
 const LEAST_RUN_BYTES: usize = 2 * MIB;
 /// Each file is kept open. Once the last level has this many, runs are left to compaction, which makes larger ones.
 const MOST_FILES: u64 = 8192;
 const LAST_LEVEL: usize = 6;
-/// A guess at the disk that a deleted row took.
-const DELETED_ROW_BYTES: u64 = 128;
+/// So many of a batch's deleted rows are looked up, to learn what they took.
+const SAMPLED_ROWS: usize = 32;
+/// A row is counted as this much at least, since its tombstone slows scans.
+const LEAST_DELETED_ROW_BYTES: u64 = 128;
 
 pub struct RocksWriter {
     pub(super) database: Arc<DB>,
@@ -33,7 +34,7 @@ pub struct RocksWriter {
     /// What the names of its files begin with. `None` while the store has a damaged file, since RocksDB
     /// reads other files to find a level for a new one.
     pub(super) path: Option<PathBuf>,
-    pub(super) deleted_bytes: Arc<AtomicU64>,
+    pub(super) deleted: Arc<Deleted>,
 }
 
 type Row<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -43,18 +44,32 @@ type Row<'a> = (&'a [u8], Option<&'a [u8]>);
 struct Survey {
     bytes: usize,
     deleted_rows: u64,
+    /// Some of their keys, evenly spaced: one in two to the power of `thinnings`.
+    deleted_sample: Vec<Key>,
+    thinnings: u32,
     /// Whether it writes a long value, or may replace one.
     has_long: bool,
     /// The indexes of the rows of each run that is to have its own file.
     runs: Vec<Range<usize>>,
 }
 
+impl Survey {
+    fn note_deleted(&mut self, key: &[u8]) {
+        if self.deleted_rows.trailing_zeros() >= self.thinnings {
+            self.deleted_sample.push(key.into());
+        }
+        if self.deleted_sample.len() > SAMPLED_ROWS {
+            self.deleted_sample = self.deleted_sample.drain(..).step_by(2).collect();
+            self.thinnings += 1;
+        }
+        self.deleted_rows += 1;
+    }
+}
+
 impl BatchWriter for RocksWriter {
     fn write<'a>(self, wiped: &[KeyRange], rows: impl Iterator<Item = Row<'a>> + Clone) -> Result<()> {
         let (database, survey) = (&*self.database, self.survey(wiped, rows.clone()));
-        let ranges = Vec::from_iter(wiped.iter().map(|keys| rocksdb::Range::new(&keys.start, &keys.end)));
-        let wiped_bytes: u64 = database.get_approximate_sizes(&ranges).into_iter().sum();
-        self.deleted_bytes.fetch_add(wiped_bytes + survey.deleted_rows * DELETED_ROW_BYTES, Relaxed);
+        self.deleted.add(self.deleted_bytes(wiped, &survey), database.path())?;
         if let Some(path) = self.path.as_ref().filter(|_| !survey.has_long) {
             self.write_files(path, &survey.runs, wiped, rows)?;
             return manifest::note_end(database.path());
@@ -73,6 +88,24 @@ impl BatchWriter for RocksWriter {
 }
 
 impl RocksWriter {
+    /// About how much disk the rows take that a batch is about to delete. Errors are left for the real reads to find.
+    fn deleted_bytes(&self, wiped: &[KeyRange], survey: &Survey) -> u64 {
+        let database = &*self.database;
+        let ranges = Vec::from_iter(wiped.iter().map(|keys| rocksdb::Range::new(&keys.start, &keys.end)));
+        let wiped_bytes: u64 =
+            families(database).flat_map(|it| database.get_approximate_sizes_cf(&it, &ranges)).sum();
+        let row_bytes = |key: &Key| match (database.get_pinned(&key[..]), database.cf_handle(long::FAMILY)) {
+            (Ok(Some(row)), Some(family)) if *row == *long::STAND_IN => {
+                let sizes =
+                    database.get_approximate_sizes_cf(&family, &[rocksdb::Range::new(key, &key.successor())]);
+                sizes[0].max(LONG_BYTES as u64)
+            }
+            (Ok(Some(row)), _) => LEAST_DELETED_ROW_BYTES.max(row.len() as u64),
+            _ => LEAST_DELETED_ROW_BYTES,
+        };
+        wiped_bytes + (survey.deleted_sample.iter().map(row_bytes).sum::<u64>() << survey.thinnings)
+    }
+
     fn survey<'a>(&self, wiped: &[KeyRange], rows: impl Iterator<Item = Row<'a>>) -> Survey {
         let (database, mut rows) = (&self.database, rows.enumerate().peekable());
         let long_family = database.cf_handle(long::FAMILY);
@@ -88,7 +121,9 @@ impl RocksWriter {
                 rows.next_if(|(_, it)| table_prefix(it.0) == table_prefix(first))
             {
                 survey.bytes += key.len() + row.map_or(0, <[u8]>::len);
-                survey.deleted_rows += u64::from(row.is_none());
+                if row.is_none() {
+                    survey.note_deleted(key);
+                }
                 survey.has_long = survey.has_long
                     || row.is_some_and(long::is_long)
                     || long_family.as_ref().is_some_and(|family| database.key_may_exist_cf(family, key));

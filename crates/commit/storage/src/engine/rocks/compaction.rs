@@ -1,10 +1,12 @@
 //! Adapts RocksDB's compaction to what the store is going through.
 
 use protocol::timing;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 /// How many files level 0 gathers before they are compacted. Each slows a scan that misses the cache, but to merge many at once
 /// takes a third off the work of a load.
@@ -26,21 +28,46 @@ const REWRITING: Duration = Duration::from_secs(1800);
 pub struct Compaction {
     last_batch: Option<Instant>,
     quick_batches: u32,
-    /// An estimate, since the last level was last rewritten. Writers of batches add to it.
-    pub deleted_bytes: Arc<AtomicU64>,
+    pub deleted: Arc<Deleted>,
+    /// The part of that which the present rewriting is for.
+    rewritten_bytes: u64,
     rewrites_since: Option<Instant>,
     /// What RocksDB has been told since it was opened.
-    pub told: Option<Settings>,
+    told: Option<Settings>,
+}
+
+/// About how many bytes have been deleted since the last level was last rewritten. A file keeps that through restarts.
+#[derive(Default)]
+pub struct Deleted(AtomicU64);
+
+impl Deleted {
+    const FILE: &str = "DELETED";
+
+    pub fn load(&self, directory: &Path) {
+        let kept = fs::read_to_string(directory.join(Self::FILE)).ok().and_then(|text| text.parse().ok());
+        self.0.store(kept.unwrap_or(0), Relaxed);
+    }
+
+    pub fn add(&self, bytes: u64, directory: &Path) -> io::Result<()> {
+        let total = self.0.fetch_add(bytes, Relaxed).saturating_add(bytes);
+        fs::write(directory.join(Self::FILE), total.to_string())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Settings {
     pub level_zero_files: i32,
+    /// For the long values. Those may get no further file for days.
+    pub long_level_zero_files: i32,
     pub rewrite_delay: Duration,
 }
 
 impl Compaction {
-    pub const AT_FIRST: Settings = Settings { level_zero_files: MANY_FILES, rewrite_delay: REWRITE_DELAY };
+    pub const AT_FIRST: Settings = Settings {
+        level_zero_files: MANY_FILES,
+        long_level_zero_files: FEW_FILES,
+        rewrite_delay: REWRITE_DELAY,
+    };
 
     pub fn note_batch(&mut self) {
         self.quick_batches = if self.is_last_batch_recent() { self.quick_batches + 1 } else { 1 };
@@ -52,15 +79,31 @@ impl Compaction {
     }
 
     /// The settings that RocksDB should have, if it has others. Readers seldom come to a store that `is_cached` as a whole.
-    pub fn review(&mut self, stored_bytes: u64, is_cached: bool) -> Option<Settings> {
-        if self.deleted_bytes.load(Relaxed) > LEAST_DELETED_BYTES.max(stored_bytes / DELETED_SHARE) {
-            self.deleted_bytes.store(0, Relaxed);
+    pub fn review(
+        &mut self,
+        stored_bytes: u64,
+        is_cached: bool,
+        is_disk_short: impl FnOnce() -> bool,
+    ) -> Option<Settings> {
+        let newly_deleted = self.deleted.0.load(Relaxed).saturating_sub(self.rewritten_bytes);
+        if newly_deleted > LEAST_DELETED_BYTES.max(stored_bytes / DELETED_SHARE) {
+            self.rewritten_bytes += newly_deleted;
             self.rewrites_since = Some(Instant::now());
+        } else if self.rewrites_since.take_if(|it| it.elapsed() >= REWRITING).is_some() {
+            self.deleted.0.store(newly_deleted, Relaxed);
+            self.rewritten_bytes = 0;
         }
         let is_loading = self.quick_batches >= LOADING_BATCHES && self.is_last_batch_recent();
-        let rewrites = self.rewrites_since.is_some_and(|it| it.elapsed() < REWRITING);
+        let rewrites = self.rewrites_since.is_some();
         let settings = Settings {
-            level_zero_files: if is_loading || (is_cached && !rewrites) { MANY_FILES } else { FEW_FILES },
+            level_zero_files: if rewrites && is_disk_short() {
+                1
+            } else if is_loading || (is_cached && !rewrites) {
+                MANY_FILES
+            } else {
+                FEW_FILES
+            },
+            long_level_zero_files: if rewrites { 1 } else { FEW_FILES },
             rewrite_delay: if rewrites { Duration::ZERO } else { REWRITE_DELAY },
         };
         (self.told.replace(settings).unwrap_or(Self::AT_FIRST) != settings).then_some(settings)
