@@ -115,6 +115,7 @@ impl Message {
                         | cut::ToSequencer::Seen(_)
                         | cut::ToSequencer::Alarm(_)
                         | cut::ToSequencer::Pace(_)
+                        | cut::ToSequencer::Leaving { .. }
                 )
                 | FromRouter(_)
                 | FromChecker(_)

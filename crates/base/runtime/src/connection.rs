@@ -210,7 +210,8 @@ impl Connection {
     }
 
     pub async fn dial(address: &str, access: &Access, hello: Hello) -> io::Result<Connection> {
-        let socket = timeout(timing::STEP_TIMEOUT, connect(&access.route.locate(address))).await??;
+        let addresses = crate::resolver::resolve(&access.route.locate(address)).await?;
+        let socket = timeout(timing::STEP_TIMEOUT, connect(&addresses)).await??;
         tune(&socket)?;
         let stream = timeout(GREETING_TIME, access.security.as_caller(Box::new(socket))).await??;
         Connection::greet(stream, hello).await
@@ -359,10 +360,10 @@ impl Connection {
     }
 }
 
-async fn connect(address: &str) -> io::Result<TcpStream> {
+async fn connect(addresses: &[std::net::SocketAddr]) -> io::Result<TcpStream> {
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.push(TcpStream::connect(address));
+        attempts.push(TcpStream::connect(addresses));
         if let Ok(Some(first)) = timeout(REDIAL_INTERVAL, attempts.next()).await {
             return first;
         }

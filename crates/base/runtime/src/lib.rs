@@ -25,6 +25,7 @@ mod nap;
 mod nearby;
 mod pace;
 mod protocols;
+mod resolver;
 mod ring;
 mod security;
 pub mod silence;

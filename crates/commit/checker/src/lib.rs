@@ -27,6 +27,7 @@ use intents::{Intent, Intents};
 use keys::{Keys, ReadWriteSet};
 use lock_table::{LockRequest, LockTable};
 use lock_transfer::{Incoming, Outgoing};
+use protocol::message::admin::Admin;
 use protocol::message::check::{Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::{
@@ -96,6 +97,8 @@ pub struct Checker {
     generation: Generation,
     keys: Keys,
     next_tidying: Time,
+    /// When to ask next that its partitions be moved, because it is to stop.
+    leave_at: Time,
     history: History,
     intents: Intents,
     lock_table: LockTable,
@@ -139,6 +142,7 @@ impl Checker {
             generation,
             keys: Keys::default(),
             next_tidying: Time::ZERO,
+            leave_at: Time::NEVER,
             history: History::starting_after(Epoch(0)),
             intents: Intents::default(),
             lock_table: LockTable::new(config.lease, config.max_pending, LockLeaseId(incarnation)),
@@ -560,6 +564,7 @@ impl Node for Checker {
                 return self.follow_stream(context);
             }
             Message::Partitioning(message) => return self.hear_placement(from, message, context),
+            Message::Admin(Admin::Stop) => return self.leave_at = context.now,
             _ => return,
         };
         self.waits.count(Stage::Thread);
@@ -600,7 +605,10 @@ impl Node for Checker {
             self.keys.tidy();
             self.next_tidying = context.now + self.config.history_time;
         }
-        let next_expiry = self.expire_awaited_locks(context.now).min(self.repeat_transfers(context));
+        let next_expiry = self
+            .expire_awaited_locks(context.now)
+            .min(self.repeat_transfers(context))
+            .min(self.ask_to_leave(context));
         if self.progressed {
             self.reconsider(context);
             self.progressed = false;
@@ -622,6 +630,10 @@ impl Node for Checker {
 
     fn topology(&self) -> Arc<Topology> {
         self.subscriber.topology().clone()
+    }
+
+    fn may_stop(&self) -> bool {
+        self.ranges.is_empty() || !self.can_leave()
     }
 
     fn report(&self) -> Report {

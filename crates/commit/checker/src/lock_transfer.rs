@@ -13,9 +13,10 @@
 use crate::Checker;
 use crate::lock_table::tables;
 use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
+use protocol::message::cut::ToSequencer;
 use protocol::{
-    Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Succession, Time, Topology, TransactionId,
-    limits, timing,
+    ClusterVersion, Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Role, Succession, Time,
+    Topology, TransactionId, limits, timing,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -69,6 +70,22 @@ impl Checker {
     /// Whether locks on `key` are ours to grant.
     pub(crate) fn serves(&self, key: &Key) -> bool {
         self.ranges.iter().any(|range| range.contains(key)) && !self.incoming.awaits(key)
+    }
+
+    pub(crate) fn can_leave(&self) -> bool {
+        let topology = self.subscriber.topology();
+        topology.cluster_version >= ClusterVersion::V9 && topology.nodes_in(Role::Checker).count() > 1
+    }
+
+    /// Returns when to call again. A standby says it too, so that it is given nothing in its last moments.
+    pub(crate) fn ask_to_leave(&mut self, context: &mut Context) -> Time {
+        if context.now >= self.leave_at {
+            self.leave_at = context.now + timing::RETRY_INTERVAL;
+            for replica in self.subscriber.topology().sequencer.iter().filter(|_| self.can_leave()) {
+                context.send(*replica, ToSequencer::Leaving { incarnation: self.incarnation });
+            }
+        }
+        self.leave_at
     }
 
     /// Tells each checker that gains some of our keys who is queued for them. `self.ranges` is still as it was.

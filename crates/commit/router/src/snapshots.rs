@@ -34,6 +34,12 @@ struct Request {
 }
 
 impl Request {
+    /// A replica that is leaving is no longer listed in the topology, and may be needed for as long as it is a voter.
+    fn unasked(&self, topology: &Topology) -> Option<NodeId> {
+        let voters = self.replies.values().flat_map(|reply| &reply.voters);
+        topology.sequencer.iter().chain(voters).copied().find(|replica| !self.asked.contains(replica))
+    }
+
     fn has_majority(&self, voters: &[NodeId], agrees: impl Fn(&ReadIndex) -> bool) -> bool {
         let counts = |(place, voter): &(usize, &NodeId)| {
             self.replies.get(voter).is_some_and(|said| agrees(said) && !self.is_outdated(said, *place))
@@ -161,14 +167,14 @@ impl Snapshots {
     /// Sends an overdue request to the replicas that were spared it. Returns when to call again.
     pub fn hedge(&mut self, topology: &Topology, context: &mut Context) -> Time {
         let timeout = (2 * self.latency.mean() + timing::RESOLUTION).min(timing::JITTER);
-        for request in self.in_flight.iter_mut().filter(|it| it.asked != topology.sequencer) {
-            if context.now < request.sent + timeout {
-                return request.sent + timeout;
+        for request in &mut self.in_flight {
+            while let Some(replica) = request.unasked(topology) {
+                if context.now < request.sent + timeout {
+                    return request.sent + timeout;
+                }
+                context.send(replica, ToSequencer::GetSnapshot { request: request.number });
+                request.asked.push(replica);
             }
-            for replica in topology.sequencer.iter().filter(|replica| !request.asked.contains(replica)) {
-                context.send(*replica, ToSequencer::GetSnapshot { request: request.number });
-            }
-            request.asked.clone_from(&topology.sequencer);
         }
         Time::NEVER
     }
@@ -296,6 +302,18 @@ mod tests {
     fn a_replica_that_was_put_back_vouches_for_nothing() {
         assert!(is_answered(&[(0, 0, 5), (0, 1, 6)]));
         assert!(!is_answered(&[(0, 0, 5), (0, 1, 7), (1, 0, 5)]));
+    }
+
+    #[test]
+    fn a_voter_that_is_no_longer_listed_is_asked_too() {
+        let topology = Topology { sequencer: [0, 1, 3].map(NodeId).to_vec(), ..Topology::empty(1) };
+        let (mut snapshots, mut context) =
+            (Snapshots::default(), Context::new(NodeId(9), 0, Waker::noop().clone()));
+        snapshots.send_request(&topology.sequencer, &mut context);
+        snapshots.hear(NodeId(0), snapshots.in_flight[0].number, reply([0; 3]), Time::ZERO);
+        context.now = Time::ZERO + timing::JITTER;
+        snapshots.hedge(&topology, &mut context);
+        assert_eq!(Vec::from_iter(context.outbox.iter().map(|(to, _)| to.0)), [0, 1, 3, 2]);
     }
 
     #[test]

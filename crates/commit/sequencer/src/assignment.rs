@@ -47,6 +47,8 @@ pub struct PartitionAssignment {
     /// No partition has moved since.
     pub moved_at: Epoch,
     pub paths: Paths,
+    /// For each checker, the last of its processes that has said that it is about to stop.
+    leaving: BTreeMap<NodeId, u64>,
 }
 
 impl PartitionAssignment {
@@ -91,6 +93,7 @@ impl PartitionAssignment {
             first_epoch,
             moved_at: topology.generation.first_epoch(),
             paths,
+            leaving: BTreeMap::new(),
         }
     }
 
@@ -137,6 +140,12 @@ impl PartitionAssignment {
         checker.arriving_bytes = arriving_bytes;
     }
 
+    pub fn note_leaving(&mut self, PartitionOwner { node, incarnation }: PartitionOwner) {
+        if self.checkers.contains_key(&node) {
+            self.leaving.insert(node, incarnation);
+        }
+    }
+
     pub fn allow(&mut self, node: NodeId, grace: Duration) {
         self.checkers.entry(node).and_modify(|checker| checker.grace = grace);
     }
@@ -163,7 +172,11 @@ impl PartitionAssignment {
         };
         let mut loads: BTreeMap<NodeId, usize> =
             self.checkers.keys().copied().filter(is_fit).map(|node| (node, 0)).collect();
-        // One that is hard to reach is still better than none.
+        // One that is about to stop, or hard to reach, is still better than none.
+        let stays = |node: &NodeId| self.leaving.get(node) != Some(&self.checkers[node].incarnation);
+        if loads.keys().any(stays) {
+            loads.retain(|node, _| stays(node));
+        }
         if !loads.keys().all(|node| self.paths.is_blamed(*node, now)) {
             loads.retain(|node, _| !self.paths.is_blamed(*node, now));
         }

@@ -157,6 +157,10 @@ impl Leader {
         self.watermark.hear(router, holdings, topology, now);
     }
 
+    pub fn hear_leaving(&mut self, node: NodeId, incarnation: u64) {
+        self.assignment.note_leaving(PartitionOwner { node, incarnation });
+    }
+
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool) {
         self.assignment.paths.hear_pong(from, is_behind, self.clock.now);
     }

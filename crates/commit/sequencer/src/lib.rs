@@ -204,6 +204,7 @@ impl Sequencer {
         match message {
             ToSequencer::Join { seen } => leader.join(from, seen, history, context),
             ToSequencer::Holdings(holdings) => leader.hear(from, *holdings),
+            ToSequencer::Leaving { incarnation } => leader.hear_leaving(from, incarnation),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
             ToSequencer::Listen
             | ToSequencer::GetSnapshot { .. }

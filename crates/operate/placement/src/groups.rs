@@ -4,10 +4,10 @@
 //! The member that leaves stays in the topology, draining, until its group has moved on without it.
 
 use crate::node::Steps;
-use crate::sites::{crowding, recruit, recruit_in_zone};
+use crate::sites::{add_on, crowding, recruit, recruit_in_zone};
 use crate::survey::Survey;
 use crate::{Config, stand_ins};
-use protocol::{BUCKETS, HashSet, NodeId, RangeMap, Role, Topology};
+use protocol::{BUCKETS, HashSet, NodeId, NodeSpec, RangeMap, Role, Topology};
 
 pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &mut Steps) {
     stand_ins::review(topology, survey, steps);
@@ -16,6 +16,7 @@ pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &m
     planner.open_and_close_journals();
     planner.replace_members();
     planner.replace_checkers();
+    planner.relieve_stores();
     planner.reshape_shards();
     planner.reshape_partitions();
 }
@@ -151,6 +152,15 @@ impl Planner<'_> {
         }
     }
 
+    /// The ranges of a store that stood in then move to its relief, which is in the least crowded zone.
+    fn relieve_stores(&mut self) {
+        for store in in_service(self.topology, Role::Storage).collect::<Vec<_>>() {
+            if let Some(relief) = stand_ins::ready_relief(self.topology, self.survey, store) {
+                self.retire(store, relief, "members_returned");
+            }
+        }
+    }
+
     fn replace_checkers(&mut self) {
         for checker in in_service(self.topology, Role::Checker).collect::<Vec<_>>() {
             if let Some(relief) = stand_ins::ready_relief(self.topology, self.survey, checker) {
@@ -191,7 +201,7 @@ impl Planner<'_> {
         group
     }
 
-    /// A whole group, with one stand-in relieved or one slow disk left, if that can be done.
+    /// A whole group, with one stand-in relieved, or one slow disk or crowded zone left, if that can be done.
     fn improved(&mut self, mut group: Vec<NodeId>) -> Vec<NodeId> {
         if !group.iter().all(|node| self.survey.is_ready(*node)) {
             return group;
@@ -206,6 +216,7 @@ impl Planner<'_> {
                     None if self.survey.has_slow_disk(leaver) => {
                         (recruit_in_zone(self.topology, self.survey, leaver, &others), "members_replaced")
                     }
+                    None => (self.exchange_for_spare(leaver, &others), "moves_for_zones"),
                     relief => (relief, "members_returned"),
                 };
             if let Some(successor) = successor {
@@ -217,6 +228,25 @@ impl Planner<'_> {
         group
     }
 
+    /// A spare of the sequencer in a less crowded zone than `leaver`, whose machine gets a spare in its turn.
+    fn exchange_for_spare(&mut self, leaver: NodeId, others: &[NodeId]) -> Option<NodeId> {
+        let NodeSpec { role, machine, .. } = self.topology.nodes[&leaver].clone();
+        // A relief will part them, in the way that the operator chose.
+        if role != Role::Sequencer
+            || self.topology.sequencer.iter().any(|it| self.topology.stand_ins.contains_key(it))
+        {
+            return None;
+        }
+        let crowding = |node| crowding(self.topology, &self.topology.nodes[&node], others);
+        let fit = spares(self.topology, role)
+            .filter(|it| self.survey.is_sound(*it) && self.topology.zone_of(*it).is_some());
+        let (least, spare) = fit.filter_map(|it| Some((crowding(it)?, it))).min()?;
+        if Some(least) >= crowding(leaver) {
+            return None;
+        }
+        add_on(self.topology, &machine, role).map(|_| spare)
+    }
+
     fn retire(&mut self, leaver: NodeId, successor: NodeId, step: &'static str) {
         stand_ins::note_succession(self.topology, self.survey, leaver, successor);
         self.topology.drain(leaver);
@@ -226,7 +256,7 @@ impl Planner<'_> {
     fn successor(&mut self, role: Role, others: &[NodeId], leaver: NodeId) -> Option<NodeId> {
         // A spare that is still starting up is worth waiting for.
         let mut living =
-            spares(self.topology, role).filter(|node| *node != leaver && !self.survey.is_dead(*node));
+            spares(self.topology, role).filter(|node| *node != leaver && !self.survey.is_away(*node));
         let crowding = |node: NodeId| crowding(self.topology, &self.topology.nodes[&node], others);
         let best =
             (&mut living).filter_map(|node| Some((!self.survey.is_sound(node), crowding(node)?, node))).min();
@@ -245,7 +275,7 @@ impl Planner<'_> {
     /// Every router restarts its stream when the shards change, so it is done in one step.
     fn reshape_shards(&mut self) {
         let mut spares: Vec<_> =
-            spares(self.topology, Role::Router).filter(|it| !self.survey.is_dead(*it)).collect();
+            spares(self.topology, Role::Router).filter(|it| !self.survey.is_away(*it)).collect();
         let mut shards: Vec<_> =
             self.topology.shards.values().filter(|it| !self.is_retiring(it)).cloned().collect();
         // A dead router of a retiring shard is never replaced, so it must not be waited for.

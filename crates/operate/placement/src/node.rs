@@ -123,7 +123,8 @@ impl Placement {
             return;
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
-        next.maintenance.retain(|_, until| survey.epoch < *until);
+        let has_nodes = |machine: &String| self.topology.nodes.values().any(|spec| spec.machine == *machine);
+        next.maintenance.retain(|machine, until| survey.epoch < *until && has_nodes(machine));
         self.distance.plan(&mut next);
         if next.cluster_version >= protocol::ClusterVersion::V9 {
             next.full_disks = survey.full_disks(&next);
@@ -174,7 +175,9 @@ impl Node for Placement {
             }
             Message::Load(load) => {
                 if let Some(survey) = &mut self.survey {
-                    survey.hear_load(from, load);
+                    if survey.hear_load(from, load) {
+                        context.send(from, Admin::Inspect);
+                    }
                     self.distance.hear(from, &self.topology, context.now);
                 }
             }

@@ -41,7 +41,8 @@ fn recruit_where(
     is_allowed: impl Fn(&NodeSpec) -> bool,
 ) -> Option<NodeId> {
     let role = topology.nodes[&leaver].role;
-    // A third copy is worth even a machine that is being left, perhaps only for having once been silent.
+    // A third copy is worth even a machine that is slow, is under maintenance, or is being left, perhaps only for having
+    // once been silent.
     let is_urgent = survey.is_dead(leaver) && matches!(role, Role::Sequencer | Role::Journal | Role::Storage);
     let mut machines = BTreeMap::<&str, Vec<(NodeId, &NodeSpec)>>::new();
     for (id, node) in &topology.nodes {
@@ -49,9 +50,13 @@ fn recruit_where(
     }
     let rank = |nodes: &[(NodeId, &NodeSpec)]| {
         let is_left = nodes.iter().all(|(_, node)| node.draining);
+        let is_poor = nodes
+            .iter()
+            .any(|(id, node)| survey.has_slow_disk(*id) || topology.maintenance.contains_key(&node.machine));
         // A node that was recruited in this very round has not been asked anything yet.
         let is_sound = nodes.iter().any(|(id, node)| (is_urgent || !node.draining) && survey.is_sound(*id))
-            && nodes.iter().all(|(id, _)| !survey.is_dead(*id) && !survey.has_slow_disk(*id));
+            && nodes.iter().all(|(id, _)| !survey.is_dead(*id))
+            && (is_urgent || !is_poor);
         let runs = |role| nodes.iter().any(|(_, node)| node.role == role);
         let crowding =
             crowding(topology, nodes[0].1, others).filter(|_| is_sound && is_allowed(nodes[0].1))?;
@@ -59,6 +64,7 @@ fn recruit_where(
         Some((
             is_left,
             crowding,
+            is_poor,
             is_abroad,
             !runs(role),
             runs(Role::Sequencer),

@@ -26,10 +26,10 @@ struct Contact {
     /// Rises with each silent round and falls twice as fast with each answer, so a node that keeps
     /// crashing dies too, and one that comes back has to prove itself before it is given work.
     suspicion: u32,
-    /// For storage: its last process, how many have followed each other closely, and how long this one has lasted.
+    /// For storage: its last process.
     process_nonce: Option<u64>,
-    restarts: u32,
-    rounds_of_process: u32,
+    /// Its last [`Report::CRASHES`]. Only its supervisor can tell a crash from a planned restart.
+    crashes: u64,
     /// It answers, but its disk does not.
     disk_hangs: bool,
     /// How long its log's syncs have lately taken, in microseconds.
@@ -42,7 +42,7 @@ struct Contact {
     relieved_rounds: u32,
     /// For a storage node that keeps no range: an epoch by which that was so. Its row log ends there or before.
     relieved_by: Option<Epoch>,
-    /// Its silence is planned, so it does not count.
+    /// Its troubles are planned, and it is to come back, so they do not count.
     is_in_maintenance: bool,
 }
 
@@ -73,7 +73,7 @@ impl Survey {
         self.contacts.retain(|node, _| topology.nodes.contains_key(node));
         for (node, spec) in &topology.nodes {
             let contact = self.contacts.entry(*node).or_default();
-            contact.is_in_maintenance = topology.maintenance.contains_key(&spec.machine);
+            contact.is_in_maintenance = !spec.draining && topology.maintenance.contains_key(&spec.machine);
             contact.draining_rounds =
                 if spec.draining { contact.draining_rounds.saturating_add(1) } else { 0 };
         }
@@ -88,23 +88,24 @@ impl Survey {
     pub fn hear_report(&mut self, node: NodeId, report: &Report) {
         let &Report { ready, leader, epoch, .. } = report;
         let Some(contact) = self.contacts.get_mut(&node) else { return };
+        contact.crashes = report.metric(Report::CRASHES).unwrap_or(0);
+        if contact.process_nonce.is_some() {
+            // Storage is judged by its load.
+            return;
+        }
         contact.word = Some(Word::Report { ready, leader, epoch });
         contact.sync_micros = report.metric(Report::SYNC_TIME).unwrap_or(0);
         contact.disk_hangs = report.metric(Report::DISK_HANGS) == Some(1);
     }
 
-    pub fn hear_load(&mut self, node: NodeId, load: Load) {
+    /// Returns whether the node should also be asked for a report, with its count of crashes.
+    pub fn hear_load(&mut self, node: NodeId, load: Load) -> bool {
         self.row_log_overrun = self.row_log_overrun.max(load.row_log_overrun);
-        let Some(contact) = self.contacts.get_mut(&node) else { return };
-        if contact
-            .process_nonce
-            .replace(load.process_nonce)
-            .is_some_and(|process_nonce| process_nonce != load.process_nonce)
-            && !contact.is_in_maintenance
-        {
-            (contact.restarts, contact.rounds_of_process) = (contact.restarts.saturating_add(1), 0);
-        }
+        let Some(contact) = self.contacts.get_mut(&node) else { return false };
+        let has_restarted =
+            contact.process_nonce.replace(load.process_nonce).is_some_and(|it| it != load.process_nonce);
         contact.word = Some(Word::Load(load));
+        has_restarted || contact.crashes > 0
     }
 
     /// Returns whether the round can be trusted. If most machines are silent, the fault is likelier
@@ -128,23 +129,20 @@ impl Survey {
         let answers = |node| self.contacts.get(&node).is_some_and(|contact| contact.word.is_some());
         self.zones.observe(topology, &replicas, answers);
         self.compare_disks(topology);
+        let awaited = self.zones.awaited_stores(topology);
         for (node, contact) in &mut self.contacts {
-            let is_awaited = replicas.contains(node)
-                && topology.zone_of(*node).is_some_and(|it| self.zones.is_awaited(it));
             contact.answered_rounds =
                 contact.word.as_ref().map_or(0, |_| contact.answered_rounds.saturating_add(1));
             contact.relieved_by = contact.relieved_by.or(Some(epoch)).filter(|_| !replicas.contains(node));
             contact.relieved_rounds =
                 contact.relieved_by.map_or(0, |_| contact.relieved_rounds.saturating_add(1));
-            contact.rounds_of_process = contact.rounds_of_process.saturating_add(1);
-            if contact.rounds_of_process > self.rounds_until_dead {
-                contact.restarts = 0;
-            }
             contact.suspicion = match contact.word {
-                _ if contact.restarts >= Report::MOST_CRASHES => self.rounds_until_dead,
+                _ if contact.crashes >= Report::MOST_CRASHES.into() && !contact.is_in_maintenance => {
+                    self.rounds_until_dead
+                }
                 Some(_) if !contact.disk_hangs => contact.suspicion.saturating_sub(2),
                 _ if contact.is_in_maintenance => 0,
-                None if is_awaited => contact.suspicion.max(1),
+                None if awaited.contains(node) => contact.suspicion.max(1),
                 _ => self.rounds_until_dead.min(contact.suspicion + 1),
             };
         }
@@ -152,19 +150,20 @@ impl Survey {
     }
 
     fn compare_disks(&mut self, topology: &Topology) {
+        let mut slow = HashSet::default();
         for group in topology.journals.values().map(|it| &it.replicas).chain([&topology.sequencer]) {
-            for node in group {
-                let micros = |node: &NodeId| self.word(*node).map(|_| self.contacts[node].sync_micros);
+            let micros = |node: &NodeId| self.word(*node).map(|_| self.contacts[node].sync_micros);
+            slow.extend(group.iter().copied().filter(|node| {
                 let of_peers = group.iter().filter(|peer| *peer != node).filter_map(micros);
-                let is_slow = micros(node).is_some_and(|own| Report::is_disk_slow(own, of_peers));
-                if let Some(Contact { slow_disk_rounds: rounds, .. }) = self.contacts.get_mut(node) {
-                    *rounds = if is_slow {
-                        self.rounds_until_dead.min(*rounds + 1)
-                    } else {
-                        rounds.saturating_sub(2)
-                    };
-                }
-            }
+                micros(node).is_some_and(|own| Report::is_disk_slow(own, of_peers))
+            }));
+        }
+        // Also for those that have left their groups, or their machines would be shunned for good.
+        for (node, contact) in &mut self.contacts {
+            contact.slow_disk_rounds = match slow.contains(node) && !contact.is_in_maintenance {
+                true => self.rounds_until_dead.min(contact.slow_disk_rounds + 1),
+                false => contact.slow_disk_rounds.saturating_sub(2),
+            };
         }
     }
 
@@ -183,6 +182,12 @@ impl Survey {
 
     pub fn is_dead(&self, node: NodeId) -> bool {
         self.contacts.get(&node).is_some_and(|contact| contact.suspicion >= self.rounds_until_dead)
+    }
+
+    /// Whether it is no use to wait until it can be given work. One under maintenance never dies.
+    pub fn is_away(&self, node: NodeId) -> bool {
+        self.is_dead(node)
+            || !self.is_sound(node) && self.contacts.get(&node).is_some_and(|it| it.is_in_maintenance)
     }
 
     /// Whether it answers, and has done so for long enough to be given work.

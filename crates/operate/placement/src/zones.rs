@@ -67,8 +67,21 @@ impl Zones {
         self.zones = zones.into_iter().map(next).collect();
     }
 
+    /// Those whose zones are expected back, unless a range of theirs would have to wait on a single replica.
+    pub fn awaited_stores(&self, topology: &Topology) -> HashSet<NodeId> {
+        let is_awaited = |node: &NodeId| topology.zone_of(*node).is_some_and(|zone| self.is_awaited(zone));
+        let stores = topology.ranges.values().flat_map(|range| range.all_replicas());
+        let mut awaited: HashSet<_> = stores.filter(is_awaited).collect();
+        for range in topology.ranges.values() {
+            if range.replicas.iter().filter(|node| !is_awaited(node)).count() < 2 {
+                range.all_replicas().for_each(|node| _ = awaited.remove(&node));
+            }
+        }
+        awaited
+    }
+
     /// Whether the zone's storage is silent together, and is still expected back.
-    pub fn is_awaited(&self, zone: &str) -> bool {
+    fn is_awaited(&self, zone: &str) -> bool {
         self.zones.get(zone).is_some_and(|it| (1..self.rounds_until_lost).contains(&it.outage_rounds))
     }
 

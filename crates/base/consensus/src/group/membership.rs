@@ -52,9 +52,12 @@ impl Group {
         let mut unwanted = voters.iter().filter(|voter| !wanted.contains(voter) && **voter != self.config.me);
         let others_answer = |leaver| voters.iter().all(|voter| voter == leaver || !self.is_silent(*voter));
 
+        // One that is only slow or paused is still a vote, for the moment when another dies.
+        let limit = self.heartbeats_in(super::LONGEST_SYNC);
+        let is_dead = |voter| self.peers.get(voter).is_some_and(|peer| peer.unanswered >= limit);
         let mut next =
             Members { version: self.wanted.version, voters: voters.clone(), learners: missing.clone() };
-        if let Some(dead) = unwanted.clone().find(|voter| self.is_silent(**voter) && voters.len() > 2) {
+        if let Some(dead) = unwanted.clone().find(|voter| is_dead(*voter) && voters.len() > 2) {
             // It goes first, because nobody can restart for as long as a voter is silent. But two voters survive no
             // loss, so it has one more heartbeat in which to show that it has come back.
             if self.wanted.heartbeats < 2 {

@@ -142,6 +142,17 @@ fn empty_disks_never_found_a_group() {
 }
 
 #[test]
+fn a_slow_voter_stays_until_its_successor_has_caught_up() {
+    let mut world = running();
+    let new = world.add_machine();
+    (world.hung_disk, world.wanted) = (Some(2), (1, ids(&[0, 1, new])));
+    world.run(2000);
+    world.hung_disk = None;
+    world.kill(1);
+    world.commit("with the slow one");
+}
+
+#[test]
 fn an_operator_can_give_up_on_a_dead_peer() {
     let mut world = running();
     world.kill(2);

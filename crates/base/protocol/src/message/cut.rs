@@ -154,6 +154,10 @@ pub enum ToSequencer {
     Alarm(Losses),
     /// From a journal's leader, when its pace changes and now and then. Answered by [`FromSequencer::Clock`].
     Pace(Pace),
+    /// From a checker whose process has been asked to stop, so that its partitions and locks move first. Since version 9.
+    Leaving {
+        incarnation: u64,
+    },
 }
 
 /// How soon a journal's batches need a cut. One that has said nothing lately needs it at once.

@@ -3,8 +3,8 @@
 use super::bulk;
 use super::draft::Draft;
 use crate::node::Steps;
-use crate::sites;
 use crate::survey::Survey;
+use crate::{sites, stand_ins};
 use protocol::{Join, NodeId, REPLICAS, Topology};
 
 /// Promotes the joiners that are safe, and gives up on those that never will be.
@@ -114,7 +114,8 @@ fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
 
 /// Starts a storage node on another machine, to take the place of one that is leaving.
 pub fn recruit_for(stranded: Stranded, topology: &mut Topology, survey: &Survey, steps: &mut Steps) {
-    if sites::recruit(topology, survey, stranded.leaver, &stranded.others).is_some() {
+    if let Some(successor) = sites::recruit(topology, survey, stranded.leaver, &stranded.others) {
+        stand_ins::note_succession(topology, survey, stranded.leaver, successor);
         topology.drain(stranded.leaver);
         steps.count("members_replaced");
     }

@@ -252,7 +252,10 @@ impl Fleet {
                         .map(|micros| (Report::LATENESS.to_owned(), *micros))
                         .into_iter()
                         .chain([worked])
-                        .chain(self.ailing.contains(&node).then(|| (Report::DISK_HANGS.to_owned(), 1)))
+                        .chain(self.ailing.contains(&node).then(|| match self.topology().nodes[&node].role {
+                            Role::Journal | Role::Sequencer => (Report::DISK_HANGS.to_owned(), 1),
+                            _ => (Report::CRASHES.to_owned(), self.seconds / 3),
+                        }))
                         .chain([(Report::SYNC_TIME.to_owned(), if is_slow { 200_000 } else { 1_000 })])
                         .collect(),
                 };

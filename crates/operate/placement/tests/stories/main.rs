@@ -320,7 +320,7 @@ fn the_last_gateway_stays_until_another_serves() {
 
 #[test]
 fn a_replica_that_answers_is_replaced_if_its_disk_hangs_or_it_keeps_crashing() {
-    for role in [Role::Journal, Role::Storage] {
+    for role in [Role::Journal, Role::Storage, Role::Router] {
         let mut fleet = selling(6, 0, GB);
         let victim = fleet.topology().nodes_in(role).next().unwrap();
         fleet.ailing.push(victim);
