@@ -10,6 +10,7 @@
 //!
 //! It is a client of both sides, and must never know anything of the cluster but PostgreSQL's protocol.
 
+mod accounts;
 mod collations;
 mod compare;
 mod copy;

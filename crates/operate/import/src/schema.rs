@@ -7,6 +7,7 @@ pub mod partitions;
 pub mod roles;
 pub mod routines;
 pub mod trial;
+pub mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -58,10 +59,11 @@ struct Facts<'a> {
     populated_views: BTreeSet<String>,
     /// Present if owners and privileges are carried over.
     superusers: Option<BTreeSet<String>>,
+    database_owner: String,
 }
 
 impl Statement {
-    fn new(stage: Stage, text: impl Into<String>) -> Statement {
+    pub fn new(stage: Stage, text: impl Into<String>) -> Statement {
         Statement {
             stage,
             text: text.into(),
@@ -152,6 +154,7 @@ async fn dump_of(
         owners: cascades::owners(source).await?,
         populated_views: views.iter().map(|[schema, name]| qualified(schema, name)).collect(),
         superusers: Some(roles::superusers(source).await?).filter(|_| has_rights),
+        database_owner: roles::database_owner(source).await?,
     };
     // Its own `SET`s are not carried over, so it must write its constants as the importer's sessions read them.
     let options = SETTINGS.map(|(name, value)| format!("-c {name}={}", value.replace(' ', "\\ "))).join(" ");
@@ -179,6 +182,37 @@ async fn dump_of(
     translate(&format!("{}\n{limits};", String::from_utf8(output.stdout)?), &facts)
 }
 
+/// The source's relations that the target lacks although none of `refused` creates them, each with the reason.
+pub async fn omissions(
+    source: &mut Connection,
+    target: &mut Connection,
+    refused: &[(Statement, String)],
+) -> Result<Vec<(Statement, String)>> {
+    // Of views and sequences, only those that were added to an extension after it was made.
+    let query = format!(
+        "SELECT n.nspname, c.relname, e.extname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+           LEFT JOIN pg_depend d ON d.classid = c.tableoid AND d.objid = c.oid AND d.deptype = 'e'
+           LEFT JOIN pg_extension e ON e.oid = d.refobjid
+          WHERE {} AND (c.relkind IN ('r', 'p') OR c.relkind IN ('v', 'm', 'S') AND e.oid IS NOT NULL AND d.xmin <> e.xmin)
+          ORDER BY 1, 2",
+        sql::IS_USERS
+    );
+    let mut omissions = Vec::new();
+    for [schema, name, extension] in sql::rows(source, &query).await? {
+        let (oid, name) = (Some(trial::oid_of_relation(&schema, &name)), qualified(&schema, &name));
+        if refused.iter().all(|(it, _)| it.creates != oid) && !sql::has_relation(target, &name).await? {
+            let reason = match extension.as_str() {
+                "" => "pg_dump leaves it out".into(),
+                _ => format!(
+                    "It belongs to the extension {extension}. ALTER EXTENSION … DROP makes it an ordinary one"
+                ),
+            };
+            omissions.push((Statement::new(Stage::BeforeCopy, format!("The relation {name}")), reason));
+        }
+    }
+    Ok(omissions)
+}
+
 /// Takes out the two commands for psql, which a recent `pg_dump` puts around its statements. Both have a random key, so
 /// no line of a constant is taken for one.
 fn without_restriction(dump: &str) -> String {
@@ -199,7 +233,7 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
         let node = raw.stmt.and_then(|node| node.node).context("an empty statement")?;
         let creates = trial::oid_of(&node);
         if let Some(superusers) = &facts.superusers
-            && let Some(translated) = roles::translate(&node, text, superusers)?
+            && let Some(translated) = roles::translate(&node, text, superusers, &facts.database_owner)?
         {
             statements.extend(translated);
             continue;
@@ -213,7 +247,7 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
                     create.into.and_then(|into| into.rel).map(|it| qualified(&it.schemaname, &it.relname));
                 let refresh = |name| Statement {
                     validates: Some(text.into()),
-                    ..Statement::new(Stage::Afterwards, format!("REFRESH MATERIALIZED VIEW {name}"))
+                    ..Statement::new(Stage::Afterwards, format!("{}{name}", views::REFRESH))
                 };
                 // Its query would run as the user of `--to`, whoever wrote it.
                 let is_due =
@@ -288,7 +322,12 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, facts: &Facts) -> Ve
         (AtSetStatistics | AtSetStorage | AtSetOptions | AtClusterOn | AtReplicaIdentity, _) => Vec::new(),
         (AtEnableRowSecurity | AtForceRowSecurity, _) => one(facts.stage_of_policies()),
         (AtEnableAlwaysTrig, _) if command.name == fence::TRIGGER => Vec::new(),
-        (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig, _) => one(Stage::AtSwitch),
+        (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig, _) => one(Stage::AtSwitch),
+        (AtEnableReplicaTrig, _) => {
+            let (table, name) = (qualified(&table.schemaname, &table.relname), identifier(&command.name));
+            let substitute = Some(format!("ALTER TABLE {table} DISABLE TRIGGER {name}"));
+            vec![Statement { substitute, ..Statement::new(Stage::AtSwitch, text) }]
+        }
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.contype() == ConstrType::ConstrForeign => {
             let (table, name) =
                 (qualified(&table.schemaname, &table.relname), identifier(&constraint.conname));

@@ -62,7 +62,7 @@ struct Columns {
     primary_key: Vec<String>,
     /// Those of its replica identity, if that is an index.
     identity: Vec<String>,
-    /// The number, name and type of each.
+    /// The number, name and type of each, and a checksum of the labels of every enum within that type.
     definitions: String,
 }
 
@@ -76,10 +76,18 @@ impl Columns {
 /// By the table's oid.
 async fn columns(source: &mut Connection) -> Result<BTreeMap<String, Columns>> {
     let query = format!(
-        "SELECT c.oid, a.attname, a.attgenerated, a.attnum = ANY ((p.indkey::int2[])[0:p.indnkeyatts - 1]),
+        "WITH RECURSIVE parts (whole, part) AS (
+                SELECT oid, greatest(typelem, typbasetype) FROM pg_type UNION ALL SELECT rngtypid, rngsubtype FROM pg_range
+                UNION ALL SELECT rngmultitypid, rngsubtype FROM pg_range
+                UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE reltype <> 0),
+              labels (holder, versions) AS (
+                SELECT enumtypid, hashtextextended(string_agg((xmin, enumlabel)::text, '' ORDER BY oid), 0) FROM pg_enum GROUP BY 1
+                UNION SELECT whole, versions FROM labels JOIN parts ON part = holder)
+         SELECT c.oid, a.attname, a.attgenerated, a.attnum = ANY ((p.indkey::int2[])[0:p.indnkeyatts - 1]),
                 a.attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1]),
-                (a.attnum, a.attname, a.atttypid, a.atttypmod, a.attgenerated)
+                (a.attnum, a.attname, a.atttypid, a.atttypmod, a.attgenerated)::text || coalesce(l.versions::text, '')
            FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+           LEFT JOIN (SELECT holder, sum(versions) FROM labels GROUP BY 1) l (holder, versions) ON l.holder = a.atttypid
            LEFT JOIN pg_index p ON p.indrelid = c.oid AND p.indisprimary AND p.indimmediate
            LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
                  AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END

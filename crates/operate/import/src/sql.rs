@@ -1,5 +1,7 @@
 //! Writing SQL text, and reading small results.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use client::Connection;
 
@@ -32,6 +34,10 @@ pub async fn rows<const N: usize>(connection: &mut Connection, sql: &str) -> Res
     Ok(rows)
 }
 
+pub async fn names(connection: &mut Connection, sql: &str) -> Result<BTreeSet<String>> {
+    Ok(rows(connection, sql).await?.into_iter().map(|[name]| name).collect())
+}
+
 pub async fn row<const N: usize>(connection: &mut Connection, sql: &str) -> Result<[String; N]> {
     rows(connection, sql).await?.pop().with_context(|| format!("no row came for {sql}"))
 }
@@ -42,6 +48,11 @@ pub async fn value(connection: &mut Connection, sql: &str) -> Result<String> {
 
 pub async fn is_true(connection: &mut Connection, condition: &str) -> Result<bool> {
     Ok(value(connection, &format!("SELECT {condition}")).await? == "t")
+}
+
+/// `name` is quoted.
+pub async fn has_relation(connection: &mut Connection, name: &str) -> Result<bool> {
+    is_true(connection, &format!("to_regclass({}) IS NOT NULL", literal(name))).await
 }
 
 /// Runs `sql` within a transaction, which outlasts its failure. The inner error is the server's reason for refusing it.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::replication::Lsn;
 use client::{Connection, within};
 
+use crate::accounts::{self, Accounts};
 use crate::follow::TooLarge;
 use crate::schema::trial::Trial;
 use crate::schema::{self, Stage, Statement};
@@ -210,15 +211,15 @@ impl<'a> Import<'a> {
         let has_rights = !arguments.no_roles && sql::value(target, "SHOW is_superuser").await? == "on";
         let mut statements = schema::dump(source, &arguments.from, &tables, None, has_rights).await?;
         let outline = schema::outline(&statements, &tables);
-        let about_rights = if has_rights {
-            let (creations, remarks) = schema::roles::creations(source, target).await?;
-            statements.splice(..0, creations);
+        let accounts = if has_rights { Some(Accounts::missing(source, target).await?) } else { None };
+        let about_rights = if let Some(accounts) = &accounts {
+            statements.splice(..0, accounts.statements());
             [
                 vec![
                     "Owners and privileges are carried over. The user of --to gets what is a superuser's."
                         .into(),
                 ],
-                remarks,
+                accounts.remarks.clone(),
             ]
             .concat()
         } else {
@@ -230,7 +231,7 @@ impl<'a> Import<'a> {
             ]
             .concat()
         };
-        let Trial { refused, remarks: unchecked } =
+        let Trial { mut refused, remarks: unchecked } =
             schema::trial::run(source, target, &mut statements, &[]).await?;
 
         schema::begin(target).await?;
@@ -242,10 +243,10 @@ impl<'a> Import<'a> {
         run_all(target, now.map(|statement| &statement.text)).await?;
         let (mut carried, mut skipped) = (Vec::new(), Vec::new());
         for table in &tables {
-            let exists =
-                sql::is_true(target, &format!("to_regclass({}) IS NOT NULL", literal(&table.name))).await?;
+            let exists = sql::has_relation(target, &table.name).await?;
             if exists { &mut carried } else { &mut skipped }.push(table);
         }
+        refused.extend(schema::omissions(source, target, &refused).await?);
         let obstacles = source::obstacles(source, &carried, arguments.follow).await?;
         let remarks = [
             source::remarks(source).await?,
@@ -278,6 +279,9 @@ impl<'a> Import<'a> {
             skipped_tables: skipped.iter().map(|table| table.name.clone()).collect(),
         };
         state.create(target).await?;
+        if let Some(accounts) = &accounts {
+            accounts.record(target).await?;
+        }
         state::save_statements(target, &statements).await?;
         state::save_outline(target, &outline).await?;
         let read_only = source::read_only_statement(target, true).await?;
@@ -380,6 +384,7 @@ impl<'a> Import<'a> {
         statements.push(source::read_only_statement(&mut self.target, false).await?);
         schema::begin(&mut self.target).await?;
         state::note_switch(&mut self.target, verdict, request).await?;
+        accounts::bring_up_to_date(&mut self.source, &mut self.target).await?;
         target::drop_early_objects(&mut self.target).await?;
         target::keep_readers_from(&mut self.target, []).await?;
         run_all(&mut self.target, &statements).await?;
@@ -414,7 +419,10 @@ impl<'a> Import<'a> {
         let stopped = fence::sequences::stop(&mut self.source, &state.name).await;
         source::clean_up(&mut self.source, &state.name).await?;
         let statements = state::statements(&mut self.target, false).await?;
-        run_all(&mut self.target, &statements).await?;
+        let (refreshes, others): (Vec<_>, _) =
+            statements.into_iter().partition(|it| it.starts_with(schema::views::REFRESH));
+        run_all(&mut self.target, &others).await?;
+        schema::views::fill(self.arguments, refreshes).await?;
         stopped.context(
             "stopping the source's sequences. The target takes writes, and the same command tries again",
         )?;

@@ -77,7 +77,18 @@ impl Trial {
         for statement in std::mem::take(statements) {
             // To try it would read the rows.
             if let Some(key) = &statement.validates {
-                if statements.iter().any(|kept| kept.text == *key) {
+                let has_object = match statement.text.strip_prefix(super::views::REFRESH) {
+                    // It may have been created before this trial.
+                    Some(view) => {
+                        let kind = format!(
+                            "SELECT relkind FROM pg_class WHERE oid = to_regclass({})",
+                            literal(view)
+                        );
+                        sql::is_true(target, &format!("({kind}) = 'm'")).await?
+                    }
+                    None => statements.iter().any(|kept| kept.text == *key),
+                };
+                if has_object {
                     statements.push(statement);
                 }
                 continue;
@@ -260,9 +271,13 @@ async fn has_operator(source: &mut Connection, call: &str) -> Result<bool> {
     sql::is_true(source, &condition).await
 }
 
+pub fn oid_of_relation(schema: &str, name: &str) -> String {
+    format!("to_regclass({})", literal(&qualified(schema, name)))
+}
+
 /// An expression for the oid of what `statement` creates, if that is something which can fail when it runs.
 pub fn oid_of(statement: &NodeEnum) -> Option<String> {
-    let relation = |schema: &str, name: &str| format!("to_regclass({})", literal(&qualified(schema, name)));
+    let relation = oid_of_relation;
     let table = |it: &Option<RangeVar>| it.as_ref().map(|it| relation(&it.schemaname, &it.relname));
     match statement {
         NodeEnum::CreateStmt(create) => table(&create.relation),
