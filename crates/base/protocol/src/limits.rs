@@ -22,6 +22,9 @@ pub const BYTES_PER_TURN: usize = 1 << 20;
 /// How often a transaction starts something afresh because of its rivals, before it fails.
 pub const RETRIES: u32 = 50;
 
+/// A longer chain of waiters loses its oldest transactions. The youngest of a cycle stays, and is the one to break it.
+pub const LONGEST_CHAIN: usize = 128;
+
 /// What an idle connection keeps for each direction.
 pub const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// This much output is worth a write of its own, and a connection keeps no larger buffer.

@@ -26,8 +26,6 @@ use std::time::Duration;
 /// closed to everybody until that deadline.
 const LONGEST_EXTENSION: Duration = timing::FAILURE_TIMEOUT;
 
-/// A deadlock of more than half as many transactions goes unnoticed.
-const LONGEST_CHAIN: usize = 128;
 /// Beyond the capacity, which may all be taken by those who wait for the transaction that needs an internal transaction.
 const ROOM_FOR_INTERNAL: usize = limits::BACKLOG;
 
@@ -637,7 +635,13 @@ impl LockTable {
     fn chain(&self, request: &LockRequest, slot: &Slot) -> Vec<TransactionId> {
         let Some(blocker) = request.blocker(slot) else { return Vec::new() };
         let beyond = self.requesters.get(&blocker).map_or(&[][..], |requester| &requester.chain);
-        [blocker].iter().chain(beyond).copied().take(LONGEST_CHAIN).collect()
+        let mut chain = Vec::from_iter([blocker].iter().chain(beyond).copied());
+        if chain.len() > limits::LONGEST_CHAIN
+            && let Some(oldest) = (1..chain.len()).rev().min_by_key(|&place| chain[place])
+        {
+            chain.remove(oldest);
+        }
+        chain
     }
 
     /// A key that the attempt changes, and for which others are queued ahead of it.

@@ -227,6 +227,11 @@ impl State {
         self.most_reads.is_some()
     }
 
+    /// Whether the running statement has been undone more often than a wait or two would explain.
+    pub fn keeps_starting_again(&self) -> bool {
+        !self.is_between_statements && self.statements.reruns > 2
+    }
+
     /// Whether it has written nothing, and earlier statements have read nothing.
     pub fn is_first_statement(&self) -> bool {
         self.statement_reads == 0 && self.writes.mark() == 0

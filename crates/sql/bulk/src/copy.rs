@@ -143,12 +143,12 @@ async fn copy_in(
     format: &mut Format,
     client: &mut dyn Client,
 ) -> Outcome<u64> {
-    context.check_writable("COPY FROM")?;
     let catalog = context.catalog();
     let binder = Binder::new(context, &catalog);
     let layout = binder.table_for(Privileges::INSERT, required(&copy.relation)?)?;
     let (table, places) = (&layout.table, places(&layout.table, copy)?);
     binder.require_for_copy_in(table, &places)?;
+    context.check_may_write_in(table.schema, "COPY FROM")?;
     format.set_columns(&Vec::from_iter(places.iter().map(|&place| table.columns[place].name.as_str())))?;
     let default = |(place, column)| {
         if places.contains(&place) {

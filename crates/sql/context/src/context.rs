@@ -72,6 +72,8 @@ pub struct Context {
     pub has_snapshot: Cell<bool>,
     /// Only the first [`Revocable::obligations`] count.
     deferred: RefCell<Vec<Obligation>>,
+    /// The running statement has come after a savepoint that still stands.
+    pub has_savepoint: Cell<bool>,
     /// The tables that the loops of running routines are reading.
     pub looped_tables: RefCell<Vec<Oid>>,
     /// A query is making rows that may never be fetched.
@@ -226,6 +228,7 @@ impl Context {
         Ok(Context {
             locks: Locks::new(services.host.random()),
             looped_tables: RefCell::default(),
+            has_savepoint: Cell::default(),
             services,
             process_id,
             login: settings.identity.session,
@@ -332,8 +335,12 @@ impl Context {
     /// Without a value, resets.
     pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let too_late = |what: &str| {
-            Err(Error::new(code::ACTIVE_SQL_TRANSACTION, format!("{what} must be set before any query")))
+            Err(Error::new(
+                code::ACTIVE_SQL_TRANSACTION,
+                format!("{what} must be set before any query or savepoint"),
+            ))
         };
+        let is_under_way = self.has_snapshot.get() || self.has_savepoint.get();
         // The value may come from a row, and the client can see it without a query.
         self.expect_rows();
         if Context::is_identity(name) {
@@ -343,14 +350,14 @@ impl Context {
         match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => {
                 let level = value.map_or(Ok(state.settings.isolation), settings::isolation_level)?;
-                if self.has_snapshot.get() && level != self.isolation.get() {
+                if is_under_way && level != self.isolation.get() {
                     return too_late("the isolation level");
                 }
                 self.isolation.set(level);
             }
             "transaction_read_only" => {
                 let read_only = value.map_or(Ok(false), |value| settings::boolean(name, value))?;
-                if self.has_snapshot.get() && state.read_only && !read_only {
+                if is_under_way && state.read_only && !read_only {
                     return too_late("transaction read-write mode");
                 }
                 state.read_only = read_only;
@@ -384,10 +391,28 @@ impl Context {
         Ok(())
     }
 
+    /// A read-only transaction may still write the session's temporary tables and sequences.
+    pub fn check_may_write_in(&self, schema: Oid, what: &str) -> Result<()> {
+        if self.state.borrow().catalog.temporary_schema == Some(schema) {
+            Ok(())
+        } else {
+            self.check_writable(what)
+        }
+    }
+
     /// Fails if a statement itself writes, and the transaction is read-only. Its routines' statements are asked in turn.
     pub fn check_program(&self, program: &Program) -> Result<()> {
-        let is_refused = program.nesting.is_refused_if_read_only && self.state.borrow().read_only;
-        if is_refused { self.check_writable(program.tag.trim_end_matches(" 0")) } else { Ok(()) }
+        if !program.nesting.is_refused_if_read_only || !self.state.borrow().read_only {
+            return Ok(());
+        }
+        let (catalog, what) = (self.catalog(), program.tag.trim_end_matches(" 0"));
+        if program.row_uses.is_empty() {
+            return self.check_writable(what);
+        }
+        program
+            .row_uses
+            .iter()
+            .try_for_each(|(table, _)| self.check_may_write_in(catalog.table(*table).schema, what))
     }
 
     /// Side effects are refused until the guard is dropped.

@@ -33,6 +33,8 @@ use crate::failure::Outcome;
 use crate::services::Services;
 
 const LONGEST_STALL: Duration = Duration::from_secs(10);
+/// Stands last among a session's values, where `lastval` looks, if it has only set sequences.
+const NONE_DRAWN: Oid = 0;
 const POSITIONS_READ_AT_ONCE: usize = 256;
 
 /// What came of a visit to the stored position.
@@ -63,7 +65,8 @@ pub async fn call(
     let undefined = |what: String| {
         Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session")
     };
-    let last_used = || context.sequence_values.borrow().last().map(|known| known.0);
+    let last_used =
+        || context.sequence_values.borrow().last().map(|known| known.0).filter(|&oid| oid != NONE_DRAWN);
     let oid = arguments.first().map(|oid| oid.int() as u32).or_else(last_used);
     let oid = oid.filter(|&oid| effect != Effect::LastValue || context.catalog().exists(oid));
     let oid = oid.ok_or_else(|| undefined("lastval".into()))?;
@@ -74,12 +77,16 @@ pub async fn call(
     let remember = |value: i64| {
         let values = &mut *context.sequence_values.borrow_mut();
         let values = Rc::make_mut(values);
+        if effect == Effect::SetValue && values.is_empty() {
+            values.push((NONE_DRAWN, 0));
+        }
+        let is_last = effect == Effect::NextValue || values.last().is_some_and(|last| last.0 == oid);
         values.retain(|known| known.0 != oid);
-        values.push((oid, value));
+        values.insert(if is_last { values.len() } else { 0 }, (oid, value));
     };
     match effect {
         Effect::NextValue => {
-            context.check_writable("nextval()")?;
+            context.check_may_write_in(sequence.schema, "nextval()")?;
             let earlier = context.effects.borrow_mut().earlier_draw(&sequence);
             if earlier.is_none() && context.effects.borrow().is_set_back_too_soon(&sequence) {
                 let message = format!(
@@ -98,7 +105,7 @@ pub async fn call(
             Ok(value.into())
         }
         Effect::SetValue => {
-            context.check_writable("setval()")?;
+            context.check_may_write_in(sequence.schema, "setval()")?;
             let (last, called) = (arguments[1].int(), arguments.get(2).is_none_or(Value::bool));
             let to_do = context.effects.borrow_mut().set_to_do(&sequence, (last, called));
             let went_back = match to_do {

@@ -268,10 +268,14 @@ impl Settings {
 
     /// Applies the parameters of a startup message.
     pub fn set_from_startup(&mut self, startup: &[(String, String)]) -> Result<()> {
+        // A parameter overrides the options, wherever it stands.
+        startup
+            .iter()
+            .filter(|(name, _)| name == "options")
+            .try_for_each(|(_, value)| self.set_options(value))?;
         for (name, value) in startup {
             match name.as_str() {
-                "user" | "database" | "replication" => {}
-                "options" => self.set_options(value)?,
+                "user" | "database" | "replication" | "options" => {}
                 _ => self.set(name, value)?,
             }
         }

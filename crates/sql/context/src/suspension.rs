@@ -47,7 +47,7 @@ pub enum Rounds {
         values: Rc<[Value]>,
         next: usize,
     },
-    /// Those of a loop that may outlast its transaction, and so has fetched them all.
+    /// Those that a loop had not come to when its first transaction ended.
     Rows {
         columns: Rc<[OutputColumn]>,
         rows: Rc<[Vec<Value>]>,

@@ -257,7 +257,9 @@ impl Editor<'_> {
             let mut retyped = Sequence::clone(&sequence);
             retype(&mut retyped, table.columns[place].ty)?;
             // Wider limits take no number back, and writers must not wait for the whole of a rewrite.
-            if retyped.minimum <= sequence.minimum && retyped.maximum >= sequence.maximum {
+            // But a later statement of the transaction may set the sequence, which a rollback must undo.
+            let is_alone = self.context.is_alone.get() && !self.context.routines_may_change_schema.get();
+            if is_alone && retyped.minimum <= sequence.minimum && retyped.maximum >= sequence.maximum {
                 self.catalog.put(retyped);
             } else {
                 self.put_as_new_incarnation(retyped);

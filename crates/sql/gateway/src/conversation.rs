@@ -81,6 +81,7 @@ async fn serve(
         shedding,
         bound: None,
         is_busy: false,
+        has_said_ready: true,
         exchanges: 0,
         task_parts,
     };
@@ -131,6 +132,8 @@ struct Conversation<'a> {
     /// Of the statement that was bound last, which is nearly always the one that is executed.
     bound: Option<Rc<Shape>>,
     is_busy: bool,
+    /// No message has come since the last ReadyForQuery.
+    has_said_ready: bool,
     exchanges: u32,
     /// The parts of the task's own future that it runs through each time.
     task_parts: &'a RefCell<WorkingSet>,
@@ -146,8 +149,11 @@ impl Conversation<'_> {
             }
             // An error is sent at once, since a Flush after it is skipped.
             self.socket.expects_more = self.is_busy && !skipping;
+            // As in PostgreSQL, a session is idle only from a ReadyForQuery to the next message.
+            let idle_timeout = self.session.idle_timeout().filter(|_| self.has_said_ready);
+            self.has_said_ready = false;
             let is_plain = !skipping && !self.session.is_listening();
-            if is_plain && self.socket.peek().is_none() && self.session.idle_timeout().is_none() {
+            if is_plain && self.socket.peek().is_none() && idle_timeout.is_none() {
                 self.socket.read_on().await?;
             }
             if is_plain && (self.is_busy || !self.worker.crew.is_stopping()) {
@@ -163,7 +169,7 @@ impl Conversation<'_> {
                     }
                 }
             }
-            let (tag, body) = match self.session.idle_timeout() {
+            let (tag, body) = match idle_timeout {
                 None if self.session.is_listening() && !self.is_busy => Box::pin(self.listen()).await?,
                 None => self.socket.receive_or_refuse(MAX_MESSAGE_BYTES).await?,
                 Some(limit) => {
@@ -239,6 +245,7 @@ impl Conversation<'_> {
         }
         // An error before this would be taken for that of the statement, which may have committed.
         self.socket.ready(&mut self.session);
+        self.has_said_ready = true;
         heard?;
         self.socket.flush().await?;
         self.set_busy(self.session.status() != Status::Idle);

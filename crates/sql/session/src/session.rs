@@ -674,6 +674,9 @@ impl Session {
             let done = Box::pin(self.commit_pipeline(client)).await;
             // Deferred triggers may have drawn some.
             self.context.settle_numbers().await;
+            if matches!(done, Ok(()) | Err(Failure::Sql(_))) {
+                Sink::new(client, &Formats::default(), false).send_notices(&self.context);
+            }
             done?;
         }
         Ok(())

@@ -25,6 +25,8 @@ pub struct Details {
     pub constraint: Option<String>,
     /// The function that raises this error in PostgreSQL, for the few errors that drivers know by it.
     pub routine: Option<String>,
+    /// A routine's own RAISE has made it.
+    pub is_raised: bool,
 }
 
 /// Five letters or digits. A routine may raise any, so an error has its own.
@@ -91,7 +93,9 @@ impl Error {
 
     /// Whether it came from [`Self::unsupported`].
     pub fn is_refusal(&self) -> bool {
-        self.code == code::FEATURE_NOT_SUPPORTED && self.message.ends_with(" is not supported")
+        self.code == code::FEATURE_NOT_SUPPORTED
+            && self.message.ends_with(" is not supported")
+            && !self.is_raised
     }
 
     pub(crate) fn invalid_parameter(message: impl Into<String>) -> Self {

@@ -261,6 +261,10 @@ impl QueueEntries {
                 }
             }
         }
+        // The transaction keeps its id, and so the hint that tells others "in progress".
+        keys.iter()
+            .filter(|key| !is_row(key))
+            .for_each(|key| self.raise(key, Standing::Hint, QueueMode::Exclusive));
         keys
     }
 
@@ -605,8 +609,11 @@ impl Transaction {
     pub(crate) fn leave_queues_since(&self, state: &mut State, savepoint: Locked) {
         let mut newer = state.queue_entries.stop_relying_since(savepoint.reliances);
         newer.extend(state.queue_entries.granted_since(savepoint.grants));
-        for key in newer.iter().filter(|key| !is_row(key)) {
-            state.queue_entries.raise(key, Standing::Hint, QueueMode::Exclusive);
+        if state.keeps_starting_again() {
+            // A table's new grant has the statement run again, so its handler must not lose what an earlier run got.
+            newer.retain(|key| {
+                !is_of_system(key) || state.queue_entries.is_granted_since(key, savepoint.grants)
+            });
         }
         self.leave_if(state, newer.iter().cloned(), |_, entry| entry.is(Standing::Provisional));
         self.downgrade_if(state, newer, QueueEntry::is_stronger_than_needed);

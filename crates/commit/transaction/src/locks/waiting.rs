@@ -460,5 +460,8 @@ impl Transaction {
 /// lost our queue entry. But only a real cycle can pass on that chain in turn, and bring it round again.
 fn cycle_to_break(me: TransactionId, chain: &[TransactionId]) -> Option<usize> {
     let (cycle, beyond) = chain.split_at(chain.iter().position(|&other| other >= me)? + 1);
-    (cycle.last() == Some(&me) && beyond.starts_with(cycle)).then_some(cycle.len())
+    // A full chain has lost members, so its two rounds may differ.
+    let is_long =
+        chain.len() >= limits::LONGEST_CHAIN && beyond.iter().find(|&&other| other >= me) == Some(&me);
+    (cycle.last() == Some(&me) && (is_long || beyond.starts_with(cycle))).then_some(cycle.len())
 }

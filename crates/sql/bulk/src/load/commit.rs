@@ -5,7 +5,6 @@
 //! comparing two catalogs, and the tables that it replaces are looked at again. Only the rest needs the checkers' past,
 //! or else that of storage. Rows whose locks went with a checker are locked again, if nobody else can have had them.
 
-use std::task::Poll;
 use std::time::Duration;
 
 use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
@@ -19,7 +18,7 @@ use ddl::stage::{age, explain_loss};
 use executor::first_key;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId, timing};
-use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction, Wait};
+use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Stop, Transaction};
 
 use super::Spill;
 
@@ -28,13 +27,18 @@ const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const LEAST_WAIT_FOR_STORAGE: Duration = timing::IDLE_TIMEOUT;
 
 /// `before` is the committed catalog that the transaction has worked from.
-pub async fn commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+pub async fn commit(
+    context: &Context,
+    transaction: &Transaction,
+    before: &Catalog,
+    stop: Stop<'_>,
+) -> Outcome<()> {
     context.state.borrow().staged.leases.iter().for_each(|lease| lease.stop_renewing());
     let (database, mut retries) = (&context.services.database, Retries::default());
     // The only replica with its snapshot may be gone for good, and others wait for what the transaction holds.
     let give_up_on_storage = database.now() + age(context).max(LEAST_WAIT_FOR_STORAGE);
     let failure = loop {
-        match try_commit(context, transaction, before).await {
+        match try_commit(context, transaction, before, stop).await {
             Ok(()) => return Ok(()),
             Err(failure) if !is_passing(&failure) || !retries.allow_another(database) => break failure,
             Err(failure) if is_slow_storage(&failure) && database.now() >= give_up_on_storage => {
@@ -85,7 +89,12 @@ fn is_passing(failure: &Failure) -> bool {
     }
 }
 
-async fn try_commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+async fn try_commit(
+    context: &Context,
+    transaction: &Transaction,
+    before: &Catalog,
+    stop: Stop<'_>,
+) -> Outcome<()> {
     let (staged, present) =
         (context.state.borrow().staged.clone(), context.services.database.begin_internal());
     let latest = context.services.catalog(&present, context.database).await?;
@@ -116,8 +125,7 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
         let mut unused = lease.storages.iter().filter(|storage| !in_use.contains(storage));
         unused.try_for_each(|&storage| retire(transaction, storage))?;
     }
-    match Box::pin(ddl::commit_within_shares(context, transaction, &|_| Poll::Pending, Wait::Forever)).await?
-    {
+    match Box::pin(ddl::commit_within_shares(context, transaction, stop, context.lock_wait())).await? {
         // A checker has taken over since the transaction caught up, which it can do again.
         Err(Error::SnapshotTooOld) => Err(Error::Unavailable("a checker").into()),
         Err(Error::LockLost(key)) => {

@@ -108,6 +108,7 @@ impl Context {
             is_alone: _,
             isolation: _,
             has_snapshot: _,
+            has_savepoint: _,
             committed_channels: _,
             // Whoever raises one of these lowers it again.
             is_ahead_of_client: _,
@@ -171,6 +172,20 @@ impl Context {
     /// Says whether the statements that follow are ones whose client has been told that they are done.
     pub fn note_replay(&self, is_replay: bool) {
         self.effects.borrow_mut().is_reported = is_replay;
+    }
+
+    /// Fails if a discarded run has set a sequence back, and the one that ends here has not. Its client must hear of that.
+    #[inline]
+    pub fn check_discarded_runs(&self) -> types::Result<()> {
+        let is_set_back = |effect: &_| {
+            matches!(effect, NonTransactionalEffect::Set { counter: Counter::Shared(_), went_back: true, .. })
+        };
+        if !self.effects.borrow().ahead.iter().any(is_set_back) {
+            return Ok(());
+        }
+        let message =
+            "could not serialize access, and a sequence has been set back by a try that was given up";
+        Err(types::Error::new(types::code::SERIALIZATION_FAILURE, message))
     }
 
     /// To be called once nothing that the session has run so far can be run again.

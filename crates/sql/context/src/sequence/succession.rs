@@ -83,6 +83,13 @@ pub async fn hand_over(
         recall::announce(services).await?;
         recall::outwait(services).await;
     }
+    // If this thread has the newest block, the sequence goes on from within that.
+    let own_block = services.sequences.stock(old.incarnation).block.get().range;
+    let last = own_block.filter(|(_, end)| *end == position.last).map_or(position.last, |(last, _)| last);
+    if goes_on && !(new.minimum..=new.maximum).contains(&last) {
+        let message = format!("sequence \"{}\" is at {}, which is outside its new limits", new.name, last);
+        return Err(Error::new(code::INVALID_PARAMETER_VALUE, message).into());
+    }
     if goes_on {
         // What this thread has left of its block need not become a gap.
         let stock = services.sequences.stock(new.incarnation);

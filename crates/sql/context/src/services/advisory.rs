@@ -93,6 +93,13 @@ enum Holder {
     Another(u64),
 }
 
+/// What is done to a session's row.
+#[derive(Clone, Copy)]
+enum Change {
+    Renew,
+    Remove,
+}
+
 /// Whose a lock is.
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -270,7 +277,7 @@ async fn acquire(
         };
         if let Err(failure) = taken.await {
             // Whoever has the lock grant now would wait for the row, and our next try would queue behind that one.
-            locks.change_ours(services, &keys[1..], async |transaction, key| remove(transaction, key)).await;
+            locks.change_ours(services, &keys[1..], Change::Remove).await;
             locks.entries.borrow_mut().remove(key);
             return Err(failure);
         }
@@ -279,7 +286,9 @@ async fn acquire(
         transaction.set_presence(locks.presence());
     } else {
         transaction.catch_up_if_changed_after(&keys[..1], freed_at, free_at).await?;
-        transaction.lock(&keys[1..], mode, Wait::Forever).await?;
+        // It has the grant, but may first queue for the rows of its deltas.
+        let wait = if waits { caller.lock_timeout.map_or(Wait::Forever, Wait::For) } else { Wait::No };
+        transaction.lock(&keys[1..], mode, wait).await?;
         // It is a real write, which is judged, and which the next holder meets, even if the transaction makes no other.
         if kind == Kind::Transaction {
             transaction.delete(key.clone())?;
@@ -544,8 +553,7 @@ impl Locks {
             return None;
         }
         // A caller that is dropped meanwhile leaves them to the gateway.
-        let (removed, epoch) =
-            self.change_ours(services, keys, async |transaction, key| remove(transaction, key)).await;
+        let (removed, epoch) = self.change_ours(services, keys, Change::Remove).await;
         for key in keys {
             if is_open && self.entry(key).is_taken && !removed.contains(key) {
                 self.edit(key, |entry| entry.is_kept = true);
@@ -561,15 +569,24 @@ impl Locks {
         &self,
         services: &Services,
         keys: &[Key],
-        change: impl AsyncFn(&Transaction, &Key) -> Outcome<()>,
+        change: Change,
     ) -> (Vec<Key>, Option<Epoch>) {
         let changed = services.aside_with_epoch(async |transaction| {
             let mut ours = Vec::new();
             for key in keys {
-                if self.holder(transaction, key).await? == Holder::Us {
-                    change(transaction, key).await?;
-                    ours.push(key.clone());
+                let holder = self.holder(transaction, key).await?;
+                match (holder, change) {
+                    (Holder::Us, Change::Renew) => {
+                        put_number(transaction, heartbeat_key(key), transaction.snapshot().await?.0)?
+                    }
+                    (Holder::Us, Change::Remove) => remove(transaction, key)?,
+                    // The commit that takes it may still be under way. Of that and this write, only one can commit.
+                    (Holder::Nobody, Change::Remove) if !self.entry(key).is_taken => {
+                        remove(transaction, key)?
+                    }
+                    _ => {}
                 }
+                ours.extend((holder == Holder::Us).then(|| key.clone()));
             }
             Ok(ours)
         });
@@ -601,10 +618,7 @@ impl Services {
         }
         if renew {
             let keys: Vec<_> = locks.keys(|_| true);
-            let heartbeat = async |transaction: &Transaction, key: &Key| {
-                put_number(transaction, heartbeat_key(key), transaction.snapshot().await?.0)
-            };
-            locks.change_ours(self, &keys, heartbeat).await;
+            locks.change_ours(self, &keys, Change::Renew).await;
         }
     }
 }

@@ -32,7 +32,7 @@ impl<'a> Activation<'a> {
         let done = self.statements(&block.body).await;
         self.atomic_depth.update(|depth| depth - 1);
         let error = match done {
-            Err(Failure::Sql(error)) if !error.is_refusal() => error,
+            Err(Failure::Sql(error)) if may_be_caught(&error) => error,
             Err(failure) if failure.is_lock_not_available() => failure.into_error(context),
             done => return done,
         };
@@ -105,6 +105,7 @@ impl<'a> Activation<'a> {
         report.code = state.into();
         report.message = message.or(condition).unwrap_or(report.code.to_string());
         if raise.severity == "ERROR" {
+            report.is_raised = true;
             return Err(report.into());
         }
         self.caller.context.report(raise.severity, report);
@@ -158,6 +159,10 @@ impl<'a> Activation<'a> {
         }
         Ok(())
     }
+}
+
+fn may_be_caught(error: &Error) -> bool {
+    error.is_raised || !error.is_refusal() && error.code != code::SERIALIZATION_FAILURE
 }
 
 fn matches(condition: &Condition, state: &str) -> bool {

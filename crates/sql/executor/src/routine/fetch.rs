@@ -5,15 +5,17 @@
 use std::cell::RefCell;
 
 use catalog::Oid;
-use context::failure::Outcome;
+use context::failure::{Failure, Outcome};
+use context::suspension::{Frame, Rounds};
 use context::{Context, pace};
 use parser::plpgsql::{Action, Query, Statement, Target};
 use planner::plan::{JoinMethod, Node, Plan, Program};
-use types::Value;
+use types::{Error, Value, code};
 
 use super::activation::Activation;
 use super::interpret::Flow;
 use super::query::Wanted;
+use crate::{Execution, Reservation};
 
 /// How many rows PostgreSQL makes before a loop's first round, and then at a time. Outside a block it makes each alone.
 const BATCHES: [usize; 2] = [10, 50];
@@ -68,7 +70,15 @@ impl<'a> Activation<'a> {
             // A write runs to its end first.
             let rows = self.run_program(program, &parameters, Wanted::All).await?.rows;
             let has_run = !rows.is_empty();
-            (self.go_through(program, rows, each).await?, has_run)
+            match self.go_through(program, rows, each).await {
+                Err(Failure::EndsTransaction { .. }) => {
+                    self.caller.context.suspended.take();
+                    let message =
+                        "cannot perform transaction commands inside a cursor loop that is not read-only";
+                    return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
+                }
+                flow => (flow?, has_run),
+            }
         };
         if !has_run {
             self.assign_row(each.targets, &columns, Vec::new())?;
@@ -92,10 +102,7 @@ impl<'a> Activation<'a> {
         loop {
             let (mut rows, mut memory) = (Vec::new(), execution.reservation());
             while rows.len() < if has_run { later } else { first } && cursor.next().await? {
-                let mut row = Vec::new();
-                execution.output(&mut row).await?;
-                memory.add_row(&row)?;
-                rows.push(row);
+                rows.push(next_row(&execution, &mut memory).await?);
             }
             // Each batch may be the last that is wanted.
             execution.finish().await?;
@@ -111,7 +118,19 @@ impl<'a> Activation<'a> {
                 unfinished.clear();
             }
             let _functions = Looping::over(unfinished.into_iter(), execution.context);
-            if let Some(flow) = self.go_through(program, rows, each).await? {
+            let done = self.go_through(program, rows, each).await;
+            if let Err(Failure::EndsTransaction { .. }) = done {
+                // The query cannot outlast its transaction. Its functions must not take the frames for their own.
+                let (mut frames, mut rest) = (execution.context.suspended.take(), Vec::new());
+                while cursor.next().await? {
+                    rest.push(next_row(&execution, &mut memory).await?);
+                }
+                execution.finish().await?;
+                let columns = program.columns.clone().unwrap_or_default();
+                frames.push(Frame::Rounds(Rounds::Rows { columns, rows: rest.into(), next: 0 }));
+                execution.context.suspended.replace(frames);
+            }
+            if let Some(flow) = done? {
                 return Ok((Some(flow), true));
             }
             // Staged rows do not outlast their table.
@@ -138,6 +157,13 @@ impl<'a> Activation<'a> {
         }
         Ok(None)
     }
+}
+
+async fn next_row(execution: &Execution<'_>, memory: &mut Reservation<'_>) -> Outcome<Vec<Value>> {
+    let mut row = Vec::new();
+    execution.output(&mut row).await?;
+    memory.add_row(&row)?;
+    Ok(row)
 }
 
 /// Whether PostgreSQL may use up a function's values before it gives the first row, or leave the call out.

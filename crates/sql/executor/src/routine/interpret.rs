@@ -16,7 +16,6 @@ use types::{Error, Result, Type, Value, code};
 use super::activation::{Activation, Typed, convert};
 use super::fetch::RowLoop;
 use super::query::{Answer, Wanted};
-use super::suspend::may_suspend;
 
 /// Where control goes after a statement.
 pub enum Flow<'a> {
@@ -210,7 +209,7 @@ impl<'a> Activation<'a> {
         let outer = if let Some(Frame::Scope(known)) = self.resumed() { known } else { self.variables.len() };
         self.label = label.into();
         let done = match kind {
-            Loop::Rows { targets, query } if !(self.may_end_transaction() && may_suspend(body)) => {
+            Loop::Rows { targets, query } if !self.is_resuming() => {
                 rarely(|| self.loop_over(query, RowLoop { label, targets, body })).await
             }
             _ => self.go_round(label, kind, body).await,
@@ -274,12 +273,7 @@ impl<'a> Activation<'a> {
                 self.declare(variable, Type::INT4, Value::Null);
                 Rounds::Count { next, last, step: if *reverse { -step } else { step } }
             }
-            Loop::Rows { query, .. } => {
-                let (plan, parameters) = Box::pin(self.plan_for_loop(query)).await?;
-                let Answer { columns, rows, .. } =
-                    Box::pin(self.run_program(&plan.program, &parameters, Wanted::All)).await?;
-                Rounds::Rows { columns: columns.unwrap_or_default(), rows: rows.into(), next: 0 }
-            }
+            Loop::Rows { .. } => unreachable!("a loop over rows has rounds only once it has been suspended"),
             Loop::Elements { targets, array } => {
                 let Typed { value, ty } = self.evaluate(array).await?;
                 let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
@@ -311,12 +305,9 @@ impl<'a> Activation<'a> {
                 self.assign(self.find(&targets[0])?, Typed { value, ty: *ty }).map(|()| true)?
             }
             (Loop::Rows { targets, .. }, Rounds::Rows { columns, rows, next }) => {
-                let row = rows.get(*next);
-                if row.is_some() || rows.is_empty() {
-                    self.assign_row(targets, columns, row.cloned().unwrap_or_default())?;
-                }
+                let Some(row) = rows.get(*next).cloned() else { return Ok(false) };
                 *next += 1;
-                row.is_some()
+                self.assign_row(targets, columns, row).map(|()| true)?
             }
             _ => true,
         })

@@ -2,8 +2,7 @@
 
 use context::failure::{Failure, Outcome};
 use context::suspension::Frame;
-use parser::Syntax;
-use parser::plpgsql::{Action, Query, Statement};
+
 use planner::plan::Node;
 use types::{Error, code};
 
@@ -52,22 +51,4 @@ impl Activation<'_> {
         }
         done
     }
-}
-
-/// Whether these statements might end a transaction, by themselves or by a call.
-pub fn may_suspend(body: &[Statement]) -> bool {
-    governor::paced(body).any(|statement| match &statement.action {
-        Action::EndTransaction { .. } => true,
-        Action::Run { query: Query::Static(sql), .. } => {
-            matches!(sql.syntax, Syntax::CallStmt(_) | Syntax::DoStmt(_))
-        }
-        Action::Block(block) => {
-            may_suspend(&block.body) || block.handlers.iter().any(|it| may_suspend(&it.body))
-        }
-        Action::Choose { branches, otherwise, .. } => {
-            branches.iter().any(|it| may_suspend(&it.body)) || otherwise.as_deref().is_some_and(may_suspend)
-        }
-        Action::Loop { body, .. } => may_suspend(body),
-        _ => false,
-    })
 }

@@ -72,6 +72,9 @@ pub fn make_deltas(
             let (place, bound) = (0..summed.len())
                 .find_map(|place| Some((place, bound(&test, summed[place], &slots, before)?)))?;
             counters[place].bounds.push(bound);
+            for side in &test.arguments {
+                bound_sums(side, summed[place], &slots, before, &mut counters[place].bounds);
+            }
         }
         if before || reads_counter(&test) {
             test.add_slots_to(&mut read);
@@ -94,6 +97,23 @@ fn bound(test: &Expr, counter: Slot, counters: &[Slot], before: bool) -> Option<
     }
     let moved = offsets(sum, counter, counters)?.into_iter().map(|(subtracted, term)| (!subtracted, term));
     Some(CounterBound { comparison, terms: moved.chain([(false, limit.clone())]).collect(), before })
+}
+
+/// Keeps each step of a test's `sum` within the range of its type.
+fn bound_sums(sum: &Expr, counter: Slot, counters: &[Slot], before: bool, bounds: &mut Vec<CounterBound>) {
+    let Some(terms) = offsets(sum, counter, counters).filter(|terms| !terms.is_empty()) else { return };
+    sum.arguments.iter().for_each(|inner| bound_sums(inner, counter, counters, before, bounds));
+    let most: i64 = match sum.ty {
+        Type::INT2 => i16::MAX.into(),
+        Type::INT4 => i32::MAX.into(),
+        Type::INT8 => i64::MAX,
+        _ => return,
+    };
+    for (comparison, limit) in [(Comparison::GreaterOrEqual, -most - 1), (Comparison::LessOrEqual, most)] {
+        let moved = terms.iter().map(|(subtracted, term)| (!subtracted, term.clone()));
+        let terms = moved.chain([(false, Expr::constant(limit, Type::INT8))]).collect();
+        bounds.push(CounterBound { comparison, terms, before });
+    }
 }
 
 /// What `sum` adds to the counter, or subtracts where flagged.

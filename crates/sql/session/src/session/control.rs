@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use bulk::load;
 use context::Revocable;
 use context::failure::{Failure, Outcome};
 use parser::{Syntax, ast, literal_text, required, unpack};
@@ -148,6 +147,7 @@ impl Session {
                 rarely(|| self.interruptible(checks)).await?;
             }
             self.context.assert_nothing_pending();
+            self.context.check_discarded_runs()?;
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 let fence = self.context.locks.fence(&self.context.services, &open.transaction);
                 rarely(|| self.interruptible(fence)).await?;
@@ -172,9 +172,7 @@ impl Session {
         let committed = match checked {
             Err(failure) => Err(failure),
             Ok(()) if self.context.state.borrow().staged.has_rows() => {
-                rarely(|| load::commit(&self.context, &open.transaction, &open.before.catalog))
-                    .await
-                    .map(|()| None)
+                rarely(|| self.commit_load(open)).await.map(|()| None)
             }
             Ok(()) => match self.commit_within_limits(&open.transaction).await {
                 Err(failure) if failure.is_timeout() || failure.is_lost_lock() => {

@@ -142,13 +142,25 @@ impl Session {
         if self.canceller.0.is_raised() { Err(types::stopped(Stop::Cancelled).into()) } else { Ok(()) }
     }
 
+    /// Is ready once the client has cancelled the statement, or its time has run out.
+    fn poll_stop(&self, task: &mut std::task::Context) -> Poll<()> {
+        match (self.canceller.0.poll(task), self.governor.limits().deadline_micros) {
+            (Poll::Pending, Some(at)) => self.alarm.poll(at, &self.context.services, task),
+            (cancelled, _) => cancelled,
+        }
+    }
+
+    /// As [`Self::commit_within_limits`], in the way of a load.
+    pub(super) async fn commit_load(&self, open: &super::Open) -> Outcome<()> {
+        bulk::load::commit(&self.context, &open.transaction, &open.before.catalog, &|task| {
+            self.poll_stop(task)
+        })
+        .await
+    }
+
     /// Commits, unless the client cancels that or its time runs out while no attempt is under way.
     pub(super) async fn commit_within_limits(&self, transaction: &Transaction) -> Outcome<Option<Epoch>> {
-        let (deadline, services) = (self.governor.limits().deadline_micros, &self.context.services);
-        let stop = |task: &mut std::task::Context| match self.canceller.0.poll(task) {
-            Poll::Pending => deadline.map_or(Poll::Pending, |at| self.alarm.poll(at, services, task)),
-            cancelled => cancelled,
-        };
+        let (stop, services) = (|task: &mut std::task::Context| self.poll_stop(task), &self.context.services);
         if transaction.changes_anything() {
             services.database.note_commit(&self.cadence);
         }

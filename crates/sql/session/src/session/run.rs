@@ -76,6 +76,7 @@ impl Session {
         let is_alone = is_first && call.is_last && self.status == Status::Idle;
         let context = &self.context;
         context.is_alone.set(is_alone);
+        context.has_savepoint.set(self.savepoints() > 0);
         context.statement_time.set(if is_first && !has_paused {
             context.transaction_time.get()
         } else {
@@ -100,6 +101,9 @@ impl Session {
                 syntax if is_planned_whole(syntax) => boxed(|| self.query(call, is_alone, sink)).await?,
                 _ => rarely(|| self.utility(call, is_alone, sink)).await?,
             };
+            if call.is_last && self.open.is_some() {
+                self.context.check_discarded_runs()?;
+            }
             // Unused numbers of sequences travel back beside the commit.
             self.context.give_back_numbers();
             if call.is_last && self.status == Status::Idle {

@@ -67,6 +67,6 @@ impl Session {
         }
         executor::change_list::require_change_list(&self.context, &open.transaction, &open.before.catalog)
             .await?;
-        load::commit(&self.context, &open.transaction, &open.before.catalog).await
+        self.commit_load(open).await
     }
 }

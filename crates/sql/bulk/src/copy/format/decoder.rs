@@ -9,6 +9,7 @@ const USUAL_FIELD_BYTES: usize = 256;
 /// An error shows this much of the field or the line that caused it.
 const SHOWN_BYTES: usize = 100;
 const LONGEST_ROW_BYTES: usize = 64 << 20;
+const BINARY_TRAILER: &[u8] = b"\xff\xff";
 
 /// Makes rows of data that arrives in pieces of any size.
 pub struct Decoder<'a> {
@@ -54,7 +55,7 @@ impl<'a> Decoder<'a> {
         }
         self.is_complete = data.is_none();
         match data {
-            _ if self.saw_end => {}
+            _ if self.saw_end && !self.format.is_binary() => {}
             Some(data) if let Some(encoding) = &self.format.encoding => {
                 self.keep(encoding.decode(data)?.as_bytes())
             }
@@ -141,6 +142,9 @@ impl<'a> Decoder<'a> {
         if lacks_header && self.format.is_binary() {
             return Err(bad_data("COPY file signature not recognized"));
         }
+        if self.saw_end && self.format.is_binary() && self.buffer.len() > self.used + BINARY_TRAILER.len() {
+            return Err(bad_data("received copy data after EOF marker"));
+        }
         if lacks_header && self.format.checks_header && !self.columns.is_empty() {
             return Err(bad_data("COPY data has no header line"));
         }
@@ -151,7 +155,7 @@ impl<'a> Decoder<'a> {
     /// which then fails for that ending.
     fn is_at_end(&self, input: &[u8]) -> bool {
         if self.format.is_binary() {
-            return input.starts_with(b"\xff\xff");
+            return input.starts_with(BINARY_TRAILER);
         }
         let given = &input[..input.len() - usize::from(self.endings.has_own_newline)];
         let Some(rest) = given.strip_prefix(b"\\.") else { return given.is_empty() };
