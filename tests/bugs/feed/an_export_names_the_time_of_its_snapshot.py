@@ -9,7 +9,6 @@ A backup's `mark` reads the clock in each try.
 Seen 2 of 2. Control: with CONTROL=1 nothing is cut.
 """
 # Slow set: takes long.
-# Expected to fail until its bug is fixed.
 from _namespaces import fleet
 from rig import *
 

@@ -8,7 +8,6 @@ stays empty until the first file is complete. A backup claims its folder with `p
 Seen in the first few rounds of each run. Control: with CONTROL=1 the second export starts once the first has ended, and is refused.
 """
 # Slow set: depends on a race.
-# Expected to fail until its bug is fixed.
 import re
 
 from rig import *

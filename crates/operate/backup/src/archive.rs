@@ -187,7 +187,7 @@ impl Store<'_> {
 
     /// Returns false, and changes nothing, if there is such a file already, with other bytes. One with the same bytes
     /// may be from a request of ours whose answer was lost.
-    pub(crate) async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
+    pub async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
         let (bytes, mut pauses) = (Bytes::from(bytes), RETRY_PAUSES.into_iter());
         loop {
             match self.write(name, bytes.clone(), PutMode::Create).await {

@@ -63,7 +63,7 @@ pub(crate) type Change = (Epoch, Key, Option<Bytes>);
 /// Ties an epoch to the time of day: a fresh snapshot, and when it was asked for and answered, in microseconds since
 /// 1970. It holds every commit that was acknowledged before the first, and none that began after the second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Mark {
+pub struct Mark {
     pub epoch: Epoch,
     pub asked: i64,
     pub answered: i64,

@@ -24,14 +24,14 @@ mod take;
 pub use archive::{Archive, Store};
 pub use cluster::{Cluster, TIMEOUT, TableScan, may_pass, persist};
 pub use follow::{Following, follow};
-pub use format::{Beginning, Manifest, Rows};
+pub use format::{Beginning, Manifest, Mark, Rows};
 pub use legacy::{LegacyBackup, Release};
 pub use restore::{Batch, HoldsData, restore};
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};
 pub use standby::{promote, stand_by};
 pub use switch::{demote, stop_following, undo_demotion};
-pub use take::{begin, take};
+pub use take::{begin, mark, take};
 
 use indicatif::{ProgressBar, ProgressStyle};
 

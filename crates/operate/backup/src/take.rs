@@ -139,7 +139,7 @@ pub(crate) async fn drop_slot(database: &Database, slot: Option<String>) -> Resu
 }
 
 /// A fresh snapshot, and when it was taken.
-pub(crate) async fn mark(database: &Database) -> transaction::Result<Mark> {
+pub async fn mark(database: &Database) -> transaction::Result<Mark> {
     let asked = Timestamp::now().as_microsecond();
     let epoch = database.begin_internal().snapshot().await?;
     Ok(Mark { epoch, asked, answered: Timestamp::now().as_microsecond() })

@@ -37,6 +37,7 @@ struct Job {
 
 /// All that the threads of an export share.
 struct Plan {
+    time: Timestamp,
     epoch: Epoch,
     catalog_rows: Rows,
     jobs: Vec<Job>,
@@ -44,6 +45,8 @@ struct Plan {
 
 /// It is there only if the export is whole.
 const SUMMARY: &str = "export.json";
+/// Of two exports that find the folder empty, the one that writes this goes on. Readers of Parquet skip such a name.
+const CLAIM: &str = "_claim";
 
 thread_local! {
     /// A catalog cannot leave its thread, so each of an export's threads reads the rows for itself.
@@ -57,12 +60,16 @@ pub fn export(
     database_name: &str,
     tables: &[String],
 ) -> Result<Exported> {
-    let time = Timestamp::now().round(jiff::Unit::Millisecond)?;
     let plan = cluster.visit(async |database| {
         let plan = plan(database, database_name, tables).await?;
-        ensure!(archive.create()?.list("").await?.is_empty(), "{archive} is not empty");
+        let (store, ours) = (archive.create()?, rand::random::<u128>().to_string().into_bytes());
+        ensure!(
+            store.list("").await?.is_empty() && store.put_new(CLAIM, ours).await?,
+            "{archive} is not empty"
+        );
         Ok(plan)
     })?;
+    let time = plan.time;
     let mut has_sent_summary = false;
     let outcome = cluster.holding(plan.epoch, || {
         let progress = backup::progress("exporting", plan.jobs.len());
@@ -97,14 +104,15 @@ pub fn export(
             for job in plan.jobs.iter().filter(|job| job.buckets.start == 0) {
                 store.clear(&job.folder).await?;
             }
-            anyhow::Ok(())
+            store.delete(CLAIM).await
         });
     }
     outcome
 }
 
 async fn plan(database: &Database, database_name: &str, names: &[String]) -> Result<Plan> {
-    let (epoch, catalog_rows) = crate::schema::living_catalog(database).await?;
+    let (snapshot, catalog_rows) = crate::schema::living_catalog(database).await?;
+    let (epoch, time) = (snapshot.epoch, snapshot.time());
     let schema = Schema::of(database_name, &catalog_rows)?;
     // Parquet has no file without columns.
     let is_exported = |table: &&Rc<Table>| {
@@ -138,7 +146,7 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
     }
     // Neighbouring buckets are on the same machines, so the jobs that run together should be far apart.
     jobs.sort_by_key(|job| (job.buckets.start as u8).reverse_bits());
-    Ok(Plan { epoch, catalog_rows, jobs })
+    Ok(Plan { time, epoch, catalog_rows, jobs })
 }
 
 /// A name of SQL's, with any character that is unsafe in a path or a glob as `+` and its bytes in hexadecimal.

@@ -1,13 +1,13 @@
 //! One database's catalog at a snapshot, and the reading of stored rows by it.
 
 use anyhow::{Result, anyhow, bail};
-use backup::{Rows, TableScan, persist};
+use backup::{Mark, Rows, TableScan, mark, persist};
 use catalog::system::{SYSTEM_SCHEMAS, TABLES};
 use catalog::{CATALOG, Catalog, Column, ColumnState, FIRST_DATABASE, Object, Oid, Table};
 use parser::{Name, split_identifiers};
-use protocol::{Epoch, Key, KeyRange, TableId};
+use protocol::{Key, KeyRange, TableId};
 use std::rc::Rc;
-use transaction::{Database, Isolation};
+use transaction::Database;
 use types::{Enumeration, Environment, Type, Value, quote_identifier};
 
 pub struct Schema {
@@ -21,15 +21,16 @@ pub fn plain(error: types::Error) -> anyhow::Error {
     anyhow!("{}", error.message)
 }
 
-/// A fresh snapshot, and the rows of the catalog's own table at it.
-pub async fn living_catalog(database: &Database) -> Result<(Epoch, Rows)> {
-    let epoch = persist(database, async || database.begin(Isolation::Snapshot).snapshot().await).await?;
-    let mut scan = TableScan::new(database, epoch, KeyRange::with_prefix(Key::new(0, CATALOG, &[]))).await?;
+/// A fresh snapshot, when it was asked for, and the rows of the catalog's own table at it.
+pub async fn living_catalog(database: &Database) -> Result<(Mark, Rows)> {
+    let snapshot = persist(database, async || mark(database).await).await?;
+    let mut scan =
+        TableScan::new(database, snapshot.epoch, KeyRange::with_prefix(Key::new(0, CATALOG, &[]))).await?;
     let mut rows = Rows::new();
     while let Some(page) = scan.next_page().await? {
         rows.extend(page);
     }
-    Ok((epoch, rows))
+    Ok((snapshot, rows))
 }
 
 impl Schema {
