@@ -45,10 +45,10 @@ pub struct Truncation {
 pub struct Definition {
     pub database: Oid,
     pub table: Rc<Table>,
-    /// The types of its columns, and the schemas of all these.
+    /// Its ancestors, under whose names it may be sent, the types of its columns, and the schemas of all these.
     pub dependencies: Vec<Object>,
-    /// Those that its transaction went on to change, or all if it dropped the table, without their other tables.
-    /// `None` for one that it created.
+    /// Those that its transaction went on to change, without their other tables. All are there if it went on to drop the table,
+    /// or to give it other ancestors. `None` for one that it created.
     #[serde(default, skip_serializing_if = "is_default")]
     pub publications: BTreeMap<Oid, Option<Publication>>,
 }
@@ -59,6 +59,13 @@ impl Definition {
         let Object::Table(table) = catalog.get(table)? else { return None };
         let types = table.visible().flat_map(|(_, column)| column.user_types());
         let (mut waiting, mut found) = (Vec::from_iter(types.chain([table.schema])), BTreeMap::new());
+        for &oid in &table.ancestors {
+            let mut ancestor = Table::clone(catalog.table(oid));
+            // Or else each of its partitions would carry the bounds of all.
+            ancestor.partitioning.iter_mut().for_each(|it| it.partitions.clear());
+            waiting.push(ancestor.schema);
+            found.insert(oid, ancestor.into());
+        }
         while let Some(oid) = waiting.pop() {
             if let Some(object) = catalog.get(oid)
                 && found.insert(oid, object.clone()).is_none()
@@ -81,8 +88,10 @@ impl Definition {
         };
         let all = catalog.publications().chain(later.publications());
         let mut publications: BTreeMap<_, _> = all.map(|it| (it.oid, narrowed(catalog, it.oid))).collect();
-        // No later table event tells of a table that is gone.
-        publications.retain(|&oid, then| later.get(table.oid).is_none() || *then != narrowed(later, oid));
+        // No later table event tells of a table that is gone, or of ancestors that it no longer has.
+        let stays =
+            matches!(later.get(table.oid), Some(Object::Table(it)) if it.ancestors == table.ancestors);
+        publications.retain(|&oid, then| !stays || *then != narrowed(later, oid));
         let dependencies = found.into_values().collect();
         Some(Definition { database: catalog.database, table: table.clone(), dependencies, publications })
     }

@@ -63,6 +63,7 @@ pub struct Execution<'a> {
     /// From hash joins to the scans that feed them, until those pick them up.
     pub(crate) join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
     pub(crate) changes: RefCell<Vec<Changes>>,
+    pub(crate) row_order: crate::write::row_order::RowOrder,
     /// The moves between partitions that are among those.
     pub(crate) crossings: routing::Crossings,
     /// The keys of rows that the statement has changed, where it could meet one again.
@@ -168,6 +169,7 @@ impl<'a> Execution<'a> {
             rescans: OnDemand::default(),
             join_filters: RefCell::default(),
             changes: RefCell::default(),
+            row_order: Default::default(),
             crossings: Default::default(),
             changed: OnDemand::default(),
             lock_steps: RefCell::default(),

@@ -11,6 +11,7 @@ pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
 pub(crate) mod routing;
+pub(crate) mod row_order;
 pub(crate) mod unsteady;
 pub(crate) mod update;
 mod upsert;
@@ -84,12 +85,20 @@ impl Execution<'_> {
         }
         self.agenda.note(Step::Row(layout.table.oid));
         let mut all = self.changes.borrow_mut();
-        match all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
-            Some(changes) => changes.rows.push(change),
-            None => {
-                all.reserve_exact(1);
-                all.push(Changes { layout: layout.clone(), rows: vec![change] })
+        let has_several = all.len() > 1;
+        if let Some(changes) = all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
+            changes.rows.push(change);
+            if has_several {
+                self.row_order.note(changes);
             }
+            return;
+        }
+        all.reserve_exact(1);
+        all.push(Changes { layout: layout.clone(), rows: vec![change] });
+        match &all[..] {
+            [_, _] => all.iter().for_each(|changes| self.row_order.note(changes)),
+            [_, _, .., last] => self.row_order.note(last),
+            _ => {}
         }
     }
 

@@ -1,6 +1,6 @@
 //! The system tables and functions about publications, slots and their consumers.
 
-use catalog::{Generated, IndexKind, Object, Oid, Publication, PublishedAction, Table};
+use catalog::{Excerpt, Generated, IndexKind, Object, Oid, Publication, PublishedAction, Table};
 use context::failure::Outcome;
 use context::replication::{LogicalSlot, epoch_before, lsn_after};
 use types::{Lsn, Result, Value};
@@ -26,8 +26,8 @@ impl CatalogView<'_> {
                 }
                 "pg_publication_rel" => {
                     for &table in publication.tables.iter().filter(exists) {
-                        let [columns, filter] = self.excerpt(publication, self.catalog.table(table));
-row!(rows; oid: counted.next(), prpubid: oid, prrelid: table, prattrs: columns, prqual: filter);
+                        let [columns, filter] = self.excerpt(publication.excerpts.get(&table), self.catalog.table(table));
+                        row!(rows; oid: counted.next(), prpubid: oid, prrelid: table, prattrs: columns, prqual: filter);
                     }
                 }
                 "pg_publication_namespace" => {
@@ -36,8 +36,9 @@ row!(rows; oid: counted.next(), prpubid: oid, prrelid: table, prattrs: columns, 
                     }
                 }
                 _ => self.tables_in(publication).for_each(|table| {
-                    let ([_, filter], excerpt) = (self.excerpt(publication, table), publication.excerpts.get(&table.oid));
-let sent = table.visible().filter(|(place, column)| column.generated != Generated::Stored && excerpt.is_none_or(|it| it.shows(*place)));
+                    let excerpt = publication.excerpt_of(table);
+                    let [_, filter] = self.excerpt(excerpt, table);
+                    let sent = table.visible().filter(|(place, column)| column.generated != Generated::Stored && excerpt.is_none_or(|it| it.shows(*place)));
                     row!(rows; pubname: name.as_str(), schemaname: self.schema_name(table.schema), rowfilter: filter,
                         tablename: table.name.as_str(), attnames: Value::from_iter(sent.map(|it| it.1.name.as_str())));
                 }),
@@ -46,8 +47,8 @@ let sent = table.visible().filter(|(place, column)| column.generated != Generate
     }
 
     /// The numbers of the columns that are sent, and the filter. Each is NULL if there is no such limit.
-    fn excerpt(&self, publication: &Publication, table: &Table) -> [Value; 2] {
-        let Some(catalog::Excerpt { columns, filter }) = publication.excerpts.get(&table.oid) else {
+    fn excerpt(&self, excerpt: Option<&Excerpt>, table: &Table) -> [Value; 2] {
+        let Some(Excerpt { columns, filter }) = excerpt else {
             return Default::default();
         };
         let numbers = Value::from_iter(columns.iter().map(|&place| table.attribute_number(place)));
@@ -68,9 +69,9 @@ let sent = table.visible().filter(|(place, column)| column.generated != Generate
         if function == "pg_get_publication_tables" {
             // One record holds the three columns of every row, since an array could not hold arrays.
             let publication = self.catalog.publication(argument.text())?;
-            let values = self
-                .tables_in(publication)
-                .flat_map(|table| [table.oid.into()].into_iter().chain(self.excerpt(publication, table)));
+            let values = self.tables_in(publication).flat_map(|table| {
+                [table.oid.into()].into_iter().chain(self.excerpt(publication.excerpt_of(table), table))
+            });
             return Ok(Value::Record(
                 values
                     .map(|value| types::Field { name: "".into(), ty: types::Type::UNKNOWN, value })

@@ -36,7 +36,10 @@ impl<'a> Lens<'a> {
     pub fn show(&mut self, event: &Event) {
         let place = |table| self.places.get(&Rc::as_ptr(table)).copied();
         let places: Vec<_> = event.tables().iter().filter_map(place).collect();
-        if places == self.shown {
+        // A statement's rows may alternate between partitions, which depend on the same.
+        let dependencies = |&place: &usize| &self.former[place].dependencies;
+        if places == self.shown || places.iter().map(dependencies).eq(self.shown.iter().map(dependencies)) {
+            self.shown = places;
             return;
         }
         let mut catalog = self.catalog.clone();

@@ -21,11 +21,17 @@ pub struct Row<'a> {
     /// See [`Output::wants`].
     pub former: Option<&'a Definition>,
     pub lsn: Lsn,
-    /// For an update, only if it changes the primary key or the table has a [full identity](Table::is_identified_by_all).
+    /// An update may lack it, unless it `shows_old` or the output [looks at old rows](Output::looks_at_old_rows).
     pub old: Option<&'a [Value]>,
+    /// Whether the consumer is sent the old row. For an update, only if it changes the primary key or the table has a
+    /// [full identity](Table::is_identified_by_all).
+    pub shows_old: bool,
     pub new: Option<&'a [Value]>,
     pub action: PublishedAction,
 }
+
+/// A table that was truncated, and its [former definition](Output::wants).
+pub type Truncated<'a> = (&'a Rc<Table>, Option<&'a Definition>);
 
 /// Times are in microseconds since 2000.
 pub trait Output {
@@ -40,8 +46,13 @@ pub trait Output {
     }
 
     /// `former` is the table's definition at the change, if its transaction went on to alter that.
-    fn wants(&self, _table: &Table, _former: Option<&Definition>, _action: PublishedAction) -> bool {
-        true
+    fn wants(&self, table: &Table, _former: Option<&Definition>, _action: PublishedAction) -> bool {
+        table.is_sent()
+    }
+
+    /// Whether it needs the old row of every update of `table`.
+    fn looks_at_old_rows(&self, _table: &Table, _former: Option<&Definition>) -> bool {
+        false
     }
 
     /// For a wanted change of which only the net effect is known. Fails if nobody could know that it would be wanted.
@@ -57,7 +68,7 @@ pub trait Output {
     /// Only for a transaction of which something is wanted.
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()>;
 
-    fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()>;
+    fn truncate(&mut self, tables: &[Truncated], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()>;
 
     fn row(&mut self, row: Row, link: &mut Link) -> Result<()>;
 

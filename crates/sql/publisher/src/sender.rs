@@ -184,7 +184,7 @@ impl<'a> Sender<'a> {
             let mut truncated = Vec::new();
             if action == PublishedAction::Truncate {
                 let mut seen = HashSet::default();
-                truncated.extend(wanted().filter(|it| seen.insert(it.oid)).cloned());
+                truncated.extend(wanted().filter(|it| seen.insert(it.oid)).map(|it| (it, lens.former(it))));
             }
             if !std::mem::replace(&mut has_begun, true) {
                 self.output.begin(commit, time, &mut self.link)?;
@@ -331,14 +331,16 @@ impl<'a> Sender<'a> {
         let has_one_spelling =
             |value: &Value| matches!(value, Value::Int(_) | Value::Text(_) | Value::Bytes(_));
         let mut key = new.iter().flatten().enumerate().filter(|(place, _)| table.is_identified_by(*place));
-        let needs_old = shows_old || !key.all(|(_, value)| has_one_spelling(value));
+        let needs_old = shows_old
+            || !key.all(|(_, value)| has_one_spelling(value))
+            || before.is_some() && self.output.looks_at_old_rows(table, former);
         let old = before.as_ref().filter(|_| needs_old).map(read).transpose()?;
-        let old = old.filter(|old| shows_old || is_respelt(old));
         let row = Row {
             table,
             former,
             lsn,
             old: old.as_deref(),
+            shows_old: shows_old || old.as_ref().is_some_and(is_respelt),
             new: new.as_deref(),
             action: action(before, after),
         };

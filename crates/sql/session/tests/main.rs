@@ -23,6 +23,7 @@ mod online_builds;
 mod outcomes;
 mod partitions;
 mod plans;
+mod published_partitions;
 mod read_committed;
 mod replication;
 mod reports;

@@ -6,7 +6,7 @@ use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 
-use crate::{Catalog, Object, Oid, Table};
+use crate::{Catalog, Event, Object, Oid, Table};
 
 /// A set of tables, and the kinds of change to them that are sent. No oid that is mentioned is reused, so it may go
 /// on naming a table or a schema that has been dropped.
@@ -50,6 +50,11 @@ impl Excerpt {
 }
 
 impl Table {
+    /// Whether any consumer can get its changes, whichever plugin it uses.
+    pub fn is_sent(&self) -> bool {
+        self.materialized.is_none() && !self.options.is_unlogged
+    }
+
     /// Whether a row is identified by all its columns. PostgreSQL would refuse to update a published table that has no
     /// primary key, but the log has every old row anyway.
     pub fn is_identified_by_all(&self) -> bool {
@@ -101,14 +106,36 @@ impl Publication {
 
     /// Whether any changes are sent under the name of `table`.
     pub fn names(&self, table: &Table) -> bool {
-        self.sends(table)
-            && self.root_for(table).is_none()
-            && (self.is_via_root || table.partitioning.is_none())
+        self.sends(table) && self.root_for(table).is_none()
+    }
+
+    /// What it sends of the changes that go under the name of `table`, unless that is everything. To publish the table's
+    /// schema too makes its filter void.
+    pub fn excerpt_of(&self, table: &Table) -> Option<&Excerpt> {
+        self.excerpts.get(&table.oid).filter(|_| !self.schemas.contains(&table.schema))
     }
 
     /// As in PostgreSQL, an unlogged table is neither listed nor sent. Its writers still act as if it might be.
     pub fn sends(&self, table: &Table) -> bool {
-        self.includes(table) && !table.options.is_unlogged
+        self.includes(table) && table.is_sent() && (self.is_via_root || table.partitioning.is_none())
+    }
+}
+
+/// How a table's changes reach a consumer, who may have asked for several publications.
+pub struct Route<'a> {
+    /// The table under whose name they go: the highest that any of the publications would name.
+    pub named: Oid,
+    /// Those that name that table. The others have no say in which columns and rows are sent.
+    pub publications: Vec<&'a Publication>,
+}
+
+impl<'a> Route<'a> {
+    pub fn of(table: &Table, asked: impl Iterator<Item = &'a Publication>) -> Route<'a> {
+        let mut publications = Vec::from_iter(asked.filter(|it| it.sends(table)));
+        let is_root = |oid: &Oid| publications.iter().any(|it| it.root_for(table) == Some(*oid));
+        let root = table.ancestors.iter().copied().rfind(is_root);
+        publications.retain(|it| it.root_for(table) == root);
+        Route { named: root.unwrap_or(table.oid), publications }
     }
 }
 
@@ -124,22 +151,30 @@ impl Catalog {
         self.publications().any(|publication| publication.includes(table))
     }
 
-    /// Fails if a consumer could not follow such a change of `table` from the part that it is sent.
-    pub fn require_followable(&self, table: &Table, action: PublishedAction) -> Result<()> {
+    /// Fails if a consumer could not follow such a change of a row of `table` from the part that it is sent. PostgreSQL goes
+    /// by a partition's own identity. That of the root under whose name it is sent serves as well.
+    pub fn require_followable(&self, table: &Table, event: Event) -> Result<()> {
+        let action = match event {
+            Event::Update => PublishedAction::Update,
+            Event::Delete => PublishedAction::Delete,
+            _ => return Ok(()),
+        };
         let oids = self.names.get(&self.database).into_iter().flat_map(BTreeMap::values);
         for publication in
             oids.filter_map(|&oid| if let Object::Publication(it) = self.get(oid)? { Some(it) } else { None })
         {
             let named = publication.root_for(table).map_or(table, |root| self.table(root));
-            let Some(excerpt) =
-                publication.excerpts.get(&named.oid).filter(|_| publication.actions.contains(&action))
-            else {
-                continue;
+            let is_sent = publication.sends(table) && publication.actions.contains(&action);
+            // As in PostgreSQL, even a filter that is void counts here.
+            let Some(excerpt) = publication.excerpts.get(&named.oid).filter(|_| is_sent) else { continue };
+            let suits_identity_of = |identified: &Table| {
+                named.visible().all(|(place, column)| {
+                    let identifies =
+                        identified.place_of(&column.name).is_ok_and(|it| identified.is_identified_by(it));
+                    if identifies { excerpt.shows(place) } else { !excerpt.filters_by(place) }
+                })
             };
-            let is_amiss = |place| {
-                if named.is_identified_by(place) { !excerpt.shows(place) } else { excerpt.filters_by(place) }
-            };
-            if named.visible().any(|(place, _)| is_amiss(place)) {
+            if !suits_identity_of(table) && !suits_identity_of(named) {
                 let error = Error::new(
                     code::INVALID_COLUMN_REFERENCE,
                     format!("cannot update or delete from table \"{}\"", table.name),

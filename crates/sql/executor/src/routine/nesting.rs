@@ -9,7 +9,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use catalog::Oid;
+use catalog::{Oid, Table};
 use context::failure::Outcome;
 use planner::plan::{JoinMethod, Layout, Node, Plan, Program};
 use protocol::Key;
@@ -17,6 +17,7 @@ use protocol::row::Columns;
 use types::{Error, Result, Value, code};
 
 use crate::write::apply::{self, Changes};
+use crate::write::change_list;
 use crate::{Cursor, Execution};
 
 /// The statement on whose behalf another runs.
@@ -70,7 +71,7 @@ impl<'a> Execution<'a> {
             outer.write_early(None).await?;
         } else if has_own_past {
             for layout in &nesting.tables {
-                outer.write_early(Some(layout.table.oid)).await?;
+                outer.write_early(Some(&layout.table)).await?;
             }
         }
         let past = match caller.is_volatile {
@@ -85,17 +86,21 @@ impl<'a> Execution<'a> {
         Ok(Execution { caller: Some(caller), past, first_catalog, ..execution })
     }
 
-    /// Writes what this statement and its callers have gathered for a table, or for all tables.
-    pub(super) async fn write_early(&self, table: Option<Oid>) -> Outcome<()> {
+    /// Writes what this statement and its callers have gathered for a table, or for all tables. The other partitions of its
+    /// root go with it, since a consumer is sent their rows in the order in which they were gathered.
+    pub(super) async fn write_early(&self, table: Option<&Table>) -> Outcome<()> {
+        let root = |table: &Table| *table.ancestors.last().unwrap_or(&table.oid);
         for execution in self.lineage() {
-            let is_due = |changes: &mut Changes| table.is_none_or(|oid| changes.layout.table.oid == oid);
+            let is_due =
+                |changes: &mut Changes| table.is_none_or(|it| root(&changes.layout.table) == root(it));
             let due: Vec<_> = execution.changes.borrow_mut().extract_if(.., is_due).collect();
             if self.context.locks_keys() {
                 execution.note_inserted_keys(&due)?;
             }
+            let steps = change_list::note_in_order(execution, &due)?;
             for changes in due {
-                apply::write(self.context, self.transaction, &changes, Some(self.context.lock_wait()))
-                    .await?;
+                let wait = Some(self.context.lock_wait());
+                apply::write_part(self.context, self.transaction, &changes, wait, steps).await?;
                 execution.end_crossings_to(&changes.layout);
                 execution.note_written(&changes.layout);
                 let mut unchecked = execution.interference.unchecked.borrow_mut();
@@ -142,7 +147,7 @@ impl<'a> Execution<'a> {
         if let Some(caller) = self.lineage().filter_map(|it| it.caller).find(|caller| caller.is_volatile) {
             let may_touch_others = scan.is_none() && (layout.is_in_foreign_key() || layout.family.is_some());
             if self.past.is_none() || scan.is_none() {
-                caller.execution.write_early((!may_touch_others).then_some(layout.table.oid)).await?;
+                caller.execution.write_early((!may_touch_others).then_some(&layout.table)).await?;
             }
         }
         if scan.is_some() && self.past.is_none() && self.is_disturbed(layout) {

@@ -24,7 +24,7 @@ use super::unsteady;
 use super::update::Delta;
 use crate::Execution;
 use crate::locking::lock_rows;
-use crate::write::change_list;
+use crate::write::change_list::{self, Noted};
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;
@@ -163,10 +163,11 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
     }
     let written_before = foreign::written_before(statement, &changes);
     let mut related = statement.interference.unchecked.take();
+    let steps = change_list::note_in_order(statement, &changes)?;
     for mut changes in changes {
         match statement.has_borders() {
-            true => rarely(|| statement.write_in_order(&mut changes, &related, wait)).await?,
-            false => write(context, transaction, &changes, wait).await?,
+            true => rarely(|| statement.write_in_order(&mut changes, &related, wait, steps)).await?,
+            false => write_part(context, transaction, &changes, wait, steps).await?,
         }
         statement.end_crossings_to(&changes.layout);
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
@@ -256,11 +257,23 @@ struct Probe {
 }
 
 /// Writes rows and their index entries, but knows nothing of foreign keys.
-pub async fn write(
+#[inline]
+pub fn write(
     context: &Context,
     transaction: &Transaction,
     changes: &Changes,
     wait: Option<Wait>,
+) -> impl Future<Output = Outcome<()>> {
+    write_part(context, transaction, changes, wait, Noted::NotYet)
+}
+
+/// As [`write`], for one of several tables, whose `steps` may have been [noted together](change_list::note_in_order).
+pub(crate) async fn write_part(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    wait: Option<Wait>,
+    steps: Noted,
 ) -> Outcome<()> {
     let settled = match adds_unsettled_key(changes) {
         true => Some(rarely(|| unsteady::settle_keys(context, transaction, &changes.layout)).await?),
@@ -271,7 +284,9 @@ pub async fn write(
         rarely(|| table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }
     guard_definition(transaction, &layout.table);
-    change_list::note_changes(context, transaction, changes)?;
+    if steps == Noted::NotYet {
+        change_list::note_changes(context, transaction, changes)?;
+    }
     let mut scratch = context.services.scratch.take();
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
     // The unique keys that rows give up, and the key locks of those rows.

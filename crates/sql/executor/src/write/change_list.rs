@@ -1,29 +1,23 @@
 //! Tells the transaction's [change list](transaction::ChangeList) what statements do, so that a consumer is sent just that.
-//!
-//! Invariant: after each step, the rows of a published table satisfy its unique indexes and exclusion constraints. A
-//! subscriber checks them row by row, whereas a statement here is checked at its end.
+
+mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use catalog::table_event::{Definition, TableEvent, Truncation};
-use catalog::{Catalog, Deferral, Generated, Object, Oid, Table};
+use catalog::{Catalog, Object, Oid, Table};
+use context::Context;
 use context::failure::Outcome;
 use context::replication::{TEST_DECODING, past};
-use context::{Context, pace};
-use planner::plan::Layout;
-use protocol::{Epoch, HashMap, Key, KeyRange, SlotScope, TableId};
+use protocol::{Epoch, Key, KeyRange, SlotScope, TableId};
 use transaction::{Following, Step, Transaction};
-use types::{Error, Result, Value, code};
+use types::{Error, Result, code};
 
-use super::exclusion::Excluder;
+use self::steps::Steps;
+pub use self::steps::unique_keys;
 use crate::catalog_change::difference::publishing_key;
-use crate::{Change, Changes, complete_row, unique_violation};
-
-/// A larger statement is not worth putting in order for a table that probably nobody reads.
-const MOST_UNWATCHED_ROWS: usize = 1 << 18;
-/// About what it takes to put one row in order.
-const ORDERING_BYTES: usize = 512;
+use crate::{Changes, Execution};
 
 /// The oids of a catalog's published tables, and the names of its publications.
 struct Published(BTreeSet<Oid>, BTreeSet<String>);
@@ -239,8 +233,10 @@ pub fn note_schema_change(
     let replaced: Vec<_> = replaced(before, after).filter(|it| follows(context, transaction, it.0)).collect();
     let is_around = |it: &&Object| matches!(it, Object::Schema(_) | Object::Type(_) | Object::Publication(_));
     let reaches_all = !before.objects().filter(is_around).eq(after.objects().filter(is_around));
+    let differs = |&oid: &Oid| before.get(oid) != after.get(oid);
     for TableId(table) in transaction.followed_tables() {
-        if reaches_all || before.get(table) != after.get(table) {
+        let Some(Object::Table(old)) = before.get(table) else { continue };
+        if reaches_all || differs(&table) || old.ancestors.iter().any(differs) {
             note_redefinition(transaction, [before, after], table);
         }
     }
@@ -318,227 +314,41 @@ pub(crate) fn note_changes(context: &Context, transaction: &Transaction, changes
     }
 }
 
+/// Whether the steps of some changes are in the change list.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Noted {
+    Already,
+    NotYet,
+}
+
+/// For changes that `statement` has gathered, and is about to write table by table. Their steps keep the order of the rows.
+#[inline]
+pub(crate) fn note_in_order(statement: &Execution, all: &[Changes]) -> Result<Noted> {
+    if statement.row_order.is_empty() || all.is_empty() {
+        return Ok(Noted::NotYet);
+    }
+    interleave_steps(statement, all).map(|()| Noted::Already)
+}
+
+#[cold]
+fn interleave_steps(statement: &Execution, all: &[Changes]) -> Result<()> {
+    let Execution { context, transaction, .. } = *statement;
+    let mut tables = Vec::new();
+    for changes in all {
+        let is_followed = follows(context, transaction, &changes.layout.table);
+        tables.push(if is_followed { Steps::of(context, transaction, changes)? } else { None });
+    }
+    for (place, end) in statement.row_order.take(all) {
+        tables[place].as_mut().map_or(Ok(()), |steps| steps.add_up_to(end))?;
+    }
+    Ok(())
+}
+
 /// For a row of a table that is followed, which is about to be written under the key that it has.
 pub(super) fn note_update(transaction: &Transaction, table: TableId, key: &Key) {
     transaction.add_step(table, [Some(key.clone()), Some(key.clone())], None, governor::memory_left);
 }
 
-fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, rows }: &Changes) -> Result<()> {
-    let is_successor = |table: &Table| {
-        table.successor.as_ref().is_some_and(|it| it.table.indexes[0].storage == layout.indexes[0].storage.0)
-    };
-    if matches!(context.catalog().get(layout.table.oid), Some(Object::Table(table)) if is_successor(table)) {
-        return Ok(());
-    }
-    let is_worth_it = || match transaction.following(TableId(layout.table.oid)) {
-        Some(Following::WhileItFits) if rows.len() * ORDERING_BYTES < governor::memory_left() => true,
-        _ => is_watched(context, transaction, &layout.table),
-    };
-    if rows.len() > MOST_UNWATCHED_ROWS && !is_worth_it() {
-        transaction.stop_following(TableId(layout.table.oid));
-        return Ok(());
-    }
-    let mut steps = Steps {
-        context,
-        transaction,
-        layout,
-        rows,
-        parked: HashMap::default(),
-        has_split: false,
-        scratch: Vec::new(),
-    };
-    let has = |is_new| rows.iter().any(|change| sides(change)[usize::from(is_new)].is_some());
-    if rows.len() > 1
-        && has(false)
-        && has(true)
-        && !rows.iter().all(|change| keeps_unique_keys(layout, change))
-    {
-        return steps.add_in_order();
-    }
-    governor::paced(0..rows.len()).for_each(|place| steps.add(place));
-    Ok(())
-}
-
-/// Most updates do, and that is quickly seen.
-fn keeps_unique_keys(layout: &Layout, change: &Change) -> bool {
-    let [Some(old), Some(new)] = sides(change) else { return matches!(change, Change::Add { .. }) };
-    let is_checked = |index: &catalog::Index| index.is_unique() || excludes_at_once(index);
-    let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| is_checked(it.1));
-    unique.all(|(index, _)| {
-        index.predicate.is_empty()
-            && index.keys.iter().all(|key| key.as_slot().is_some_and(|it| old[it] == new[it]))
-    })
-}
-
-/// Whether it is that of an exclusion constraint which a subscriber checks after each row.
-fn excludes_at_once(index: &catalog::Index) -> bool {
-    index.exclusion.as_ref().is_some_and(|rule| rule.deferral == Deferral::NotDeferrable)
-}
-
-/// The row before and after. A delta has neither, and changes no key.
-fn sides(change: &Change) -> [Option<&[Value]>; 2] {
-    match change {
-        Change::Row { old, new } => [old.as_deref(), new.as_deref()],
-        Change::Add { .. } => [None, None],
-    }
-}
-
-/// The keys that `row` has in the unique indexes of its table.
-pub fn unique_keys(
-    context: &Context,
-    layout: &Layout,
-    row: &[Value],
-    scratch: &mut Vec<u8>,
-) -> Result<Vec<Key>> {
-    let mut keys = Vec::new();
-    for (index, _) in layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready) {
-        let entry = layout.entry(index, row, context, scratch)?;
-        keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
-    }
-    Ok(keys)
-}
-
-/// One statement's changes to one table, on their way into the change list.
-struct Steps<'a> {
-    context: &'a Context,
-    transaction: &'a Transaction,
-    layout: &'a Layout,
-    rows: &'a [Change],
-    /// What has become of some of the rows ahead of their own steps, by their places. `None` if they are gone.
-    parked: HashMap<usize, Option<Vec<Value>>>,
-    has_split: bool,
-    scratch: Vec<u8>,
-}
-
-impl Steps<'_> {
-    fn add(&mut self, place: usize) {
-        let rows = self.rows;
-        match &rows[place] {
-            Change::Row { new, .. } => self.add_change(place, new.as_deref()),
-            Change::Add { key, .. } => note_update(self.transaction, TableId(self.layout.table.oid), key),
-        }
-    }
-
-    fn add_change(&mut self, place: usize, new: Option<&[Value]>) {
-        let (layout, scratch, parked) = (self.layout, &mut self.scratch, self.parked.remove(&place));
-        let found = parked.as_ref().and_then(|row| Some(layout.encode(row.as_ref()?, scratch)));
-        let old = parked.as_ref().map_or(sides(&self.rows[place])[0], Option::as_deref);
-        let [old, new] = [old, new].map(|row| row.map(|row| layout.row_key(row, scratch)));
-        if old.is_some() || new.is_some() {
-            self.transaction.add_step(TableId(layout.table.oid), [old, new], found, governor::memory_left);
-        }
-    }
-
-    fn unique_keys(&mut self, row: Option<&[Value]>) -> Result<Vec<Key>> {
-        row.map_or(Ok(Vec::new()), |row| unique_keys(self.context, self.layout, row, &mut self.scratch))
-    }
-
-    /// A row that takes a unique value, or room under an exclusion constraint, comes after the one that gives it up.
-    fn add_in_order(&mut self) -> Result<()> {
-        let (rows, mut givers, mut taken) = (self.rows, HashMap::default(), HashMap::default());
-        for (place, change) in rows.iter().enumerate() {
-            pace(1);
-            let [old, new] = sides(change);
-            let (old, mut new) = (self.unique_keys(old)?, self.unique_keys(new)?);
-            givers.extend(old.iter().filter(|key| !new.contains(key)).map(|key| (key.clone(), place)));
-            new.retain(|key| !old.contains(key));
-            taken.extend(Some((place, new)).filter(|it| !it.1.is_empty()));
-        }
-        let layout = self.layout;
-        for (index, _) in layout.table.indexes.iter().enumerate().filter(|it| excludes_at_once(it.1)) {
-            let Some(excluder) = Excluder::new(self.context, self.transaction, layout, index) else {
-                continue;
-            };
-            for (taker, giver) in excluder.hand_overs(&Vec::from_iter(rows.iter().map(sides)))? {
-                // It stands for the room that the giver leaves.
-                let key = Key::new(0, layout.indexes[index].storage, &giver.to_be_bytes());
-                taken.entry(taker).or_default().push(key.clone());
-                givers.insert(key, giver);
-            }
-        }
-        let (mut is_begun, mut is_done, mut waiting) =
-            (vec![false; rows.len()], vec![false; rows.len()], Vec::new());
-        for first in 0..rows.len() {
-            waiting.extend(Some(first).filter(|_| !is_begun[first]));
-            while let Some(&place) = waiting.last() {
-                pace(1);
-                is_begun[place] = true;
-                let Some(key) = taken.get_mut(&place).and_then(Vec::pop) else {
-                    self.add(place);
-                    is_done[place] = true;
-                    waiting.pop();
-                    continue;
-                };
-                match givers.get(&key) {
-                    Some(&giver) if !is_begun[giver] => waiting.push(giver),
-                    Some(&giver) if !is_done[giver] => self.park(giver, &key)?,
-                    _ => {}
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Rows have swapped unique values, so no order will do. The one at `place` first gives `key` up for a NULL.
-    fn park(&mut self, place: usize, key: &Key) -> Result<()> {
-        let (layout, context) = (self.layout, self.context);
-        let unparked = || sides(&self.rows[place])[0].map(<[Value]>::to_vec);
-        let Some(row) = self.parked.get(&place).cloned().unwrap_or_else(unparked) else { return Ok(()) };
-        if layout.table.indexes[index_of(layout, key)].exclusion.is_some() {
-            return self.split(place, key, &row);
-        }
-        let held = self.unique_keys(Some(&row))?;
-        if !held.contains(key) {
-            return Ok(());
-        }
-        for (column, _) in layout.table.visible().filter(|(_, column)| column.generated != Generated::Stored)
-        {
-            let mut parked = row.clone();
-            parked[column] = Value::Null;
-            if complete_row(layout, &mut parked, context, |_| false).is_ok()
-                && let Ok(keys) = self.unique_keys(Some(&parked))
-                && keys.iter().all(|kept| kept != key && held.contains(kept))
-            {
-                self.add_change(place, Some(&parked));
-                self.parked.insert(place, Some(parked));
-                return Ok(());
-            }
-        }
-        self.split(place, key, &row)
-    }
-
-    /// Has `row` give `key` up by being deleted, and be inserted again in its turn.
-    fn split(&mut self, place: usize, key: &Key, row: &[Value]) -> Result<()> {
-        let (layout, context) = (self.layout, self.context);
-        // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
-        if !std::mem::replace(&mut self.has_split, true) {
-            let table_event = split_updates(context, self.transaction, &layout.table)
-                .ok_or_else(|| refuse_swap(layout, key, row, context))?;
-            self.transaction.add_step_before_write(TableId(layout.table.oid), &table_event);
-        }
-        self.add_change(place, None);
-        self.parked.insert(place, None);
-        Ok(())
-    }
-}
-
-/// The place of the index that has `key`.
-fn index_of(layout: &Layout, key: &Key) -> usize {
-    let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
-    index.expect("the key is of one of the indexes")
-}
-
-/// PostgreSQL refuses every such statement.
-fn refuse_swap(layout: &Layout, key: &Key, row: &[Value], context: &Context) -> Error {
-    let (table, index) = (&layout.table, index_of(layout, key));
-    if let catalog::Index { name, exclusion: Some(_), .. } = &table.indexes[index] {
-        let message = format!("conflicting key value violates exclusion constraint \"{name}\"");
-        let error = Error::new(code::EXCLUSION_VIOLATION, message).with_table(&table.name);
-        return error.with_constraint(name).with_hint(
-            "A subscriber cannot swap two rows' places in one step. Move one of them aside first.",
-        );
-    }
-    unique_violation(layout, index, row, context).with_hint(
-        "A subscriber cannot swap unique values in one step. Give one of the rows an unused value first.",
-    )
+fn add_steps(context: &Context, transaction: &Transaction, changes: &Changes) -> Result<()> {
+    Steps::of(context, transaction, changes)?.map_or(Ok(()), |mut steps| steps.add_up_to(changes.rows.len()))
 }

@@ -635,6 +635,14 @@ async fn act(
     if key.is_tentative() && found.iter().any(changes_child) {
         return Err(transaction::Error::SchemaChanged.into());
     }
+    for is_deleted in [false, true] {
+        if let Some(event) = event_for_children(key, is_deleted)
+            && let Err(refusal) = catalog.require_followable(child, event)
+            && governor::paced(&found).any(|row| moved[&key_of(&key.columns, row)].is_none() == is_deleted)
+        {
+            return Err(refusal.into());
+        }
+    }
     if let Some(wait) = wait {
         let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
         lock_rows(transaction, &keys, LockMode::Write, wait).await?;

@@ -14,7 +14,8 @@ use planner::expression::Slot;
 use planner::plan::{Action, Node, Plan};
 use transaction::Wait;
 
-use super::apply::{Change, Changes, write};
+use super::apply::{Change, Changes, write_part};
+use super::change_list::Noted;
 use crate::Execution;
 
 #[derive(Default)]
@@ -97,6 +98,7 @@ impl Execution<'_> {
         changes: &mut Changes,
         written: &[Changes],
         wait: Option<Wait>,
+        steps: Noted,
     ) -> Outcome<()> {
         let (layout, mut rest) = (changes.layout.clone(), std::mem::take(&mut changes.rows));
         let skipped = count_rows(written, layout.table.oid);
@@ -110,7 +112,7 @@ impl Execution<'_> {
         for end in ends {
             let later = rest.split_off(end - changes.rows.len());
             let part = Changes { layout: layout.clone(), rows: std::mem::replace(&mut rest, later) };
-            write(self.context, self.transaction, &part, wait).await?;
+            write_part(self.context, self.transaction, &part, wait, steps).await?;
             changes.rows.extend(part.rows);
         }
         Ok(())

@@ -60,14 +60,8 @@ impl Binder<'_> {
 
     fn note_triggers_of(&mut self, layout: &Layout, event: Event, assigned: &[usize]) -> Result<()> {
         self.require_routines_of(layout, event, assigned)?;
-        match event {
-            Event::Update if layout.family.is_none() => {
-                self.catalog.require_followable(&layout.table, catalog::PublishedAction::Update)?
-            }
-            Event::Delete if layout.family.is_none() => {
-                self.catalog.require_followable(&layout.table, catalog::PublishedAction::Delete)?
-            }
-            _ => {}
+        if layout.family.is_none() {
+            self.catalog.require_followable(&layout.table, event)?;
         }
         for trigger in layout.table.triggers.iter().filter(|it| it.fires_on(event, assigned)) {
             self.has_before_triggers |= trigger.timing == Timing::Before;

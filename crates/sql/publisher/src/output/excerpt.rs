@@ -20,7 +20,7 @@ pub struct Sieve {
 }
 
 impl Sieve {
-    /// `excerpts` has an element for each publication that sends the table.
+    /// `excerpts` has an element for each publication that has a say.
     pub fn new(table: &Rc<Table>, excerpts: &[Option<&Excerpt>], context: &Context) -> Result<Sieve> {
         let mut shown = Table::clone(table);
         for (place, _) in table.visible() {
@@ -50,14 +50,13 @@ impl Sieve {
     }
 
     /// An update that takes a row across the filter is an insert or a delete to the consumer.
-    pub fn pass<'r>(&'r self, row: Row<'r>, context: &Context) -> Result<Option<Row<'r>>> {
+    pub fn pass<'r>(&self, row: Row<'r>, context: &Context) -> Result<Option<Row<'r>>> {
         let passes = |row: &[Value]| -> Result<bool> {
             let Some(filters) = &self.filters else { return Ok(true) };
             filters
                 .iter()
                 .try_fold(false, |any, test| Ok(any || test.compute(row, context)? == Value::Bool(true)))
         };
-        let row = Row { table: &self.shown, ..row };
         Ok(match (row.old.map(passes).transpose()?, row.new.map(passes).transpose()?) {
             (Some(false), Some(true)) => Some(Row { old: None, action: PublishedAction::Insert, ..row }),
             (Some(true), Some(false)) => Some(Row { new: None, action: PublishedAction::Delete, ..row }),

@@ -5,14 +5,14 @@ use std::rc::Rc;
 
 use bytes::BufMut;
 use catalog::table_event::{Definition, Truncation};
-use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
+use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Route, Table};
 use context::Context;
 use parser::split_identifiers;
 use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};
 
 use super::excerpt::Sieve;
-use super::{Output, Row, invalid_option};
+use super::{Output, Row, Truncated, invalid_option};
 use crate::command::{Options, is_on};
 use crate::decoder::Commit;
 use crate::link::Link;
@@ -28,6 +28,15 @@ pub struct PgOutput<'a> {
     /// What the consumer has last been told of each table, since the catalog changed.
     described: HashMap<Oid, Rc<Table>>,
     sieves: HashMap<Oid, Rc<Sieve>>,
+}
+
+/// How a change is sent.
+struct Shape {
+    /// Its own table, or an ancestor of that.
+    named: Rc<Table>,
+    sieve: Rc<Sieve>,
+    /// As in PostgreSQL, no filter applies to a kind of change that only publications of lower tables ask for.
+    is_filtered: bool,
 }
 
 impl<'a> PgOutput<'a> {
@@ -68,27 +77,39 @@ impl<'a> PgOutput<'a> {
         })
     }
 
-    /// `None` if all of the table is sent.
-    fn sieve(
+    /// Whether `table` may be sent under another name, or in part. Most are not, and that is quickly seen.
+    fn is_reshaped(&self, table: &Table, former: Option<&Definition>) -> bool {
+        self.as_of(former).any(|it| it.excerpts.contains_key(&table.oid) || it.root_for(table).is_some())
+    }
+
+    /// What the consumer sees of such a change of `table`. The context must show the catalog of its moment.
+    /// `None` if that lacks the root, as it does if release 0.4 logged a transaction that went on to drop it.
+    fn shape(
         &mut self,
         table: &Rc<Table>,
         former: Option<&Definition>,
         action: PublishedAction,
-    ) -> Result<Option<Rc<Sieve>>> {
-        if self.as_of(former).all(|it| !it.excerpts.contains_key(&table.oid)) {
-            return Ok(None);
-        }
-        let senders = self.as_of(former).filter(|it| it.actions.contains(&action) && it.sends(table));
-        let excerpts = Vec::from_iter(
-            senders.map(|it| it.excerpts.get(&table.oid).filter(|_| !it.schemas.contains(&table.schema))),
-        );
-        let known = self.sieves.get(&table.oid).filter(|it| it.is_for(table, &excerpts)).cloned();
-        let sieve = known.map_or_else(|| Sieve::new(table, &excerpts, self.context).map(Rc::new), Ok)?;
-        self.sieves.insert(table.oid, sieve.clone());
-        Ok(Some(sieve))
+    ) -> Result<Option<Shape>> {
+        let (route, catalog) = (Route::of(table, self.as_of(former)), self.context.catalog());
+        let named = match catalog.get(route.named) {
+            _ if route.named == table.oid => table,
+            Some(Object::Table(root)) => root,
+            _ => return Ok(None),
+        };
+        let has_action = |it: &&Publication| it.actions.contains(&action);
+        let is_filtered = route.publications.iter().any(has_action);
+        let deciding = route.publications.into_iter().filter(|it| has_action(it) || !is_filtered);
+        let excerpts = Vec::from_iter(deciding.map(|it| it.excerpt_of(named)));
+        let known = self.sieves.get(&named.oid).filter(|it| it.is_for(named, &excerpts)).cloned();
+        let sieve = known.map_or_else(|| Sieve::new(named, &excerpts, self.context).map(Rc::new), Ok)?;
+        self.sieves.insert(named.oid, sieve.clone());
+        Ok(Some(Shape { named: named.clone(), sieve, is_filtered }))
     }
 
-    fn send_row(&mut self, Row { table, lsn, old, new, action, .. }: Row, link: &mut Link) -> Result<()> {
+    /// `is_old_whole` if the row's own table has a full identity, whatever that of its root is.
+    fn send_row(&mut self, row: Row, is_old_whole: bool, link: &mut Link) -> Result<()> {
+        let Row { table, lsn, old, shows_old, new, action, .. } = row;
+        let old = old.filter(|_| shows_old || new.is_none() || table.is_identified_by_all());
         self.describe(table, link)?;
         link.send(lsn, |out| {
             out.put_u8(match action {
@@ -98,8 +119,8 @@ impl<'a> PgOutput<'a> {
             });
             out.put_u32(table.oid);
             let old_tag = if table.is_identified_by_all() { b'O' } else { b'K' };
-            old.map_or(Ok(()), |old| self.put_tuple(out, old_tag, table, old))?;
-            new.map_or(Ok(()), |new| self.put_tuple(out, b'N', table, new))
+            old.map_or(Ok(()), |old| self.put_tuple(out, old_tag, table, old, is_old_whole))?;
+            new.map_or(Ok(()), |new| self.put_tuple(out, b'N', table, new, true))
         })
     }
 
@@ -138,13 +159,20 @@ impl<'a> PgOutput<'a> {
         })
     }
 
-    /// With the tag `K`, the columns that do not identify the row are sent as NULL.
-    fn put_tuple(&self, out: &mut Vec<u8>, tag: u8, table: &Table, row: &[Value]) -> Result<()> {
+    /// Unless it `is_whole`, the columns that do not identify the row are sent as NULL.
+    fn put_tuple(
+        &self,
+        out: &mut Vec<u8>,
+        tag: u8,
+        table: &Table,
+        row: &[Value],
+        is_whole: bool,
+    ) -> Result<()> {
         out.put_u8(tag);
         out.put_u16(sent_columns(table).count() as u16);
         for (place, column) in sent_columns(table) {
             let value = &row[place];
-            if value.is_null() || tag == b'K' && !table.is_identified_by(place) {
+            if value.is_null() || !is_whole && !table.is_identified_by(place) {
                 out.put_u8(b'n');
                 continue;
             }
@@ -186,11 +214,15 @@ impl Output for PgOutput<'_> {
     }
 
     fn wants(&self, table: &Table, former: Option<&Definition>, action: PublishedAction) -> bool {
-        self.as_of(former).any(|then| {
-            then.actions.contains(&action)
-                && then.sends(table)
-                && (action != PublishedAction::Truncate || then.names(table))
-        })
+        // A partition's truncation cannot be told under its root's name.
+        self.as_of(former).any(|then| then.actions.contains(&action) && then.sends(table))
+            && (action != PublishedAction::Truncate
+                || Route::of(table, self.as_of(former)).named == table.oid)
+    }
+
+    /// Its root may have a full identity, and a filter that came after the update was planned may read any column.
+    fn looks_at_old_rows(&self, table: &Table, former: Option<&Definition>) -> bool {
+        self.is_reshaped(table, former)
     }
 
     /// PostgreSQL stops at any change from before a publication. To pass over this one would lose it, and its net effect is
@@ -231,37 +263,39 @@ impl Output for PgOutput<'_> {
         })
     }
 
-    fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
-        for table in tables {
-            let sieve = self.sieve(table, None, PublishedAction::Truncate)?;
-            self.describe(sieve.as_ref().map_or(table, |it| &it.shown), link)?;
+    fn truncate(&mut self, tables: &[Truncated], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
+        for &(table, former) in tables {
+            let shape = self.shape(table, former, PublishedAction::Truncate)?;
+            self.describe(&shape.expect("it is wanted under its own name").sieve.shown, link)?;
         }
         link.send(lsn, |out| {
             out.put_u8(b'T');
             out.put_u32(tables.len() as u32);
             out.put_u8(u8::from(how.cascades) | u8::from(how.restarts_identity) << 1);
-            tables.iter().for_each(|table| out.put_u32(table.oid));
+            tables.iter().for_each(|(table, _)| out.put_u32(table.oid));
             Ok(())
         })
     }
 
     fn row(&mut self, row: Row, link: &mut Link) -> Result<()> {
         let Row { table, former, old, new, action, .. } = row;
-        let roots = self.as_of(former).filter(|it| it.sends(table)).filter_map(|it| it.root_for(table));
-        if let Some(root) = roots.max_by_key(|root| table.ancestors.iter().position(|it| it == root))
-            && let Some(Object::Table(root)) = self.context.catalog().get(root)
-        {
-            let value = |row: &[Value], column: &Column| {
-                table.place_of(&column.name).map(|it| row[it].clone()).unwrap_or_default()
-            };
-            let [old, new] = [old, new]
-                .map(|row| row.map(|row| Vec::from_iter(root.columns.iter().map(|it| value(row, it)))));
-            return self.row(Row { table: root, old: old.as_deref(), new: new.as_deref(), ..row }, link);
+        let is_old_whole = table.is_identified_by_all();
+        if !self.is_reshaped(table, former) {
+            return self.send_row(row, is_old_whole, link);
         }
-        match self.sieve(table, former, action)? {
-            Some(sieve) => sieve.pass(row, self.context)?.map_or(Ok(()), |row| self.send_row(row, link)),
-            None => self.send_row(row, link),
-        }
+        let Some(Shape { named, sieve, is_filtered }) = self.shape(table, former, action)? else {
+            return Ok(());
+        };
+        let value = |row: &[Value], column: &Column| {
+            table.place_of(&column.name).map(|it| row[it].clone()).unwrap_or_default()
+        };
+        let rearrange = |row| Vec::from_iter(named.columns.iter().map(|it| value(row, it)));
+        let [roots_old, roots_new] =
+            [old, new].map(|row| row.filter(|_| named.oid != table.oid).map(rearrange));
+        let (old, new) = (roots_old.as_deref().or(old), roots_new.as_deref().or(new));
+        let row = Row { table: &sieve.shown, old, new, ..row };
+        let passed = if is_filtered { sieve.pass(row, self.context)? } else { Some(row) };
+        passed.map_or(Ok(()), |row| self.send_row(row, is_old_whole, link))
     }
 
     fn commit(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {

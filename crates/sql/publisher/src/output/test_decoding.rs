@@ -1,13 +1,11 @@
 //! Lines for people to read, in the form of PostgreSQL's `test_decoding`, which `pg_recvlogical` asks for by default.
 
-use std::rc::Rc;
-
 use catalog::table_event::Truncation;
 use catalog::{PublishedAction, Table};
 use context::Context;
 use types::{Environment, Lsn, Result, Type, Value, quote_identifier, to_text};
 
-use super::{Output, Row, invalid_option};
+use super::{Output, Row, Truncated, invalid_option};
 use crate::command::{Options, is_on};
 use crate::decoder::Commit;
 use crate::link::Link;
@@ -76,8 +74,8 @@ impl Output for TestDecoding<'_> {
         send(self.with_id("BEGIN", commit), commit.first_lsn, link)
     }
 
-    fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
-        let names: Vec<_> = tables.iter().map(|table| self.name(table)).collect();
+    fn truncate(&mut self, tables: &[Truncated], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
+        let names: Vec<_> = tables.iter().map(|(table, _)| self.name(table)).collect();
         let flags = match (how.restarts_identity, how.cascades) {
             (false, false) => "(no-flags)",
             (false, true) => "cascade",
@@ -87,8 +85,12 @@ impl Output for TestDecoding<'_> {
         send(format!("table {}: TRUNCATE: {flags}", names.join(", ")), lsn, link)
     }
 
-    fn row(&mut self, Row { table, lsn, old, new, action, .. }: Row, link: &mut Link) -> Result<()> {
-        let old = old.map(|old| self.tuple(table, old, true)).transpose()?;
+    fn row(
+        &mut self,
+        Row { table, lsn, old, shows_old, new, action, .. }: Row,
+        link: &mut Link,
+    ) -> Result<()> {
+        let old = old.filter(|_| shows_old).map(|old| self.tuple(table, old, true)).transpose()?;
         let new = new.map(|new| self.tuple(table, new, false)).transpose()?.unwrap_or_default();
         let change = match (action, old) {
             (PublishedAction::Insert, _) => format!("INSERT:{new}"),
