@@ -9,7 +9,6 @@ Cause: `keys_of` (crates/operate/backup/src/take.rs) includes `TableId::ADVISORY
 Seen 3 of 3. Control: with CONTROL=1 the lock is given back before the backup.
 """
 # Slow set: takes long.
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with scratch() as folder:

@@ -4,7 +4,6 @@ Promise: D156.
 Cause: only `backup --follow` brings the seal to the old primary, which holds no lease on its right to commit.
 Control: with CONTROL=1 the command runs on.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _standby import pair
 from rig import *

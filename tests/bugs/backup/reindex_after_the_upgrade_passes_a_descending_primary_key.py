@@ -9,7 +9,6 @@ directions, so `reindex` in crates/sql/ddl/src/reindex.rs refills the table's ow
 Seen: 3 of 3.
 Control: with CONTROL=1 the key is ascending.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

@@ -5,7 +5,6 @@ Ledgerline's sum is the literal reading of the frame, so this may be a differenc
 Cause: `edge` (crates/sql/executor/src/query/window.rs) searches the whole partition for each row.
 Seen in every run. It holds with ON_POSTGRES=1, and with an offset in hours.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

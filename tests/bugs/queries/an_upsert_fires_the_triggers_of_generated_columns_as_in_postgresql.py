@@ -4,7 +4,6 @@ Promise: D50 (lead L8).
 Cause (a guess): an upsert's changed columns are worked out as an UPDATE's are. PostgreSQL 15 counts every generated column there.
 Seen in every run. It holds with ON_POSTGRES=1, and for a plain UPDATE.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

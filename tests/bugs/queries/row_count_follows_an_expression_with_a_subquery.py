@@ -4,7 +4,6 @@ Promise: D50 (lead L9).
 Cause (a guess): only statements set the count. PostgreSQL runs such an expression as a query of one row.
 Seen in every run. It holds with ON_POSTGRES=1, and for an expression with no subquery.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -5,7 +5,6 @@ Cause: `once_for_each_row` (crates/sql/planner/src/bind/volatile.rs) needs a tab
 `read_in_part::mark` (crates/sql/planner/src/optimize) looks only at readers that are opened once.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

@@ -5,7 +5,6 @@ Promise: D50 (lead L7).
 Cause (a guess): a time's literal is stored as rounded for the column. PostgreSQL does that only for an interval's.
 Seen in every run. It holds with ON_POSTGRES=1, and for `numeric`.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

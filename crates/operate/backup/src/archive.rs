@@ -44,7 +44,7 @@ pub struct Store<'a> {
     objects_for_writes: Arc<dyn ObjectStore>,
     /// A local archive is reached through this and not by its path, so it is never made anew, or in another volume.
     directory: Option<Arc<File>>,
-    archive: &'a Archive,
+    pub(crate) archive: &'a Archive,
     /// What the files that it writes are labelled with: the highest of the cluster's version and all labels read so far.
     /// So the release before this one can restore a backup, or carry it on, until `ledgerline upgrade`.
     pub(crate) format: Cell<u16>,

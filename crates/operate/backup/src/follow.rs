@@ -36,7 +36,7 @@ const SEGMENT_BYTES: usize = 256 << 20;
 /// Advancing a slot changes the topology, which every node hears of.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
 /// An old primary is to meet the seal within a second.
-const SEAL_INTERVAL: Duration = Duration::from_millis(400);
+pub(crate) const SEAL_INTERVAL: Duration = Duration::from_millis(400);
 /// A look for the seal does not wait for the earlier ones, which may hang from an outage. It is given up after so many more.
 const LOOKS_AT_ONCE: u32 = 16;
 

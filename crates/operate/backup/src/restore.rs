@@ -146,6 +146,7 @@ async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> 
     // Checkers need not see the rows: only a restore writes in a closed cluster, and two of those meet at the cursor.
     let loads: Changes = rows
         .iter()
+        .filter(|(key, _)| is_restored(key))
         .map(|(key, row)| Change { key, attempt: AttemptId::default(), operation: Operation::Load(row) })
         .collect();
     let write = async || {
@@ -159,6 +160,11 @@ async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> 
         transaction.commit().await
     };
     persist(database, write).await.map(drop)
+}
+
+/// The other keys are about the source's own transactions and sessions.
+pub(crate) fn is_restored(key: &Key) -> bool {
+    key.table().is_some_and(|table| table >= TableId::FIRST_FOR_SQL && table != TableId::ADVISORY_LOCKS)
 }
 
 fn cursor_key(bucket: u8) -> Key {

@@ -4,7 +4,7 @@
 //!
 //! | where | what | who changes it |
 //! |---|---|---|
-//! | The primary | Open or sealed | `demote` and `--follow` seal it, and `--undo` opens it |
+//! | The primary | Open or sealed | `demote`, `--follow` and a [lookout](crate::Lookout) seal it, and `--undo` opens it |
 //! | The archive's stream | Open or sealed, for good | `demote` and `promote` |
 //! | The archive's [`Heir`] | None, a standby, or nobody, for good | `promote` names its standby. `--undo` and `--stop` name nobody |
 //!
@@ -26,6 +26,10 @@ use transaction::{Database, Error, GatherParts, LogQuery, LogReader, Tables};
 const LOOK_INTERVAL: std::time::Duration = timing::STALL;
 
 pub(crate) const STOPPED: &str = "this backup has been stopped; begin a new one elsewhere";
+
+#[derive(Debug, thiserror::Error)]
+#[error("a standby of {0} has been promoted")]
+struct Promoted(String);
 
 async fn change_topology(database: &Database, edit: impl Fn(&mut Topology)) -> Result<Arc<Topology>> {
     persist(database, async || database.change_topology(&edit).await).await
@@ -164,10 +168,14 @@ async fn undo(database: &Database, is_forced: bool) -> Result<()> {
     ensure!(topology.standing == Standing::Sealed, "this cluster is not sealed");
     while topology.standing == Standing::Sealed {
         let mut ended = Vec::new();
-        for (slot, location) in sealers(&topology) {
+        for (slot, location) in backups(&topology) {
             let archive = Archive::at(location);
             match call_off(&archive, slot, topology.slots.contains_key(slot)).await {
                 Ok(has_ended) => ended.extend(has_ended.then_some(slot)),
+                // It may be on another machine's disk.
+                Err(error) if !error.is::<Promoted>() && is_sealed_for_another(&topology, slot) => {
+                    tracing::warn!("{error:#}")
+                }
                 Err(error) if is_forced => {
                     tracing::warn!("{error:#}");
                     ended.push(slot);
@@ -188,24 +196,34 @@ async fn undo(database: &Database, is_forced: bool) -> Result<()> {
     Ok(())
 }
 
-/// The slots and the archives that the cluster may be sealed for. Before version 9 it has not noted which.
-fn sealers(topology: &Topology) -> BTreeMap<&str, &str> {
-    if topology.sealed_for.is_empty() {
-        return topology.slots.keys().filter_map(|slot| Some((slot.as_str(), location_in(slot)?))).collect();
-    }
-    topology.sealed_for.iter().map(|(slot, location)| (slot.as_str(), location.as_str())).collect()
+/// The slots and the archives whose standbys may have been promoted.
+fn backups(topology: &Topology) -> BTreeMap<&str, &str> {
+    let followed = topology.slots.keys().filter_map(|slot| Some((slot.as_str(), location_in(slot)?)));
+    followed
+        .chain(topology.sealed_for.iter().map(|(slot, location)| (slot.as_str(), location.as_str())))
+        .collect()
+}
+
+/// Before version 9 a cluster has not noted which backup it is sealed for, so it may be any.
+fn is_sealed_for_another(topology: &Topology, slot: &str) -> bool {
+    !topology.sealed_for.is_empty() && !topology.sealed_for.contains_key(slot)
+}
+
+/// Fails unless `store` holds the backup that has `slot`.
+pub(crate) async fn beginning_with(store: &Store<'_>, slot: &str) -> Result<Beginning> {
+    let own = store.beginning().await?.filter(|(beginning, _)| beginning.slot.as_deref() == Some(slot));
+    Ok(own.with_context(|| format!("{} no longer holds this cluster's backup", store.archive))?.0)
 }
 
 /// Returns whether the backup has ended. No standby can take it over then.
 async fn call_off(archive: &Archive, slot: &str, is_followed: bool) -> Result<bool> {
     let store = archive.open()?;
-    let own = store.beginning().await?.filter(|(beginning, _)| beginning.slot.as_deref() == Some(slot));
-    let (beginning, _) = own.with_context(|| format!("{archive} no longer holds this cluster's backup"))?;
+    let beginning = beginning_with(&store, slot).await?;
     if is_followed && !store.end(&beginning).await?.1 {
         return Ok(false);
     }
     let heir = store.settle_heir(&beginning, Heir::Nobody).await?;
-    ensure!(heir == Heir::Nobody, "a standby of {archive} has been promoted");
+    ensure!(heir == Heir::Nobody, Promoted(archive.to_string()));
     Ok(true)
 }
 
@@ -249,11 +267,10 @@ async fn stop(
         // An undo has dropped the slot of a sealed archive already.
         return Ok(beginning.cluster == topology.cluster && store.end(beginning).await?.1);
     };
-    // A cluster that is sealed for this archive leaves it to `promote` or to an undo to name the heir.
+    // A cluster that has noted its seal for this archive leaves it to `promote` or to an undo to name the heir.
     let leave_behind = async || {
         let topology = fresh_topology(database).await?;
-        let is_for_another = !topology.sealed_for.is_empty() && !topology.sealed_for.contains_key(slot);
-        if topology.standing == Standing::Sealed && !is_for_another {
+        if topology.standing == Standing::Sealed && topology.sealed_for.contains_key(slot) {
             return Ok(());
         }
         match store.settle_heir(beginning, Heir::Nobody).await {
@@ -270,6 +287,12 @@ async fn stop(
         anyhow::Ok(())
     };
     leave_behind().await?;
+    // Before version 9 only the slot would lead an undo to the heir. A sealed cluster has no new changes to keep.
+    if topology.cluster_version < ClusterVersion::V9
+        && let Ok(Some(Heir::Standby(_))) = store.heir(beginning).await
+    {
+        return Ok(true);
+    }
     drop_slot(database, Some(slot.clone())).await?;
     // An undo that still saw the slot has named no heir.
     leave_behind().await.map(|()| true)

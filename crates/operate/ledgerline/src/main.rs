@@ -9,6 +9,7 @@ mod directory;
 mod durable;
 mod force_rejoin;
 mod joining;
+mod lookouts;
 mod machine;
 mod maintenance;
 mod name;

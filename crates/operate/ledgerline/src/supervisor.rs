@@ -116,6 +116,8 @@ impl Supervisor {
         // The topology from our disk may be all that is left of a history that the sequencer has forgotten.
         let witness = self.children.keys().next().copied();
         let mut testimony = pin!(origin::check(self.topology.origin(), witness, monitor, &access).fuse());
+        let site = self.running.site.clone();
+        let mut lookouts = pin!(crate::lookouts::keep(&site, &access, monitor));
         let mut retirements = FuturesUnordered::new();
         let mut review_at = Instant::now();
         loop {
@@ -141,6 +143,7 @@ impl Supervisor {
                 // A new machine may start before its name has moved, and should be able to try again.
                 () = &mut rival => return self.give_way(name.has_led_here()),
                 _ = &mut testimony => {}
+                never = &mut lookouts => match never {},
                 Some(nodes) = retirements.next() => self.discard(nodes),
                 () = tokio::time::sleep(REVIEW_INTERVAL) => {}
             }

@@ -2,10 +2,13 @@
 //!
 //! A refresh fills new storage and then commits the catalog, so readers never wait, with or without `CONCURRENTLY`.
 
-use catalog::{Materialized, Object, Oid, Table};
+use std::rc::Rc;
+
+use catalog::{Catalog, Materialized, Object, Table};
 use context::client::Completion;
 use context::failure::Outcome;
 use parser::{Name, ast, refuse, required};
+use planner::plan::Layout;
 use types::{Error, code};
 
 use super::table::push_column;
@@ -43,7 +46,10 @@ impl Editor<'_> {
         Ok(if into.skip_data {
             without_rows
         } else {
-            Completion { tag: "SELECT", rows: Some(self.populate(oid).await?) }
+            Completion {
+                tag: "SELECT",
+                rows: Some(self.populate(task::layout_of(self.context, oid)?).await?),
+            }
         })
     }
 
@@ -56,7 +62,7 @@ impl Editor<'_> {
         let Some(Object::Table(table)) = self.object(ast::ObjectType::ObjectMatview, name)? else {
             return Err(catalog::undefined_relation(name).into());
         };
-        let mut table = Table::clone(&table);
+        let (old, mut table) = (table.clone(), Table::clone(&table));
         let materialized = table.materialized.as_mut().expect("it is of that kind");
         if refresh.concurrent {
             // Nothing here needs these, but a schema that lacked them would not work in PostgreSQL.
@@ -87,20 +93,27 @@ impl Editor<'_> {
         self.give_empty_storage(oid, Default::default());
         self.publish().await?;
         if !refresh.skip_data {
-            self.populate(oid).await?;
+            // Through a view or a routine, the query may read the rows that it replaces.
+            let (layout, mut seen) =
+                (task::layout_of(self.context, oid)?, Catalog::clone(&self.context.catalog()));
+            seen.put(Table::clone(&old));
+            let published = std::mem::replace(&mut self.context.state.borrow_mut().catalog, Rc::new(seen));
+            let filled = self.populate(layout).await;
+            self.context.state.borrow_mut().catalog = published;
+            filled?;
         }
         Ok(TAG)
     }
 
     /// The query runs as the view's owner, so its functions get nothing of the rights of whoever refreshes it.
-    async fn populate(&self, oid: Oid) -> Outcome<u64> {
-        let (context, transaction) = (self.context, self.transaction);
+    async fn populate(&self, layout: Rc<Layout>) -> Outcome<u64> {
+        let (context, transaction, oid) = (self.context, self.transaction, layout.table.oid);
         if context.state.borrow().staged.is_dry_run {
             return Ok(0);
         }
         let settings = (context.settings().clone(), context.state.borrow().lasting_settings.clone());
         let _owner = context.act_as_owner_of(oid)?;
-        let (catalog, layout) = (context.catalog(), task::layout_of(context, oid)?);
+        let catalog = context.catalog();
         let query = planner::bind::Binder::new(context, &catalog)
             .refresh(&layout.table.as_view().ok_or_else(parser::malformed)?)?;
         refuse([(query.writes, "a materialized view of a query that locks, or calls a volatile routine,")])?;

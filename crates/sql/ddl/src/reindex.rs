@@ -54,9 +54,11 @@ impl Editor<'_> {
                 let Some(Object::Table(table)) = self.object(kind, name)? else {
                     return Err(undefined_relation(name));
                 };
-                let is_building = table.indexes.iter().any(|index| !index.ready);
+                self.require_own(table.oid)?;
+                tables = self.catalog.family(table.oid).into_iter().cloned().collect();
+                let is_building = tables.iter().flat_map(|it| &it.indexes).any(|index| !index.ready);
                 refuse([(is_building, "REINDEX of an index that is being built")])?;
-                tables = vec![table];
+                self.cascaded.extend(tables[1..].iter().map(|it| it.oid));
             }
             (None, ReindexObjectSchema) => {
                 let schema = self.catalog.schema_oid(&reindex.name)?;
@@ -66,12 +68,20 @@ impl Editor<'_> {
             (None, ReindexObjectDatabase) => tables.retain(|table| !self.catalog.is_temporary(table.schema)),
             (None, _) => tables.clear(),
         }
-        tables.retain(|table| self.require_own(table.oid).is_ok());
-        for table in tables {
+        tables.retain(|table| name.is_some() || self.require_own(table.oid).is_ok());
+        let only = only.map(|name| {
+            let index =
+                tables[0].indexes.iter().find(|it| it.name == name).expect("it was found by that name");
+            (tables[0].oid, index.oid)
+        });
+        // A partitioned table's own indexes have no entries, and its partitions would inherit their stand-ins.
+        for table in tables.into_iter().filter(|table| table.partitioning.is_none()) {
             let computed = table.indexes.iter().filter(|index| {
                 index.ready && (index.sql().next().is_some() || !index.is_stored_as_declared())
             });
-            let wanted = computed.filter(|index| only.is_none_or(|name| name == index.name));
+            let wanted = computed.filter(|index| {
+                only.is_none_or(|(named, part)| self.catalog.copy_in(&table, named, part) == Some(index.oid))
+            });
             let wanted: Vec<_> = wanted.map(|index| index.oid).collect();
             if self.online {
                 self.add_stand_ins(&table, &wanted)?;

@@ -76,7 +76,15 @@ impl Editor<'_> {
             .filter(|it| !self.cascaded.contains(it))
             .try_for_each(|&it| self.require(Privileges::TRUNCATE, it))?;
         tables.retain(|_| !self.context.state.borrow().staged.is_dry_run);
+        let before = self.context.catalog();
         fire_truncate_triggers(self.context, self.transaction, &tables, Timing::Before).await?;
+        // A trigger's write may have changed the catalog.
+        if !std::rc::Rc::ptr_eq(&before, &self.context.catalog()) {
+            let mut changed = catalog::Catalog::clone(&self.context.catalog());
+            std::mem::swap(&mut changed.oids, &mut self.catalog.oids);
+            self.catalog = changed;
+            self.truncate(truncate)?;
+        }
         self.publish().await?;
         fire_truncate_triggers(self.context, self.transaction, &tables, Timing::After).await.map(|()| TAG)
     }

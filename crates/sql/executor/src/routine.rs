@@ -71,7 +71,8 @@ impl Execution<'_> {
         activation.collation = *collation;
         activation.declare_parameters(arguments);
         if let Some(Frame::Call { variables, values, row_count, .. }) = resumed {
-            (activation.variables, activation.values, activation.row_count) = (variables, values, row_count);
+            (activation.variables, activation.values, activation.row_count) =
+                (variables, values, row_count.into());
         }
         self.run_activation(activation).await
     }

@@ -843,11 +843,14 @@ impl Write {
     /// The places of the columns that its updates set, with the generated columns that follow from those.
     pub fn assigned(&self) -> Vec<usize> {
         let updates = self.simple_writes().into_iter().filter_map(Write::update);
-        let mut places: Vec<_> = updates.flat_map(|it| &it.assignments).map(|it| it.0).collect();
-        for (place, value) in &self.layout.generated {
-            places.extend(value.reads(|slot| places.contains(&slot)).then_some(*place));
+        let places = updates.flat_map(|it| &it.assignments).map(|it| it.0);
+        match self.action {
+            // As in PostgreSQL 15, an upsert counts as setting all of them.
+            Action::Insert { .. } if self.update().is_some() => {
+                places.chain(self.layout.generated.iter().map(|it| it.0)).collect()
+            }
+            _ => self.layout.with_generated(places.collect()),
         }
-        places
     }
 
     pub fn update(&self) -> Option<&Update> {

@@ -5,7 +5,7 @@ use crate::restore::RUN_BYTES;
 use crate::snapshot::Folded;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, Operation, TableId};
+use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, Operation};
 use transaction::Transaction;
 
 /// A checker judges each deletion, so one counts toward a transaction's size as a row of this length.
@@ -35,8 +35,7 @@ impl Writes {
         );
         let emptyings =
             emptied.into_iter().filter_map(|(bucket, table)| Some((Key::to_empty(bucket, table?), None)));
-        // The other keys are about the source's own transactions.
-        let rows = rows.into_iter().filter(|(key, _)| key.table() >= Some(TableId::FIRST_FOR_SQL));
+        let rows = rows.into_iter().filter(|(key, _)| crate::restore::is_restored(key));
         Ok(Writes { emptyings: runs(emptyings), rows: runs(rows) })
     }
 }

@@ -127,3 +127,20 @@ fn nothing_is_written_where_the_backup_used_to_be() {
         assert!(stream.open().await.is_err_and(|error| crate::may_pass(&error)));
     });
 }
+
+#[test]
+fn an_undo_heeds_the_heir_of_a_backup_that_was_not_demoted() {
+    with_backup(async |database, stream| {
+        let other = Archive::at(&format!("{}-other", stream.archive));
+        let slot = format!("{}1", slot_prefix(&other));
+        database.create_slot(&slot, Bytes::new()).await.unwrap();
+        let (store, beginning) =
+            (other.create().unwrap(), Beginning { slot: Some(slot), ..stream.beginning.clone() });
+        assert!(store.put_beginning(&beginning, None).await.unwrap());
+        seal_cluster(database, stream.archive, SLOT).await.unwrap();
+        store.put_seal(&beginning).await.unwrap();
+        store.settle_heir(&beginning, Heir::Standby(7)).await.unwrap();
+        assert!(complaint(undo(database, false).await).contains("has been promoted"));
+        assert!(matches!(commit(database).await, Err(Error::Sealed)));
+    });
+}

@@ -97,10 +97,10 @@ impl Index {
     /// Whether its entries have the order and the columns that its declaration promises.
     pub fn is_stored_as_declared(&self) -> bool {
         match self.encoding {
+            // The entries of a primary key are the rows themselves.
+            IndexEncoding::AscendingKeys if self.kind == IndexKind::PrimaryKey => true,
             IndexEncoding::AscendingKeys => {
-                // The entries of a primary key are the rows themselves.
-                (self.included.is_empty() || self.kind == IndexKind::PrimaryKey)
-                    && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
+                self.included.is_empty() && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
             }
             IndexEncoding::NoEntries => false,
             IndexEncoding::DeclaredOrder(_) | IndexEncoding::Inverted => true,

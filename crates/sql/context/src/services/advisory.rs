@@ -450,7 +450,7 @@ impl Locks {
             Some(token) => token as u64,
         };
         let heartbeat = read(heartbeat_key(key)).await?.unwrap_or(0);
-        // A heartbeat from the future came with a backup.
+        // A heartbeat from the future came with a restore by 0.4.0.
         let is_alive =
             (heartbeat..heartbeat + LEASE_EPOCHS).contains(&transaction.snapshot().await?.0.into());
         Ok(if is_alive { Holder::Another(token) } else { Holder::Lapsed })

@@ -42,6 +42,9 @@ struct Row {
     group: usize,
     /// The offsets of the frame's start and end.
     offsets: [Value; 2],
+    /// For each edge of a RANGE: the row, up to this one, whose limit is the furthest on. As in PostgreSQL an edge never
+    /// moves back, although "a month before" does at a month's end.
+    furthest: [usize; 2],
 }
 
 impl Execution<'_> {
@@ -154,7 +157,14 @@ impl Execution<'_> {
             if arguments.first().is_some_and(|first| !first.is_null()) {
                 partition.first_with_argument.get_or_insert(place);
             }
-            partition.rows.push(Row { arguments, passes_filter, group: partition.groups.len() - 1, offsets });
+            let furthest = [0, 1].map(|side| partition.beyond(&offsets[side], side).unwrap_or(place));
+            partition.rows.push(Row {
+                arguments,
+                passes_filter,
+                group: partition.groups.len() - 1,
+                offsets,
+                furthest,
+            });
         }
         partition.groups.push(length);
         Ok(partition)
@@ -310,6 +320,13 @@ impl<'a> Partition<'a> {
         (rows.start..rows.end.min(gap.start)).chain(own).chain(rows.start.max(gap.end)..rows.end)
     }
 
+    /// The row so far whose limit on this `side` is the furthest on, if that is beyond the limit in `offset`.
+    fn beyond(&self, offset: &Value, side: usize) -> Option<usize> {
+        let (Value::Record(pair), place) = (offset, self.rows.last()?.furthest[side]) else { return None };
+        let limit = &self.rows[place].offsets[side].record()[1].value;
+        compare_values(&self.window.order[0], limit, &pair[1].value).is_gt().then_some(place)
+    }
+
     fn frame(&self, place: usize) -> Result<Range<usize>> {
         let start = self.edge(place, &self.window.frame.start, 0)?;
         Ok(start..self.edge(place, &self.window.frame.end, 1)?.max(start))
@@ -343,6 +360,7 @@ impl<'a> Partition<'a> {
                 if is_lost(own) != is_lost(limit) || direction.is_ne() && direction.is_lt() != *preceding {
                     return Err(invalid());
                 }
+                let limit = &self.rows[row.furthest[side]].offsets[side].record()[1].value;
                 let is_before = |other: &Row| {
                     let ordering = compare_values(key, &other.offsets[side].record()[0].value, limit);
                     ordering.is_lt() || side == 1 && ordering.is_eq()

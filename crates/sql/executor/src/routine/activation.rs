@@ -3,6 +3,7 @@
 //! Invariant: the variables are a stack that grows and shrinks with the blocks. So whenever a statement runs, each
 //! variable that it can see is at the same place, and its plan can refer to that place.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use catalog::{Language, Object, undefined_relation};
@@ -35,11 +36,11 @@ pub struct Activation<'a> {
     pub results: Vec<Value>,
     memory: Reservation<'a>,
     /// Of the last statement of SQL.
-    pub row_count: u64,
+    pub row_count: Cell<u64>,
     /// The errors whose handlers are running, innermost last.
     pub caught: Vec<Error>,
     /// How many blocks with handlers, and `EXECUTE`s, it is within. None of those can outlast its transaction.
-    pub atomic_depth: std::cell::Cell<usize>,
+    pub atomic_depth: Cell<usize>,
 }
 
 /// A value that has been computed, with its type.
@@ -61,7 +62,7 @@ impl<'a> Activation<'a> {
             result_fields,
             results: Vec::new(),
             memory: caller.reservation(),
-            row_count: 0,
+            row_count: Cell::new(0),
             caught: Vec::new(),
             atomic_depth: Default::default(),
         }

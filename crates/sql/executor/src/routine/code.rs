@@ -35,6 +35,8 @@ pub struct Planned {
     pub program: Program,
     /// What each parameter stands for, and how its variable was declared or shaped at the time.
     pub inputs: Vec<(Reference, Variable)>,
+    /// As an expression, it is one that PostgreSQL runs as a query, which sets `ROW_COUNT`.
+    pub is_query: bool,
     plan_cache_key: PlanCacheKey,
 }
 
@@ -83,7 +85,16 @@ impl Planned {
     pub fn new(statement: &Syntax, scope: Scope, context: &Context) -> Result<Planned> {
         let (program, references) = compile_in(scope, statement, context)?;
         let inputs = references.into_iter().map(|it| (it, scope.variables[it.variable].clone())).collect();
-        Ok(Planned { program, inputs, plan_cache_key: PlanCacheKey::of(context) })
+        let mut is_query = false;
+        if let Syntax::SelectStmt(select) = statement {
+            is_query = !select.from_clause.is_empty() || select.where_clause.is_some();
+            if !is_query {
+                parser::walk(&mut statement.clone(), &mut |part| {
+                    is_query |= matches!(part, Syntax::SubLink(_))
+                });
+            }
+        }
+        Ok(Planned { program, inputs, is_query, plan_cache_key: PlanCacheKey::of(context) })
     }
 }
 

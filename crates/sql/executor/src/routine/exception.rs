@@ -153,7 +153,7 @@ impl<'a> Activation<'a> {
                 };
                 Typed { value: text.unwrap_or_default().into(), ty: Type::TEXT }
             } else {
-                Typed { value: (self.row_count as i64).into(), ty: Type::INT8 }
+                Typed { value: (self.row_count.get() as i64).into(), ty: Type::INT8 }
             };
             self.assign(self.find(target)?, given)?;
         }

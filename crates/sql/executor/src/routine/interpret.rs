@@ -43,7 +43,7 @@ impl<'a> Activation<'a> {
             routine: routine.clone(),
             variables: self.variables.clone(),
             values: self.values.clone(),
-            row_count: self.row_count,
+            row_count: self.row_count.get(),
         })?;
         if routine.returns_set || !self.results.is_empty() {
             return Ok(());
@@ -382,7 +382,7 @@ impl<'a> Activation<'a> {
     }
 
     fn note_count(&mut self, count: Option<u64>, sets_found: bool) {
-        self.row_count = count.unwrap_or(0);
+        self.row_count.set(count.unwrap_or(0));
         if let Some(count) = count.filter(|_| sets_found) {
             self.set_found(count > 0);
         }

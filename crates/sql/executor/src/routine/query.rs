@@ -147,6 +147,9 @@ impl<'a> Activation<'a> {
         let [output] = &program.outputs[..] else {
             return Err(syntax_error(format!("query returned {} columns", program.outputs.len())).into());
         };
+        if plan.is_query {
+            self.row_count.set(1);
+        }
         // Most expressions need no operators, and so no execution.
         if matches!(program.plan.node, Node::Unit) && program.ctes.is_empty() && !output.waits() {
             governor::work(1);
@@ -158,6 +161,9 @@ impl<'a> Activation<'a> {
         let mut rows = pinned(|| self.run_program(program, &parameters, Wanted::First(2))).await?.rows;
         if rows.len() > 1 {
             return Err(Error::new(code::CARDINALITY_VIOLATION, "query returned more than one row").into());
+        }
+        if plan.is_query {
+            self.row_count.set(rows.len() as u64);
         }
         Ok(Typed { value: rows.pop().and_then(|mut row| row.pop()).unwrap_or_default(), ty: output.ty })
     }

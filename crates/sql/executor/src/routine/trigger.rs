@@ -342,7 +342,11 @@ impl Execution<'_> {
         for change in std::mem::take(&mut changes.rows) {
             let Change::Row { old, new } = change else { unreachable!("a cascade makes no deltas") };
             let event = if new.is_some() { Event::Update } else { Event::Delete };
-            let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: columns.to_vec() });
+            let operation = Rc::new(Operation {
+                layout: layout.clone(),
+                event,
+                assigned: layout.with_generated(columns.to_vec()),
+            });
             let is_kept = |column| !columns.contains(&column);
             let Some(change) = self.before_row(&operation, old, new, &is_kept, None).await? else { continue };
             self.after_row(&operation, &change);
@@ -353,6 +357,23 @@ impl Execution<'_> {
             changes.rows.extend(one.rows);
         }
         Ok(())
+    }
+
+    /// Adds what a foreign key's action has done in a partition to the transition tables of its table's `operation`.
+    pub(crate) fn note_changes_of_leaf(&self, operation: &Operation, changes: &Changes) {
+        let Some(family) = operation.layout.family.as_ref().filter(|_| !changes.rows.is_empty()) else {
+            return;
+        };
+        let leaf = family.leaves.iter().find(|it| it.layout.table.oid == changes.layout.table.oid);
+        let leaf = leaf.expect("only a leaf has rows");
+        for change in governor::paced(&changes.rows) {
+            if let Change::Row { old, new } = change
+                && new.is_some() == (operation.event == Event::Update)
+            {
+                let [old, new] = [old, new].map(|row| row.as_ref().map(|row| family.shared_row(leaf, row)));
+                self.agenda.transitions.note(operation, [&old, &new]);
+            }
+        }
     }
 
     /// Inserts a row that `COPY` has read into a table that has triggers or partitions. False if a trigger skips it.
@@ -418,8 +439,8 @@ impl Execution<'_> {
     pub(crate) fn end_again(&self, table: Oid, event: Event, columns: &[usize]) -> Result<Option<Ending>> {
         let mut operations = self.agenda.operations.borrow_mut();
         let Some(begun) = operations.iter_mut().find(|it| it.is_of(table, event)) else { return Ok(None) };
-        let operation =
-            Operation { layout: begun.operation.layout.clone(), event, assigned: columns.to_vec() };
+        let layout = begun.operation.layout.clone();
+        let operation = Operation { assigned: layout.with_generated(columns.to_vec()), layout, event };
         begun.due = Some(self.due_for_statement(&operation)?);
         begun.repeats += 1;
         Ok(begun.ending())

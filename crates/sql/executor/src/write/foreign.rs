@@ -8,6 +8,7 @@
 //! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
 mod circle;
+mod declared;
 mod inserted;
 mod loaded;
 mod replaced;
@@ -30,6 +31,7 @@ use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key
 use types::{Error, Type, Value, code};
 
 pub(super) use self::circle::written_before;
+use self::declared::Declared;
 pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
@@ -485,10 +487,8 @@ async fn verify_with(
         && catalog.table(key.parent).indexes[0].oid != key.parent_index
     {
         // FOR UPDATE knows a parent only by the key of its row.
-        // A partition may have made its copy of the index its primary key, and what was found there is the row.
-        let of_rows = BTreeSet::from_iter(catalog.family(key.parent).iter().map(|it| it.indexes[0].storage));
-        let entries =
-            parents.iter().zip(&found).filter(|it| it.0.table().is_some_and(|it| !of_rows.contains(&it.0)));
+        let is_row = row_test(&catalog, key);
+        let entries = parents.iter().zip(&found).filter(|it| !is_row(it.0));
         let rows: types::Result<Vec<Key>> =
             entries.filter_map(|it| it.1.as_deref()).map(Layout::decode_entry).collect();
         hold_parents(transaction, &rows?, wait).await?;
@@ -509,6 +509,13 @@ async fn verify_with(
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
     Err(violation(context, &catalog, child, key, side, &values).into())
+}
+
+/// Tells whether one of the [`parent_keys`] is a row's, and not an entry's. That may differ between partitions, since
+/// one may have made its copy of the index its primary key.
+fn row_test(catalog: &Catalog, key: &ForeignKey) -> impl Fn(&Key) -> bool + use<> {
+    let of_rows = BTreeSet::from_iter(catalog.family(key.parent).iter().map(|it| it.indexes[0].storage));
+    move |parent| parent.table().is_some_and(|it| of_rows.contains(&it.0))
 }
 
 /// What is stored at each of these keys of `parents`, which are made to stay.
@@ -648,10 +655,17 @@ async fn act(
         lock_rows(transaction, &keys, LockMode::Write, wait).await?;
         catch_up_if_stale(transaction, &keys).await?;
     }
-    let owner = context.act_as_owner_of(child.oid)?;
-    if !child.triggers.is_empty() {
+    let declared = Declared::of(&catalog, child, key);
+    let (owner, mut operations) = (context.act_as_owner_of(declared.table.oid)?, Vec::new());
+    if !declared.table.triggers.is_empty() {
+        let layout = Binder::new(context, &catalog).layout_for_statement(declared.table)?;
+        let mut events = Vec::new();
         for event in moved.values().filter_map(|new| event_for_children(key, new.is_none())) {
-            statement.begin_operation(&layout, event, || key.columns.clone()).await?;
+            if !events.contains(&event) {
+                events.push(event);
+                let assigned = || layout.with_generated(declared.key.columns.clone());
+                operations.extend(statement.begin_operation(&layout, event, assigned).await?);
+            }
         }
     }
     let mut rows = Vec::new();
@@ -677,9 +691,9 @@ async fn act(
             }
             (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()],
             (ReferentialAction::SetDefault, _) => {
-                let binder = Binder::new(context, &catalog);
+                let (binder, Declared { table, key }) = (Binder::new(context, &catalog), declared);
                 let defaults =
-                    key.columns.iter().map(|&place| binder.default_value(child, &child.columns[place]));
+                    key.columns.iter().map(|&place| binder.default_value(table, &table.columns[place]));
                 let program = Program::internal(Plan::default(), defaults.collect::<Result<_, _>>()?, 0);
                 Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?.remove(0)
             }
@@ -707,6 +721,7 @@ async fn act(
     } else {
         Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, wait)).await?;
     }
+    operations.iter().for_each(|operation| statement.note_changes_of_leaf(operation, &changes));
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }
 

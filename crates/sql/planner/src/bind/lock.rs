@@ -25,6 +25,7 @@ pub struct Lockable {
     has_limit: bool,
     /// Some of its rows stand for no single row of a table.
     is_derived: bool,
+    has_outer_join: bool,
 }
 
 /// A table or a view that is named in FROM, and the role whose rights count there.
@@ -37,6 +38,11 @@ pub struct Use {
 }
 
 impl Lockable {
+    /// The tables of which each of its rows has one row, with the slots of their first columns.
+    pub(super) fn sources(&self) -> &[(Rc<Layout>, Slot)] {
+        if self.is_derived || self.has_outer_join { &[] } else { &self.tables }
+    }
+
     pub(super) fn of(plans: &[&Plan], uses: Vec<Use>) -> Rc<Lockable> {
         let (mut lockable, mut plans) = (Lockable { uses, ..Lockable::default() }, plans.to_vec());
         while let Some(plan) = plans.pop() {
@@ -44,7 +50,8 @@ impl Lockable {
                 Node::Scan(scan) => lockable.tables.push((scan.layout.clone(), scan.first)),
                 Node::Limit(limit) => lockable.has_limit |= !limit.is_barrier(),
                 Node::Unit | Node::Values { .. } | Node::Functions { .. } | Node::CteScan { .. } => {}
-                Node::With { .. } | Node::Filter(_) | Node::Project(_) | Node::Join(_) => {}
+                Node::Join(join) => lockable.has_outer_join |= join.kind != crate::plan::JoinKind::Inner,
+                Node::With { .. } | Node::Filter(_) | Node::Project(_) => {}
                 Node::Sort { .. } | Node::Lock(_) => {}
                 _ => {
                     lockable.is_derived = true;

@@ -340,14 +340,15 @@ impl Binder<'_> {
     }
 
     /// Notes the `value` that a string of a draft has been read as, if another session could read it otherwise.
-    pub(super) fn note_literal(&self, literal: &Expr, value: &Value, ty: Type) {
+    pub(super) fn note_literal(&self, literal: &Expr, value: &Value, ty: Type, modifier: i32) {
         let (Some(location), Some(Value::Text(text))) =
             (literal.arguments.first().and_then(Expr::as_constant), literal.as_constant())
         else {
             return;
         };
         let location = location.int() as i32;
-        if !self.may_be_read_otherwise(ty) {
+        // An interval is read by the fields and the precision of its column, which may change.
+        if !self.may_be_read_otherwise(ty) && (ty != Type::INTERVAL || modifier == types::NO_MODIFIER) {
             self.with_notes(location, |notes, start| notes.plain_literals.insert(start));
             return;
         }

@@ -136,7 +136,12 @@ impl Binder<'_> {
         if let Some(value) = expr.as_constant()
             && let Some(value) = self.cast_now(&cast.admitting_empty_letter(), value)?
         {
-            self.note_literal(&expr, &value, to);
+            // What is stored has no precision of its own, so a default follows its column's.
+            let whole = Cast::find(expr.ty, to, how)
+                .filter(|_| modifier != NO_MODIFIER && self.is_noting() && self.has_moment(to));
+            let whole =
+                whole.zip(expr.as_constant()).map(|(cast, text)| self.cast_now(&cast, text)).transpose()?;
+            self.note_literal(&expr, whole.flatten().as_ref().unwrap_or(&value), to, modifier);
             let constant = Expr::constant(value, to);
             // Only the cast remembers the modifier, which a column made from this should have.
             let keeps_modifier = modifier != NO_MODIFIER && how == Coercion::Explicit;

@@ -89,12 +89,14 @@ impl Binder<'_> {
             conjuncts.iter_mut().filter(|it| it.is_volatile() && it.reads(|slot| joined.contains(&slot)))
         {
             let relations = self.level().relations[places.clone()].iter().filter(|it| it.presence.is_none());
-            let only = relations.filter_map(|it| it.table.clone()).find(|(layout, first)| {
+            let mut tables = relations
+                .flat_map(|it| it.table.iter().chain(it.lockable.iter().flat_map(|it| it.sources())));
+            let only = tables.find(|(layout, first)| {
                 let has_key = layout.family.is_none() || layout.table.indexes[0].kind != IndexKind::RowId;
                 has_key
                     && !conjunct.reads(|slot| joined.contains(&slot) && !layout.slots(*first).contains(&slot))
             });
-            let Some((layout, first)) = only else { continue };
+            let Some((layout, first)) = only.cloned() else { continue };
             *conjunct = self.subquery(SubqueryKind::Scalar, Query::default(), conjunct.clone(), Type::BOOL);
             let run = self.level().is_query.then(|| Expr::slot(self.run_of_level(), Type::UNKNOWN));
             conjunct.arguments.extend(layout.key_slots(first).map(|slot| Expr::slot(slot, Type::UNKNOWN)));

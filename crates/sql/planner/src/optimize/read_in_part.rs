@@ -1,6 +1,6 @@
 //! Finds the WITH queries that need make only the rows which are asked for. That matters if they have effects, or no end.
 //!
-//! Invariant: such a query has one reader, which is opened at most once. So none of its rows is made twice.
+//! Invariant: such a query has one reader, which is opened at most once for each time that its rows are made anew. So none of its rows is made twice.
 
 use super::{each_operator, each_subquery};
 use crate::plan::expression::{Expr, Op, SubqueryKind};
@@ -10,7 +10,7 @@ pub(super) fn mark(program: &mut Program) {
     if program.ctes.iter().all(|cte| cte.references != 1 || cte.writes) {
         return;
     }
-    let mut search = Search { scans: vec![0; program.ctes.len()], ctes: Vec::new() };
+    let mut search = Search { scans: vec![0; program.ctes.len()], ctes: Vec::new(), renewed: Vec::new() };
     each_operator(program, &mut |plan| {
         if let Node::CteScan { cte, .. } = plan.node {
             search.scans[cte] += 1;
@@ -39,6 +39,8 @@ struct Search {
     ctes: Vec<Cte>,
     /// How many operators read each.
     scans: Vec<usize>,
+    /// Within an operator that is opened repeatedly: those whose rows are made anew each time. No others count there.
+    renewed: Vec<usize>,
 }
 
 impl Search {
@@ -50,8 +52,12 @@ impl Search {
     /// One that reads no outer value is run once.
     fn subqueries(&mut self, expr: &mut Expr) {
         expr.rewrite(&mut |part| {
-            if let (Op::Subquery(subquery), []) = (&mut part.op, &part.arguments[..]) {
-                let demand = if subquery.kind == SubqueryKind::Exists { Demand::First } else { Demand::All };
+            if let Op::Subquery(subquery) = &mut part.op {
+                let demand = match subquery.kind {
+                    _ if !part.arguments.is_empty() => Demand::Repeated,
+                    SubqueryKind::Exists => Demand::First,
+                    _ => Demand::All,
+                };
                 self.query(&mut subquery.plan, std::slice::from_mut(&mut subquery.output), demand);
             }
         });
@@ -68,11 +74,22 @@ impl Search {
         self.ctes[cte] = body;
     }
 
-    fn operator(&mut self, plan: &mut Plan, demand: Demand) {
+    fn operator(&mut self, plan: &mut Plan, mut demand: Demand) {
+        let outer = self.renewed.clone();
+        if let Node::With { cte, reads, .. } = &plan.node
+            && !reads.is_empty()
+        {
+            if demand == Demand::Repeated {
+                (self.renewed, demand) = (vec![*cte], Demand::All);
+            } else if !outer.is_empty() {
+                self.renewed.push(*cte);
+            }
+        }
         plan.node.parts().expressions.into_iter().for_each(|expr| self.subqueries(expr));
         if let Node::CteScan { cte, .. } = plan.node
             && demand != Demand::Repeated
             && self.scans[cte] == 1
+            && (self.renewed.is_empty() || self.renewed.contains(&cte))
             && !self.ctes[cte].writes
         {
             self.body(cte, demand);
@@ -91,6 +108,7 @@ impl Search {
             };
             self.operator(input, below);
         }
+        self.renewed = outer;
     }
 }
 

@@ -145,6 +145,14 @@ impl IndexLayout {
 }
 
 impl Layout {
+    /// The `places` of columns that are set, with the generated columns that follow from those.
+    pub fn with_generated(&self, mut places: Vec<usize>) -> Vec<usize> {
+        for (place, value) in &self.generated {
+            places.extend(value.reads(|slot| places.contains(&slot)).then_some(*place));
+        }
+        places
+    }
+
     /// Whether it is the child or the parent of any foreign key.
     pub fn is_in_foreign_key(&self) -> bool {
         self.is_referenced || !self.table.foreign_keys.is_empty()

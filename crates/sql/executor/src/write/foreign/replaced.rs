@@ -103,11 +103,6 @@ fn keys_of(context: &Context, references: &[Reference]) -> types::Result<Vec<Key
     Ok(references.iter().filter_map(|(_, key, _)| keys.get_mut(&key.oid)?.next()).collect())
 }
 
-/// Whether the constraint refers to its parent's primary key, and not to the entries of another index.
-fn names_rows(context: &Context, key: &ForeignKey) -> bool {
-    context.catalog().table(key.parent).indexes[0].oid == key.parent_index
-}
-
 /// What holds the `parents` of `references`, and the place of the reference for each. An entry's row is held too.
 async fn locks_for(
     context: &Context,
@@ -115,7 +110,10 @@ async fn locks_for(
     references: &[Reference<'_>],
     parents: &[Key],
 ) -> Outcome<(Vec<Key>, Vec<usize>)> {
-    let are_rows = Vec::from_iter(references.iter().map(|(_, key, _)| names_rows(context, key)));
+    let (catalog, mut tests) = (context.catalog(), std::collections::BTreeMap::new());
+    let are_rows = Vec::from_iter(references.iter().zip(parents).map(|((_, key, _), parent)| {
+        tests.entry(key.oid).or_insert_with(|| super::row_test(&catalog, key))(parent)
+    }));
     let entries = Vec::from_iter(parents.iter().zip(&are_rows).filter(|it| !it.1).map(|it| it.0.clone()));
     let found =
         if entries.is_empty() { Vec::new() } else { transaction.get(&entries, Reading::Untracked).await? };
@@ -162,7 +160,8 @@ async fn await_parent(
     locks: &[Key],
     wait: Wait,
 ) -> Outcome<bool> {
-    let (catalog, is_row) = (context.catalog(), names_rows(context, key));
+    let catalog = context.catalog();
+    let is_row = super::row_test(&catalog, key)(parent);
     let first_look = transaction.first_run_at(transaction.present().await?);
     let began = first_look.snapshot;
     match transaction.lock_apart(take_turns(transaction, locks, wait)).await {

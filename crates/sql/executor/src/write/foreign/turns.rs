@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 use std::rc::Rc;
 
-use catalog::{Catalog, Event, ForeignKey, Oid, Table};
+use catalog::{Catalog, Event, ForeignKey, Generated, Oid, Table};
 use context::failure::{Failure, Outcome};
 use context::{Side, pace, table_locks};
 use protocol::row::Columns;
@@ -18,8 +18,8 @@ use transaction::{Past, Wait};
 use types::{Value, code};
 
 use super::{
-    Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, lacks_parent, moves,
-    parents_acted_on, verify_for, without_hidden_values,
+    Declared, Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, lacks_parent,
+    moves, parents_acted_on, verify_for, without_hidden_values,
 };
 use crate::routine::trigger::{Ending, Step};
 use crate::{Change, Changes, Execution};
@@ -140,7 +140,9 @@ fn may_reach_triggers(catalog: &Catalog, changes: &Changes) -> bool {
     let (mut unvisited, mut visited) = (actions(catalog, changes), Vec::new());
     while let Some((table, key, event)) = unvisited.pop() {
         governor::work(1 + visited.len());
-        if table.triggers.iter().any(|trigger| trigger.fires_on(event, &key.columns)) {
+        let generated = table.visible().filter(|it| it.1.generated == Generated::Stored).map(|it| it.0);
+        let assigned = Vec::from_iter(generated.chain(key.columns.iter().copied()));
+        if table.triggers.iter().any(|trigger| trigger.fires_on(event, &assigned)) {
             return true;
         } else if visited.contains(&(key.oid, event)) {
             continue;
@@ -321,7 +323,7 @@ impl Round {
         for changes in &self.changes {
             let mut keys: Vec<_> = catalog.references_to(changes.layout.table.oid).collect();
             // PostgreSQL names the triggers of its keys by their oids.
-            keys.sort_by_key(|(_, key)| key.oid);
+            keys.sort_by_cached_key(|(table, key)| Declared::of(&catalog, table, key).key.oid);
             for &(table, key) in &keys {
                 children.find(statement, table, key, changes, wait).await?;
             }
@@ -423,6 +425,8 @@ impl<'a> Children<'a> {
         }
         changed.into_iter().for_each(|changed| next.add(changed));
         if let Some(event) = event_for_children(key, new.is_none()) {
+            let catalog = statement.context.catalog();
+            let Declared { table, key } = Declared::of(&catalog, table, key);
             next.queue.extend(statement.end_again(table.oid, event, &key.columns)?.map(Turn::Statement));
         }
         Ok(())

@@ -1,0 +1,38 @@
+//! Keeps a [`Lookout`] on each continuous backup, while this site has a sequencer and the cluster takes commits.
+
+use crate::directory::Site;
+use backup::{Cluster, Lookout};
+use console::Monitor;
+use protocol::{Node, Role, Standing, Topology, timing};
+use runtime::Access;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use tokio::sync::watch;
+
+pub async fn keep(site: &Site, access: &Access, monitor: &Monitor) -> Infallible {
+    let mut posted = BTreeMap::<String, watch::Sender<Arc<Topology>>>::new();
+    loop {
+        let topology = monitor.topology();
+        let is_on_duty = topology.standing != Standing::Sealed
+            && topology.nodes.values().any(|node| node.role == Role::Sequencer && site.runs(&node.machine));
+        posted.retain(|slot, news| {
+            is_on_duty && topology.slots.contains_key(slot) && news.send(topology.clone()).is_ok()
+        });
+        for slot in topology.slots.keys().filter(|_| is_on_duty) {
+            if !posted.contains_key(slot)
+                && let Some(lookout) = Lookout::of(slot)
+            {
+                let ((news, latest), access) = (watch::channel(topology.clone()), access.clone());
+                let cluster = move || {
+                    latest.has_changed().ok()?;
+                    Some(Cluster { topology: latest.borrow().clone(), access: access.clone(), threads: 1 })
+                };
+                // A volume that hangs must not hold up the supervisor.
+                std::thread::spawn(move || lookout.keep(cluster));
+                posted.insert(slot.clone(), news);
+            }
+        }
+        tokio::time::sleep(timing::RENEWAL_INTERVAL).await;
+    }
+}

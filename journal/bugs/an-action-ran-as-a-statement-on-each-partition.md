@@ -1,0 +1,19 @@
+# A foreign key's action ran as a statement on each partition
+
+Found by the tester of constraints, a model.
+
+## How it showed
+
+A cascade left a partitioned table's transition tables empty, and fired its partitions' triggers for the statement. SET DEFAULT stored each partition's default.
+
+## Cause
+
+Each partition has a copy of the key, and `act` took the table of the copy for the table of the statement.
+
+## Fix
+
+`Declared::of` finds the key that is no copy. Its table gives the owner, the defaults, the triggers for the statement and the transition tables, and its oid gives the key's turn.
+
+## Test
+
+`constraints/a_cascade_fills_a_partitioned_tables_transition_tables.py`, `constraints/set_default_gives_the_default_of_the_partitioned_table.py` and `constraints/set_null_fires_the_statement_triggers_of_a_partitioned_table_alone.py`.
