@@ -20,6 +20,7 @@ class Reproduction:
         self.severity, self.summary = opening[1], " ".join(opening[2].split())
         self.is_open = re.search(r"^# Expected to fail", source, re.MULTILINE) is not None
         self.least_postgres = max(map(int, re.findall(r"newer_postgres\((\d+)\)", source)), default=0)
+        self.needs_0_4_0 = "LEDGERLINE_0_4_0" in source
         self.needs_previous_release = re.search(r"^(from|import) _upgrade\b", source, re.MULTILINE) is not None
         self.slow_because = [reason for line in re.findall(r"^# Slow set: (.*?)\.?$", source, re.MULTILINE) for reason in line.split(", ")]
         if not set(self.slow_because) <= set(REASONS):

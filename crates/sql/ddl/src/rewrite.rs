@@ -102,7 +102,9 @@ impl Editor<'_> {
             let has_users_type = column.user_types().next().is_some();
             !value.waits()
                 && !(has_users_type && (is_added || is_retyped(place)))
-                && (is_added || value.volatility() == Volatility::Immutable)
+                && !value.any(&mut |part| {
+                    part.op.volatility() != Volatility::Immutable && !(is_added && is_anybodys(&part.op))
+                })
         };
         let added = new.columns.iter().skip(old.columns.len()).flat_map(|column| &column.default);
         let using = successor.retyped.iter().flat_map(|(_, using)| using);
@@ -120,6 +122,12 @@ impl Editor<'_> {
             // A change feed would get the successor's history in an order that might break a unique index.
             && !catalog.is_published(old))
     }
+}
+
+/// Whether it is a volatile call that asks nothing of the session, so that any writer's value will do for an added column.
+fn is_anybodys(op: &planner::expression::Op) -> bool {
+    const CALLS: [&str; 3] = ["random", "gen_random_uuid", "clock_timestamp"];
+    matches!(op, planner::expression::Op::Call(function) if CALLS.contains(&function.name))
 }
 
 fn is_stored_alike(filled: &Successor, wanted: &Successor) -> bool {

@@ -32,10 +32,13 @@ impl Editor<'_> {
     pub(super) fn resolver(&self) -> Result<Resolver<'_>> {
         let path = self.context.search_path();
         let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
-        Ok(self.binder().resolver(Conditions {
-            search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
-            settings: Some(author_settings(self.context)?),
-        }))
+        Ok(self.binder().resolver(
+            Conditions {
+                search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
+                settings: Some(author_settings(self.context)?),
+            },
+            catalog::Rules::of(self.context.services.database.cluster_version()),
+        ))
     }
 
     /// Makes drafts again of the expressions that concern a column whose type is about to change. As in PostgreSQL,

@@ -30,9 +30,18 @@ pub fn with_later_keywords_quoted(text: &str) -> Option<String> {
 
 /// In `E'…'`, `\v` is a plain `v`. Each token stays in its place. `None` if there is no such escape.
 pub fn without_later_escapes(text: &str) -> Option<String> {
+    with_escape_as(text, "v")
+}
+
+/// The same, for a text in which that escape is to be a vertical tab.
+pub fn with_vertical_tabs(text: &str) -> Option<String> {
+    with_escape_as(text, "\x0b")
+}
+
+fn with_escape_as(text: &str, meaning: &str) -> Option<String> {
     let text = Some(text).filter(|text| text.contains(r"\v"))?;
     edit_tokens(text, |kind, string| {
-        let parts = string.split(r"\\").map(|part| part.replace(r"\v", "v"));
+        let parts = string.split(r"\\").map(|part| part.replace(r"\v", meaning));
         let plain = Vec::from_iter(parts).join(r"\\");
         let padding = " ".repeat(string.len() - plain.len());
         (kind == Token::Sconst && string.starts_with(['e', 'E']) && !padding.is_empty())

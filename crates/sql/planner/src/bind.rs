@@ -54,7 +54,7 @@ use catalog::{Among, Catalog, Conditions, Oid, Privileges, Routine};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
-pub use self::body::input_variables;
+pub use self::body::{input_variables, source_of};
 pub use self::call::is_callable;
 pub use self::dry_run::DryRun;
 pub use self::print::Subject;

@@ -76,6 +76,7 @@ fn the_first_writer_of_format_7_is_taken_out_of_the_references() {
         references: vec![crate::Reference { span: 2..3, meaning: crate::Meaning::Column(4) }],
         conditions: None,
         first_writer: Some(Rc::new(settings)),
+        rules: crate::Rules::OfVersion8,
     };
     assert_eq!(named::decode(&named::encode(&expected)).as_ref(), Ok(&expected));
     assert_eq!(old.convert(), Ok(expected));

@@ -33,6 +33,8 @@ pub struct Routine {
     /// As in PostgreSQL, the names in it are looked up when it runs, so it depends on nothing that they name.
     /// Empty if there is a `standard_body`.
     pub body: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rules: super::Rules,
     #[serde(with = "StoredVolatility")]
     pub volatility: Volatility,
     /// Any NULL argument gives NULL, or no rows.
@@ -177,6 +179,7 @@ impl Routine {
             returns_set: false,
             language,
             body,
+            rules: super::Rules::NEWEST,
             volatility: Volatility::Volatile,
             strict: false,
             security_definer: false,

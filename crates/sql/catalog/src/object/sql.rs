@@ -48,6 +48,8 @@ pub struct Resolution {
     /// In a unique index whose author's settings are unknown: those of its first writer since, which stand in for them.
     #[serde(default, skip_serializing_if = "is_default")]
     pub first_writer: Option<Rc<AuthorSettings>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rules: super::Rules,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,7 +39,11 @@ fn resolve(catalog: &Catalog, object: &mut Object) -> Result<()> {
     let (session, settings): (&dyn BindContext, _) = (&Nobody, &PinnedSettings::of_session(&Nobody));
     let context = Pinned { session, settings, catalog: Some(catalog) };
     let path = catalog.path_of(conditions.search_path.iter().copied());
-    let resolver = Binder::new(&context, catalog).unrestricted().along(path).resolver(conditions).lenient();
+    let resolver = Binder::new(&context, catalog)
+        .unrestricted()
+        .along(path)
+        .resolver(conditions, catalog::Rules::OfVersion8)
+        .lenient();
     for holder in object.sql().into_iter().map(|(holder, _)| holder).collect::<Vec<_>>() {
         unless_stopped(resolver.part(object, holder))?;
     }

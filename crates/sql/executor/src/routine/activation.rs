@@ -108,6 +108,7 @@ impl<'a> Activation<'a> {
         };
         Scope {
             variables: &self.variables,
+            rules: self.code.routine.rules,
             numbered: self.parameters,
             precedence,
             stored: self.code.routine.stored_statements(),

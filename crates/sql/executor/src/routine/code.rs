@@ -7,7 +7,9 @@ use catalog::{Catalog, Language, Oid, Routine};
 use context::{Context, PlanCacheKey};
 use parser::plpgsql::{self, Body, Header, Sql};
 use parser::{Syntax, parse};
-use planner::bind::{Binder, Reference, Scope, Variable, compile_in, input_variables, result_columns};
+use planner::bind::{
+    Binder, Reference, Scope, Variable, compile_in, input_variables, result_columns, source_of,
+};
 use planner::plan::{OutputColumn, Program};
 use protocol::HashMap;
 use types::{Cast, Coercion, Error, Result, Type, code};
@@ -101,7 +103,7 @@ impl Planned {
 impl Source {
     fn of(routine: &Routine) -> Result<Source> {
         if routine.language == Language::Sql {
-            let statements = parse(routine.source())?.into_iter().enumerate();
+            let statements = parse(&source_of(routine))?.into_iter().enumerate();
             return Ok(Source::Sql(statements.map(|(number, syntax)| Sql { number, syntax }).collect()));
         }
         let mut variables: Vec<_> = routine.parameters.iter().map(|it| it.name.as_str()).collect();
@@ -114,7 +116,7 @@ impl Source {
             has_outputs: routine.outputs().next().is_some(),
             returns_void: routine.result == Type::VOID,
         };
-        plpgsql::parse(&routine.body, &header).map(Source::PlPgSql)
+        plpgsql::parse(&source_of(routine), &header).map(Source::PlPgSql)
     }
 }
 

@@ -338,6 +338,7 @@ impl<'a> BodyCheck<'a> {
 
     fn compile(&self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<Program> {
         let scope = arguments.map_or(self.activation.scope(), |variables| Scope {
+            rules: catalog::Rules::NEWEST,
             variables,
             numbered: variables.len(),
             precedence: Precedence::Column,

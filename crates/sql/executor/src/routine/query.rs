@@ -64,7 +64,13 @@ impl Dynamic {
     fn plan(&self, statement: &Syntax, context: &Context) -> Result<(Rc<Planned>, Vec<Value>)> {
         let Dynamic { variables, values, .. } = self;
         let numbered = variables.iter().filter(|it| it.table_name.is_none()).count();
-        let scope = Scope { variables, numbered, precedence: Precedence::Column, stored: None };
+        let scope = Scope {
+            variables,
+            rules: catalog::Rules::NEWEST,
+            numbered,
+            precedence: Precedence::Column,
+            stored: None,
+        };
         let plan = Planned::new(statement, scope, context)?;
         let parameters = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
         Ok((Rc::new(plan), parameters))

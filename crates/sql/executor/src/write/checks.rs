@@ -23,7 +23,9 @@ impl Execution<'_> {
         let event = if old.is_some() { Event::Update } else { Event::Insert };
         let unwatched = Operation { layout: write.layout.clone(), event, assigned: write.assigned() };
         let change = match &write.layout.family {
-            Some(family) => self.routed_change(write, family, old, new).await?,
+            Some(family) => {
+                self.routed_change(write, &operation.unwrap_or(&unwatched).assigned, family, old, new).await?
+            }
             None => {
                 self.before_row(operation.unwrap_or(&unwatched), old, Some(new), is_in_domain, Some(write))
                     .await?

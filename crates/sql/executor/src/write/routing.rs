@@ -38,13 +38,13 @@ impl Execution<'_> {
     pub(super) async fn routed_change(
         &self,
         write: &Write,
+        assigned: &[usize],
         family: &Family,
         old: Option<Vec<Value>>,
         mut new: Vec<Value>,
     ) -> Outcome<Option<Change>> {
         let pass_triggers = async |leaf, event, old: Option<&[Value]>, new: Vec<Value>| -> Outcome<_> {
-            let (operation, old) =
-                (operation(leaf, event, &write.assigned()), old.map(|old| leaf.own_row(old)));
+            let (operation, old) = (operation(leaf, event, assigned), old.map(|old| leaf.own_row(old)));
             Ok(match self.before_row(&operation, old, Some(new), &|_| false, Some(write)).await? {
                 Some(Change::Row { new, .. }) => new,
                 _ => None,
@@ -82,7 +82,7 @@ impl Execution<'_> {
                 let named = Operation {
                     layout: write.layout.clone(),
                     event: Event::Update,
-                    assigned: write.assigned(),
+                    assigned: assigned.to_vec(),
                 };
                 self.gather(&write.layout, Some(&Rc::new(named)), Change::Row { old: Some(old), new: None });
             }

@@ -45,11 +45,23 @@ pub fn input_variables(routine: &Routine, catalog: &Catalog) -> Vec<Variable> {
     routine.inputs().map(|it| Variable::of_type(&it.name, &routine.name, it.ty, catalog)).collect()
 }
 
+/// The text of a routine's body, as the parser is to get it.
+pub fn source_of(routine: &Routine) -> std::borrow::Cow<'_, str> {
+    let text = Some(routine.source()).filter(|_| routine.rules == catalog::Rules::OfVersion8);
+    text.and_then(parser::with_vertical_tabs).map_or(routine.source().into(), Into::into)
+}
+
 impl<'a> Scope<'a> {
     /// That of the statements of a routine in SQL.
     pub fn of_body(routine: &'a Routine, variables: &'a [Variable]) -> Scope<'a> {
         let stored = routine.stored_statements();
-        Scope { variables, numbered: variables.len(), precedence: Precedence::Column, stored }
+        Scope {
+            variables,
+            rules: routine.rules,
+            numbered: variables.len(),
+            precedence: Precedence::Column,
+            stored,
+        }
     }
 }
 
@@ -59,7 +71,7 @@ impl Binder<'_> {
         let variables = input_variables(routine, self.catalog);
         let binder: Binder = self;
         let mut binder = binder.in_scope(Some(Scope::of_body(routine, &variables)));
-        parse(routine.source())?.iter().try_for_each(|statement| binder.statement(statement).map(drop))
+        parse(&source_of(routine))?.iter().try_for_each(|statement| binder.statement(statement).map(drop))
     }
 
     /// Makes `object` the [`Target`] of this level, if that is in a body.

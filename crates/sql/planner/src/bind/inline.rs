@@ -87,7 +87,9 @@ impl Binder<'_> {
         routine: &Routine,
         collation: Option<Collation>,
     ) -> Result<Option<Expr>> {
-        let [select @ Syntax::SelectStmt(_)] = &parse(routine.source())?[..] else { return Ok(None) };
+        let [select @ Syntax::SelectStmt(_)] = &parse(&super::source_of(routine))?[..] else {
+            return Ok(None);
+        };
         let variables: Vec<_> = routine
             .inputs()
             .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })

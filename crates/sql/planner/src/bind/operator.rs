@@ -269,6 +269,7 @@ impl Binder<'_> {
                 {
                     self.note_edit(literal.location, || Edit::SpreadList);
                 }
+                let common = common.filter(|_| self.rules() != catalog::Rules::OfVersion8);
                 let tests = values.into_iter().map(|item| {
                     // The constants get one type even beside columns.
                     let item = match common.filter(|_| is_constant(&item)) {

@@ -5,8 +5,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use catalog::{
-    Column, ColumnState, Conditions, Meaning, Object, Oid, Reference, Resolution, Results, Source, Sql,
-    ViewSource, literal_value,
+    Column, ColumnState, Conditions, Meaning, Object, Oid, Reference, Resolution, Results, Rules, Source,
+    Sql, ViewSource, literal_value,
 };
 use parser::{Name, ast, unpack};
 use types::{Category, Error, Result, Type, Value, code, quote_identifier};
@@ -73,6 +73,14 @@ impl Binder<'_> {
     pub(super) fn conditions_of(&self, sql: &Sql) -> Option<Rc<Conditions>> {
         let of_draft = self.resolving.as_ref().filter(|_| sql.is_draft()).map(|it| &it.conditions);
         of_draft.or(sql.conditions()).cloned()
+    }
+
+    /// Those of the text that is being bound.
+    pub(super) fn rules(&self) -> Rules {
+        let of_draft = || self.resolving.as_ref().map(|it| it.rules);
+        let stored =
+            self.within.as_ref().and_then(|it| it.resolution.as_ref().map(|it| it.rules).or_else(of_draft));
+        stored.or(self.scope.map(|it| it.rules)).unwrap_or(Rules::NEWEST)
     }
 
     /// Whether names must not be looked up.

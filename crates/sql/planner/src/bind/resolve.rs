@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use catalog::{
-    Column, Conditions, ExtensionPart, Holder, Meaning, Object, Reference, Resolution, Sql, Table, View,
-    literal_value,
+    Column, Conditions, ExtensionPart, Holder, Meaning, Object, Reference, Resolution, Rules, Sql, Table,
+    View, literal_value,
 };
 use parser::{Syntax, Tokens, ast, malformed, node, parse, refuse, replace_spans, statement_text, unpack};
 use types::{Category, Error, Result, code, quote_identifier, quote_literal};
@@ -82,6 +82,7 @@ pub(super) enum Edit {
 pub(super) struct Resolving {
     pub conditions: Rc<Conditions>,
     pub is_lenient: bool,
+    pub rules: Rules,
     drafts: Vec<(Rc<str>, Rc<RefCell<Notes>>)>,
 }
 
@@ -98,12 +99,13 @@ pub struct Resolver<'a> {
     binder: Binder<'a>,
     conditions: Rc<Conditions>,
     is_lenient: bool,
+    rules: Rules,
 }
 
 impl<'a> Binder<'a> {
     /// This binder must have the author's search path, and its context the author's settings.
-    pub fn resolver(self, conditions: Conditions) -> Resolver<'a> {
-        Resolver { binder: self, conditions: Rc::new(conditions), is_lenient: false }
+    pub fn resolver(self, conditions: Conditions, rules: Rules) -> Resolver<'a> {
+        Resolver { binder: self, conditions: Rc::new(conditions), is_lenient: false, rules }
     }
 
     /// The columns of a view of `select`.
@@ -195,7 +197,12 @@ impl Resolver<'_> {
 
     fn pass<'s>(&self, drafts: impl Iterator<Item = &'s Sql>) -> Rc<Resolving> {
         let drafts = drafts.map(|sql| (sql.text.clone(), Rc::default())).collect();
-        Rc::new(Resolving { conditions: self.conditions.clone(), is_lenient: self.is_lenient, drafts })
+        Rc::new(Resolving {
+            conditions: self.conditions.clone(),
+            is_lenient: self.is_lenient,
+            rules: self.rules,
+            drafts,
+        })
     }
 
     fn binder_for(&self, resolving: &Rc<Resolving>) -> Binder<'_> {
@@ -268,7 +275,8 @@ impl Resolver<'_> {
         let conditions = calls.then(|| self.conditions.clone());
         sql.known_sources.clear();
         sql.is_redraft = false;
-        sql.resolution = Some(Rc::new(Resolution { references, conditions, first_writer: None }));
+        sql.resolution =
+            Some(Rc::new(Resolution { references, conditions, first_writer: None, rules: self.rules }));
         Ok(())
     }
 

@@ -131,7 +131,7 @@ impl Binder<'_> {
     fn schemas_before_built_in(&self, function: &str) -> &[String] {
         let place_of = |schema: &str| self.search_path.iter().position(|it| it == schema);
         let end = match types::Extension::providing(function).and_then(|it| self.catalog.extension(it.name)) {
-            Some((home, _)) if !self.is_lenient() => {
+            Some((home, _)) if !self.is_lenient() && self.rules() != catalog::Rules::OfVersion8 => {
                 place_of(&home.name).map_or(self.search_path.len(), |place| place + 1)
             }
             _ => place_of("pg_catalog").unwrap_or(0),

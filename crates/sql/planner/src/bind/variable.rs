@@ -71,6 +71,7 @@ impl Variable {
 pub struct Scope<'a> {
     /// Innermost last.
     pub variables: &'a [Variable],
+    pub rules: catalog::Rules,
     /// So many of the first are also called `$1`, `$2` and so on.
     pub numbered: usize,
     pub precedence: Precedence,

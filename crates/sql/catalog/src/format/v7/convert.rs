@@ -65,7 +65,7 @@ structs! {
     v7::Routine => crate::Routine {
         oid, schema, name, signature, is_procedure, parameters, result, row_of, returns_set, language, body, volatility,
         strict, security_definer, settings, hints, comment
-    } with { result_domain: None, standard_body: None };
+    } with { result_domain: None, standard_body: None, rules: crate::Rules::OfVersion8 };
     v7::PlannerHints => crate::PlannerHints { cost, rows, parallel, leakproof };
     v7::Parameter => crate::Parameter { name, ty, mode, default } with { domain: None, is_variadic: false };
     v7::Trigger => crate::Trigger {
@@ -156,7 +156,12 @@ impl Convert<crate::Resolution> for v7::Resolution {
             };
             references.push(crate::Reference { span, meaning });
         }
-        Ok(crate::Resolution { references, conditions: self.conditions.convert()?, first_writer })
+        Ok(crate::Resolution {
+            references,
+            conditions: self.conditions.convert()?,
+            first_writer,
+            rules: crate::Rules::OfVersion8,
+        })
     }
 }
 
