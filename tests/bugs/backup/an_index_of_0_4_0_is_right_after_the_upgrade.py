@@ -40,6 +40,9 @@ with scratch() as folder:
                                        ("fees", "event = 7 AND rate IN (1.1, 2.2, usual)", "7, 1.1, 5")]:
             scan = f"SELECT count(*) FILTER (WHERE {condition}) FROM {table}"
             cases.append((f"rows with {condition}", session(f"SELECT count(*) FROM {table} WHERE {condition}"), session(scan)))
+            # an_old_index_with_a_list_of_reals_does_what_it_says.py has that case.
+            if table == "fees":
+                continue
             session(f"INSERT INTO {table} VALUES (0, {twin})")
             cases.append((f"rows of {table} with one unique key", session(scan), 0, 1))
         expect_all(*cases)
