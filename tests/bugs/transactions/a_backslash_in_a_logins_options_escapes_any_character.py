@@ -4,7 +4,6 @@ Promise: D50 (lead L10).
 Cause (a guess): the splitter of `options` undoes only an escaped space. PostgreSQL's drops a backslash before any character.
 Seen in every run. It holds with ON_POSTGRES=1, and for an escaped space.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

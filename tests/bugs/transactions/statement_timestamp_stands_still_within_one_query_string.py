@@ -4,7 +4,6 @@ Promise: D50 (lead L10). In PostgreSQL it is the time at which the client's mess
 Cause (a guess): the session sets `statement_time` for each statement, and not for each message.
 Seen in every run. It holds with ON_POSTGRES=1, and for `now()`.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -290,7 +290,12 @@ impl LockRequest {
         if self.mode == QueueMode::Table {
             return slot.is_table_in_use_by_others(self.transaction);
         }
-        self.blocker(slot).is_some() || slot.is_held(self.transaction, |access| self.minds(access))
+        self.blocker(slot).is_some()
+            || slot.is_held(self.transaction, |access| self.minds(access) || self.is_turn_at_tables())
+    }
+
+    fn is_turn_at_tables(&self) -> bool {
+        self.mode == QueueMode::Hint && self.slots.first().is_some_and(|slot| slot.is_guard())
     }
 
     fn minds(&self, access: Access) -> bool {
@@ -455,6 +460,10 @@ impl Requester {
     /// taken sooner would deadlock with a holder of the first row who goes on to the second.
     /// Returns the key for which it has to wait.
     fn advance<'a>(&mut self, request: &'a LockRequest) -> Option<&'a Rc<Slot>> {
+        if request.is_turn_at_tables() {
+            // Each guard would otherwise have new commits to wait for.
+            request.slots.iter().for_each(|slot| self.join(request, slot));
+        }
         request.slots.iter().find(|slot| {
             self.join(request, slot);
             request.must_wait_for(slot)
@@ -650,6 +659,7 @@ impl LockTable {
             let mode = if access.exclusive { QueueMode::Exclusive } else { QueueMode::Add };
             access.changes() && slot.queue.borrow().blocker(intent.transaction, mode).is_some()
                 || slot.is_locked_with_table(intent.transaction, *access)
+                || slot.is_behind_turn(intent.transaction)
         };
         intent.read_write_set.keys.iter().find(blocked).map(|(slot, _)| &slot.key)
     }

@@ -31,6 +31,8 @@ const LANES_OF_A_PARTITION: u64 = 4;
 /// How many batches of loads may be under way at once, for each journal.
 const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_PARTITION;
 
+/// A serializable commit fails if the rows that it has read keep changing, however harmlessly.
+const MOST_COMPARISONS: u32 = 4;
 /// Storage may take seconds over a larger write set, so its commit returns only once that is done.
 const SLOW_TO_APPLY_BYTES: usize = 16 << 20;
 
@@ -141,6 +143,9 @@ impl Transaction {
         self.learn(&mut self.state(), true);
         self.database.cache(|cache| self.state().writes.iter().for_each(|(key, _)| cache.count_write(key)));
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
+        if self.isolation() == Isolation::Serializable && !self.has_changed_schema() {
+            machine.comparisons = MOST_COMPARISONS;
+        }
         let (lane, mut give_up, mut hurry_until) = (self.lane(), None, None);
         loop {
             self.database.ensure_unsealed()?;
@@ -157,6 +162,7 @@ impl Transaction {
                 Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
                 Step::Pause(duration) => unless_stopped(stop, self.database.sleep(duration).map(Ok)).await?,
                 Step::Rebase(key) => rarely(|| unless_stopped(stop, self.rebase_on(key, wait))).await?,
+                Step::Compare(key) => rarely(|| unless_stopped(stop, self.pass_harmless_change(key))).await?,
                 Step::ConfirmLocks => rarely(|| self.confirm_locks()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {
@@ -327,7 +333,14 @@ impl Transaction {
 
     /// Waits behind those who have queued for a key that this transaction writes without a lock.
     async fn queue_for(&self, key: Key, validated: bool, wait: Wait) -> Result<()> {
-        let adds = self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
+        if key.table() == Some(TableId::SCHEMA) && self.state().writes.get(&key).is_none() {
+            // Somebody has a turn at the table, which is no lock, and soon lapses.
+            return self.queue_for_key(&key, QueueMode::Share, Wait::Forever).await.map(drop);
+        }
+        // Those who wait behind its hint must not pass it now.
+        let has_turn = self.state().queue_entries.holds(&key, QueueMode::Hint);
+        let adds = !has_turn
+            && self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
         let mode = if adds { QueueMode::Add } else { QueueMode::Exclusive };
         if adds {
             self.note_delta_met_lock(&key);

@@ -30,6 +30,7 @@ pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;
 pub use locks::queue_entries::RowLock;
 pub use locks::regaining::Regained;
+pub use locks::turn::Losses;
 pub use predict::{Shapes, Values};
 pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};

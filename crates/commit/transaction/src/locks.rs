@@ -16,6 +16,7 @@ mod picking;
 pub(crate) mod queue_entries;
 pub(crate) mod regaining;
 pub(crate) mod request;
+pub(crate) mod turn;
 mod waiting;
 
 use crate::admission::backlog::Backlog;

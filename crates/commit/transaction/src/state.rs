@@ -92,6 +92,8 @@ pub struct Savepoint {
     writes: usize,
     reads: usize,
     locks: Locked,
+    /// How many guards were required.
+    guards: u32,
     /// The epoch of the caller's catalog. `None` if the transaction had no snapshot yet.
     catalog_epoch: Option<Epoch>,
 }
@@ -157,6 +159,7 @@ pub(crate) struct State {
     pub skipping: Skipping,
     pub staged: Staged,
     pub intentions: Intentions,
+    pub retry: Option<Box<crate::locks::turn::Retry>>,
     pub public_id: Option<u64>,
     pub statements: Statements,
     pub notifications: Seldom<crate::stream::notifications::Sent>,
@@ -246,7 +249,7 @@ impl State {
         }
         let (writes, reads) = (self.statement_writes, self.statement_reads);
         let locks = self.queue_entries.start_of_statement();
-        self.undo_unseen(Savepoint { writes, reads, locks, catalog_epoch: None });
+        self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
         self.searches.undo_statement();
         self.queue_entries.undo_statement();
         self.statements.reruns += 1;
@@ -371,12 +374,14 @@ impl Transaction {
         }
         let waited = self.gain_admission().await?;
         let (epoch, waited) = self.database.first_epoch(waited).await?;
-        let mut state = self.state();
-        state.trace.note(format_args!("the snapshot {epoch} has come"));
-        if state.snapshot.is_none() {
-            self.take_first_snapshot(&mut state, epoch, waited);
+        self.trace(format_args!("the snapshot {epoch} has come"));
+        if !self.has_snapshot() {
+            self.take_first_snapshot(&mut self.state(), epoch, waited);
+            if self.state().retry.is_some() {
+                rarely(|| self.await_turn()).await?;
+            }
         }
-        Ok(*state.snapshot.get_or_insert(epoch))
+        Ok(*self.state().snapshot.get_or_insert(epoch))
     }
 
     /// Tells admission control that a client's statement begins. Before the transaction has been admitted, `class`
@@ -435,7 +440,7 @@ impl Transaction {
         state.searches.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.statements.begin();
-        state.schema.idle_catch_ups = 0;
+        state.schema.begin_statement();
         self.settle_queue_entries(&mut state);
     }
 
@@ -542,6 +547,7 @@ impl Transaction {
             writes: state.writes.mark(),
             reads: state.reads.mark(),
             locks: state.queue_entries.savepoint(),
+            guards: state.schema.required,
             catalog_epoch: state.schema.catalog_epoch.or(state.snapshot),
         }
     }
@@ -588,6 +594,7 @@ impl Transaction {
         self.leave_queues_since(&mut state, savepoint.locks);
         if state.isolation == Isolation::ReadCommitted {
             state.reads.forget_since(savepoint.reads);
+            state.schema.require_only_first(savepoint.guards);
             state.statements.undo_to(savepoint);
         } else {
             state.statements.undo_to(Savepoint { reads: usize::MAX, ..savepoint });
@@ -953,6 +960,7 @@ impl Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         let state = &mut *self.state();
+        state.retry.iter().for_each(|retry| retry.end(self.database.now()));
         self.learn(state, false);
         self.abandon_early_checks(state);
         self.leave_all_queues(state);

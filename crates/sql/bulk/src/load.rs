@@ -263,7 +263,7 @@ impl<'a> Load<'a> {
             let wait = if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None };
             let changes = vec![Changes { layout: self.layout.clone(), rows }];
             let write = self.transaction.fold_reads_into_writes(apply(self.statement, changes, wait));
-            let write = Box::pin(write);
+            let write = self.statement.keeping_to_its_source(Box::pin(write));
             if wait.is_some() && self.locks_only_new_keys() {
                 // The table's lock is not one of those.
                 let table = self.layout.table.oid;

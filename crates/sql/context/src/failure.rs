@@ -23,6 +23,8 @@ pub enum Failure {
     TooManyRows,
     /// A statement has been planned again before doing anything, and its literals now have other types. Read them afresh.
     LiteralsOutdated,
+    /// Under READ COMMITTED, a table changed while the statement waited. It has been undone. Plan it again.
+    PlanOutdated,
     /// A procedure has been [suspended](crate::suspension). End the transaction, and run the statement again in the next.
     EndsTransaction { commits: bool, chains: bool },
 }
@@ -78,10 +80,15 @@ impl Failure {
         matches!(self, Failure::Transaction(error) if **error == transaction::Error::Rerun)
     }
 
+    pub fn is_schema_change(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if **error == transaction::Error::SchemaChanged)
+    }
+
     /// Whether the transaction lost to another, and a fresh one would likely get through.
     pub fn is_conflict(&self) -> bool {
         use transaction::Error::{Conflict, Deadlock, LockLost, SchemaChanged};
         matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | LockLost(_) | SchemaChanged))
+            || matches!(self, Failure::PlanOutdated)
     }
 
     /// Whether the transaction may have committed.

@@ -19,7 +19,7 @@ impl Failure {
             Failure::EndsTransaction { .. } => {
                 unreachable!("whoever lets a procedure end its transaction does so")
             }
-            Failure::LiteralsOutdated => Cause::SchemaChanged,
+            Failure::LiteralsOutdated | Failure::PlanOutdated => Cause::SchemaChanged,
             Failure::TooManyRows => Cause::TOO_MANY_WRITES,
             Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
         };

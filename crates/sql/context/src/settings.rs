@@ -293,11 +293,19 @@ impl Settings {
         self.identity == other.identity && self.values == other.values
     }
 
-    /// Reads `-c name=value --name=value`, where a backslash protects a space.
+    /// Reads `-c name=value --name=value`, where a backslash protects any character.
     fn set_options(&mut self, options: &str) -> Result<()> {
-        for word in options.replace("\\ ", "\0").split_whitespace().filter(|&word| word != "-c") {
-            let word = word.trim_start_matches("-c").trim_start_matches("--").replace('\0', " ");
-            let (name, value) = word.split_once('=').ok_or_else(|| invalid("options", &word))?;
+        let (mut words, mut characters) = (String::new(), options.chars());
+        while let Some(character) = characters.next() {
+            match character {
+                '\\' => words.extend(characters.next()),
+                _ if character.is_ascii_whitespace() => words.push('\0'),
+                _ => words.push(character),
+            }
+        }
+        for word in words.split('\0').filter(|&word| !word.is_empty() && word != "-c") {
+            let word = word.trim_start_matches("-c").trim_start_matches("--");
+            let (name, value) = word.split_once('=').ok_or_else(|| invalid("options", word))?;
             self.set(&name.replace('-', "_"), value)?;
         }
         Ok(())

@@ -117,6 +117,16 @@ pub async fn lock_for_writing(context: &Context, transaction: &Transaction, tabl
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
+/// The same for a lock on any rows of these `tables`.
+pub async fn lock_for_row_locks(
+    context: &Context,
+    transaction: &Transaction,
+    tables: impl Iterator<Item = Oid>,
+) -> Outcome<()> {
+    let keys = Vec::from_iter(tables.map(|table| key(table, Users::RowLockers, own_stripe(context))));
+    Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
 /// Locks a table as `LOCK TABLE` does. The statement is run again at a snapshot that shows what earlier holders did.
 pub async fn lock(
     context: &Context,

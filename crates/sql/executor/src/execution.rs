@@ -223,7 +223,8 @@ impl<'a> Execution<'a> {
             self.note_inserted_keys(&changes)?;
         }
         if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
-            pinned(|| apply(self, changes, self.program.writes.then(|| self.context.lock_wait()))).await?;
+            let wait = self.program.writes.then(|| self.context.lock_wait());
+            self.keeping_to_its_source(pinned(|| apply(self, changes, wait))).await?;
         }
         if !self.agenda.is_empty() {
             Box::pin(self.fire_after_triggers()).await?;

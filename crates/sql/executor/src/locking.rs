@@ -4,6 +4,7 @@ mod as_found;
 pub(crate) mod candidates;
 pub(crate) mod first_run;
 pub(crate) mod found_rows;
+mod migrants;
 pub(crate) mod row_in_turn;
 
 use std::future::poll_fn;
@@ -365,6 +366,17 @@ pub(super) async fn lock_first(
 ) -> Outcome<Vec<usize>> {
     let first = &rows[..rows.len().min(wanted)];
     check_room_for_locks(transaction, first)?;
+    for family in lock.tables.iter().filter_map(|it| it.0.family.as_ref()).filter(|_| context.locks_keys()) {
+        let storages = protocol::HashSet::from_iter(rows.iter().flatten().map(Key::table));
+        let leaves =
+            family.leaves.iter().filter(|leaf| storages.contains(&Some(leaf.layout.indexes[0].storage)));
+        Box::pin(context::table_locks::lock_for_row_locks(
+            context,
+            transaction,
+            leaves.map(|leaf| leaf.layout.table.oid),
+        ))
+        .await?;
+    }
     let taken = match lock.wait {
         LockWait::Skip => transaction.lock_free_rows(rows, wanted, lock.mode).await?,
         wait => {

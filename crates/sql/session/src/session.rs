@@ -83,6 +83,10 @@ pub struct Session {
     portals: Vec<Portal>,
     /// A Query message with several statements is being run. They count as a transaction block.
     is_in_script: bool,
+    /// The time of its first statement, which is that of all.
+    script_time: Option<i64>,
+    /// What the transaction that is being tried again has lost so far.
+    losses: Option<Rc<transaction::Losses>>,
     /// See [`Self::is_in_doubt`].
     is_in_doubt: bool,
     /// A write has been committed by the present message, or by the procedure that began the present transaction.
@@ -205,6 +209,8 @@ impl Session {
             prepared,
             portals,
             is_in_script: false,
+            script_time: None,
+            losses: None,
             is_in_doubt: false,
             has_committed: false,
             concluding: None,
@@ -336,7 +342,7 @@ impl Session {
             self.context.go_back_to(&mark);
             done = self.run_script(text, client).await;
         }
-        self.is_in_script = false;
+        (self.is_in_script, self.script_time) = (false, None);
         self.conclude_at_pace(done).await.map_err(|error| in_characters(error, text))
     }
 
@@ -406,7 +412,7 @@ impl Session {
                         && statements[first..=next]
                             .iter()
                             .all(|it| run::can_repeat(it) && !(had_portals && uses_portals(it)))
-                        && self.make_way(&mut attempt).await
+                        && self.make_way(&failure, &mut attempt).await
                         && client.rewind(position) =>
                 {
                     self.rollback();
@@ -418,6 +424,8 @@ impl Session {
                         self.begin_limits();
                     }
                     next = first;
+                    // The transaction gets a new time, and no statement is older than its transaction.
+                    self.script_time = None;
                     if prepared.is_some() {
                         // The conflict may have been with a change of the types that its literals were read as.
                         (statements, prepared, parameters) = Box::pin(self.read_script(text)).await?;
@@ -688,7 +696,7 @@ impl Session {
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         self.engine.limit_cached_plans();
-        (self.run_with_deltas, self.has_left_level) = (None, false);
+        (self.run_with_deltas, self.has_left_level, self.losses) = (None, false, None);
         let has_committed = self.has_committed;
         (self.has_committed, self.concluding) =
             (has_committed && done.is_ok() && self.follows_procedure(), None);

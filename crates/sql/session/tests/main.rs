@@ -1,6 +1,7 @@
 //! SQL's tests, on a simulated cluster. They are one program, so that an edit is compiled and linked once.
 
 mod advisory_locks;
+mod after_waits;
 mod allocations;
 mod contention;
 mod covering_indexes;
@@ -20,6 +21,7 @@ mod moved_keys;
 mod notifications;
 mod oids;
 mod online_builds;
+mod outcome_oracle;
 mod outcomes;
 mod partitions;
 mod plans;
@@ -42,6 +44,7 @@ mod statement_costs;
 mod support;
 mod tenants;
 mod timeouts;
+mod turns;
 
 #[test]
 fn every_file_of_tests_is_a_module() {

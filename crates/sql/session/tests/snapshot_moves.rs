@@ -1,5 +1,6 @@
 //! What a snapshot may move past, and what is left when a move or a statement fails.
 
+use crate::support::World;
 use crate::support::story::{tell, tell_at};
 
 const POSTGRESQL: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';";
@@ -122,4 +123,62 @@ fn a_procedure_frees_its_first_locks_and_invites_no_retry_after_a_commit() {
         a CALL twice()                              => ERROR 40003
         a SELECT balance FROM wallets               => 2",
     );
+}
+
+#[test]
+fn a_cursor_whose_first_fetch_was_stopped_gives_no_row_of_its_retracted_reads() {
+    tell(
+        WALLETS,
+        "
+        a BEGIN; DECLARE due CURSOR FOR SELECT balance FROM orders o, wallets ORDER BY o.id FOR UPDATE OF o
+        b UPDATE orders SET status = 'paid' WHERE id = 1; UPDATE wallets SET balance = 70
+        b BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE
+        a SET statement_timeout = 50; SAVEPOINT s
+        a FETCH due                                 => ERROR 57014
+        a ROLLBACK TO s
+        a FETCH due                                 => ERROR 55000",
+    );
+}
+
+#[test]
+fn a_new_checkers_advisory_lock_shows_what_was_done_under_it() {
+    for lock in [
+        "SELECT pg_advisory_xact_lock(1)",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "SELECT pg_advisory_lock(1)",
+    ] {
+        for age_ms in [0, 3000] {
+            let mut world = World::new();
+            let (mut earlier, mut later) = (world.set_up(WALLETS), world.connect());
+            world.ask(&mut later, "BEGIN; TABLE orders");
+            world.ask(&mut earlier, "SELECT pg_advisory_xact_lock(1); UPDATE wallets SET balance = 70");
+            world.cluster.block_on(earlier.wait(age_ms));
+            world.cluster.restart(protocol::Role::Checker);
+            let answer = world.ask(&mut later, &format!("{lock}; SELECT balance FROM wallets"));
+            assert!(
+                answer.ends_with("; 70") || answer == "ERROR 40001",
+                "{lock} after {age_ms} ms: {answer}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_serializable_commit_passes_a_change_only_if_its_reads_would_have_gone_the_same() {
+    for (rival, answer) in [
+        ("SELECT FROM orders WHERE id = 2 FOR UPDATE; UPDATE wallets SET balance = 1", "COMMIT"),
+        ("UPDATE orders SET status = repeat('long', 1000) WHERE id = 2", "COMMIT"),
+        ("UPDATE orders SET status = 'paid' WHERE id = 2", "ERROR 40001"),
+    ] {
+        tell_at(
+            "SERIALIZABLE",
+            WALLETS,
+            &format!(
+                "
+                a BEGIN; INSERT INTO wallets SELECT 2, count(*) FROM (SELECT FROM orders WHERE id BETWEEN 1 AND 9 AND status = 'paid') paid
+                b {rival}
+                a COMMIT /* {rival} */ => {answer}"
+            ),
+        );
+    }
 }

@@ -40,6 +40,22 @@ impl Slot {
         is_delta(access) && self.other_holder_of_table(me).is_some()
     }
 
+    pub(super) fn is_guard(&self) -> bool {
+        self.key.table() == Some(protocol::TableId::SCHEMA)
+    }
+
+    /// Every writer of a table reads one of its guards. A hint there is a turn at the table, and holds their commits back.
+    pub(super) fn is_behind_turn(&self, me: TransactionId) -> bool {
+        self.is_guard()
+            && self
+                .queue
+                .borrow()
+                .entries
+                .iter()
+                .take_while(|entry| entry.0 != me)
+                .any(|entry| entry.1 == QueueMode::Hint)
+    }
+
     pub(super) fn is_table_in_use_by_others(&self, me: TransactionId) -> bool {
         let is_queued_for = |slot: &Slot| slot.queue.borrow().entries.iter().any(|entry| entry.0 != me);
         self.table.has_any(|slot| is_queued_for(slot) || slot.is_held(me, is_delta))

@@ -7,6 +7,7 @@
 //!                  ├───── a rival is pending, or no room ─▶ Pause ──┤
 //!                  ├───── others queue for a row ─────────▶ Queue ──┤
 //!                  ├───── a counter's row was replaced ───▶ Rebase ─┤
+//!                  ├───── a row that it read has changed ▶ Compare ─┤
 //!                  ├───── a lock has moved or is lost ───▶ Confirm ─┤
 //!                  ├───── the checkers have forgotten ────▶ Reread ─┘
 //!                  └───── committed, unknown, or lost ────▶ Finish
@@ -57,6 +58,8 @@ pub enum Step {
     Queue(Key),
     /// Refresh the snapshot past the replacement of this row, to which the transaction only adds.
     Rebase(Key),
+    /// Refresh the snapshot past a change of this row, if that was none to the reads which cover it.
+    Compare(Key),
     /// Have storage confirm what the checkers no longer can.
     Reread,
     /// Ask the checkers whether each lock has been held all along.
@@ -71,6 +74,8 @@ pub struct Machine {
     pub voids: u32,
     /// What to tell the client if time runs out now.
     pub obstacle: Error,
+    /// How often it may yet take [`Step::Compare`].
+    pub comparisons: u32,
     /// Every read has been recorded, so the snapshot can be refreshed.
     knows_all_reads: bool,
     backoff: Backoff,
@@ -83,6 +88,7 @@ impl Machine {
         Machine {
             validation,
             voids: 0,
+            comparisons: 0,
             obstacle: Error::Unavailable("a journal"),
             knows_all_reads,
             backoff: Backoff { first: config.retry_after, longest: config.ask_again_after },
@@ -137,6 +143,11 @@ impl Machine {
                 Step::Rebase(key)
             }
             None if self.validation == Validation::ReadsIfUnchanged => self.stop_validating_reads(),
+            None if self.comparisons > 0 => {
+                self.comparisons -= 1;
+                self.obstacle = Error::changed(key.clone());
+                Step::Compare(key)
+            }
             _ => Step::Finish(Err(Error::changed(key))),
         }
     }

@@ -244,9 +244,8 @@ impl Checkers {
         self.leases.keys().map(|transaction| transaction.began).min()
     }
 
-    /// Its time must be no sooner than that of any earlier one.
     pub fn release_later(&mut self, lapse: Lapse) {
-        self.lapses.push_back(lapse);
+        self.lapses.insert(self.lapses.partition_point(|it| it.time <= lapse.time), lapse);
     }
 
     fn release_lapsed(&mut self, now: Time) -> Time {

@@ -66,10 +66,17 @@ impl Transaction {
         let is_due = |key: &Key| {
             let queue_entries = &self.state().queue_entries;
             let is_held = queue_entries.checker_of(key).is_some() && !queue_entries.is_of_statement(key);
-            !is_held && queue_entries.table_over(key).is_none() && !next.contains(key)
+            !is_held && queue_entries.table_over(key).is_none()
         };
-        let with_mode = |key| self.database.crossings(|it| it.mode_for(&key, now)).map(|mode| (key, mode));
-        self.rows_of_deltas().into_iter().filter(is_due).filter_map(with_mode).collect()
+        // A row that it has added to, and now locks, keeps its place in the order.
+        let with_mode = |key| {
+            let mode = self.database.crossings(|it| it.mode_for(&key, now))?;
+            let mode = if next.contains(&key) { QueueMode::Exclusive } else { mode };
+            Some((key, mode))
+        };
+        let mut rows = Vec::from_iter(self.rows_of_deltas().into_iter().filter(is_due).filter_map(with_mode));
+        while rows.pop_if(|(key, _)| next.contains(key)).is_some() {}
+        rows
     }
 
     /// Fails as [`Self::lock`] does.

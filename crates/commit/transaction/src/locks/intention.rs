@@ -105,7 +105,7 @@ struct Query {
 }
 
 #[derive(Clone, Copy)]
-struct Wish {
+pub(super) struct Wish {
     shape: u64,
     table: TableId,
     give_up: Time,
@@ -115,14 +115,15 @@ struct Wish {
 
 struct IntentionLock {
     key: Key,
-    wish: Wish,
+    /// `None` if it is a part of a [turn](super::turn).
+    wish: Option<Wish>,
     /// Set once the lock has lapsed. To drop this keeps it from lapsing.
     has_lapsed: Option<Rc<Cell<bool>>>,
 }
 
 /// Between half of `longest` and all of it. If all waited equally long, the head of a queue that is longer than that
 /// would always be just about to leave. Each lock grant would reach somebody who had gone, and nobody would commit.
-fn spread(longest: Duration, transaction: TransactionId) -> Duration {
+pub(super) fn spread(longest: Duration, transaction: TransactionId) -> Duration {
     let chance = foldhash::quality::FixedState::default().hash_one(transaction) as f64 / u64::MAX as f64;
     longest.mul_f64((1.0 + chance) / 2.0)
 }
@@ -211,7 +212,7 @@ impl Transaction {
         self.abandon_early_checks(&mut self.state());
         match locked {
             Ok(()) => {
-                keys.iter().for_each(|key| self.hold_for_a_while(key, wish));
+                keys.iter().for_each(|key| self.hold_for_a_while(key, Some(wish), LIFETIME));
                 Ok(())
             }
             Err(Error::Rerun) => {
@@ -227,12 +228,12 @@ impl Transaction {
         }
     }
 
-    fn hold_for_a_while(&self, key: &Key, wish: Wish) {
+    pub(super) fn hold_for_a_while(&self, key: &Key, wish: Option<Wish>, lifetime: Duration) {
         let (state, has_lapsed) = (&mut *self.state(), Rc::default());
         let Some(checker) = state.queue_entries.checker_of(key) else { return };
         state.queue_entries.raise(key, Standing::Hint, QueueMode::Hint);
         let lapse = Lapse {
-            time: self.database.now() + LIFETIME,
+            time: self.database.now() + lifetime,
             transaction: state.id,
             checker,
             key: key.clone(),
@@ -262,15 +263,33 @@ impl Transaction {
         unwanted.iter().for_each(|key| self.leave_queue(key));
     }
 
+    /// Returns whether any of its turn was left.
+    pub(crate) fn give_up_turn(&self) -> bool {
+        let keys: std::collections::BTreeSet<Key> = {
+            let locks = &self.state().intentions.locks;
+            locks
+                .iter()
+                .filter(|it| it.wish.is_none() && it.has_lapsed.is_some())
+                .map(|it| it.key.clone())
+                .collect()
+        };
+        self.give_up_intention_locks(|key| keys.contains(key));
+        !keys.is_empty()
+    }
+
     /// To be called at COMMIT, which shows whether each lock was of use.
     pub(crate) fn account_for_intention_locks(&self) {
-        self.settle_intention_locks(|_| true);
+        let locks = Vec::from_iter(
+            self.state().intentions.locks.iter().filter_map(|it| Some((it.key.clone(), it.wish?))),
+        );
+        // A turn goes on lapsing, since the commit may wait for any time.
+        self.settle_intention_locks(|key| locks.iter().any(|it| it.0 == *key));
         let (now, state) = (self.database.now(), &mut *self.state());
-        let locks = std::mem::take(&mut state.intentions.locks);
+        state.intentions.locks.retain(|it| it.wish.is_none());
         // Otherwise the row whose change it waited out may be one that it did not need.
         let has_written_all =
-            |shape| locks.iter().all(|it| it.wish.shape != shape || state.writes.get(&it.key).is_some());
-        for IntentionLock { key, wish, .. } in &locks {
+            |shape| locks.iter().all(|(key, wish)| wish.shape != shape || state.writes.get(key).is_some());
+        for (key, wish) in &locks {
             self.database.contested(|contested| match state.writes.get(key) {
                 None => contested.charge(wish.shape, now),
                 Some(_) if wish.was_spared && has_written_all(wish.shape) => {

@@ -69,6 +69,8 @@ pub struct QueueEntries {
     pub is_any_asked_for: bool,
     /// See [`Transaction::take_news_of_locks`].
     pub has_news: bool,
+    /// How long it has queued since it last [caught up with the schema](Transaction::catch_up_with_schema).
+    pub waited: std::time::Duration,
     /// How often queue entries have been given back to break a cycle of our own making.
     pub times_given_way: u32,
     /// Its present lock request will not wait, and so is not shown as if it did.
@@ -377,6 +379,7 @@ impl QueueEntries {
         // Somebody may have passed the hint, so all that is left of it is its queue entry.
         if entry.hold.take_if(|hold| hold.mode == QueueMode::Hint && wanted != QueueMode::Hint).is_some() {
             self.queued += 1;
+            self.held_of_system -= usize::from(is_of_system(key));
         }
         if is_new || entry.wanted != wanted {
             self.asked.push(key.clone());

@@ -147,11 +147,14 @@ impl Transaction {
         mode: QueueMode,
         wait: Wait,
     ) -> Result<Waited> {
+        self.settle_intention_locks(|key| keys.binary_search(&key).is_ok());
         self.state().queue_entries.is_only_trying = wait == Wait::No;
+        let began = self.database.now();
         let result = self.await_grant(keys, statement, mode, wait).await;
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         state.queue_entries.has_news = true;
+        state.queue_entries.waited += self.database.now() - began;
         state.queue_entries.is_only_trying = false;
         match &result {
             Ok(Waited::Granted(lease_id)) => {
@@ -159,9 +162,13 @@ impl Transaction {
                 keys.iter().for_each(|key| state.hold(key, mode, *lease_id));
             }
             Ok(Waited::GaveWay(_) | Waited::Divided) => {}
-            Ok(Waited::Changed(_)) => {
+            Ok(Waited::Changed(news)) => {
                 state.trace.note(format_args!("a row that it wants to lock has changed"));
                 state.queue_entries.note_change(keys[0]);
+                state
+                    .retry
+                    .iter()
+                    .for_each(|retry| retry.note_contested(news.rows.first().map_or(keys[0], |row| &row.0)));
                 self.database.note_contention(keys[0]);
             }
             Err(error) => {
@@ -283,6 +290,9 @@ impl Transaction {
                     self.leave_other_queues(&mut self.state(), keys);
                     let is_in_cycle = chain.contains(&self.id());
                     match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
+                        _ if is_in_cycle && self.end_turn_in_cycle(&key)? => {
+                            self.database.set_chain(self.id(), Vec::new())
+                        }
                         None => self.wait_behind(key, chain, &mut lock_wait)?,
                         Some(Disorder::LateLock) => self.give_way_late(&key, &chain, &mut lock_wait)?,
                         Some(Disorder::KeyOrder) => {

@@ -182,6 +182,16 @@ impl Transaction {
         Err(self.restart_statement())
     }
 
+    /// How often the statement has [started afresh](Self::start_afresh_if_held).
+    pub fn fresh_starts(&self) -> u32 {
+        self.state().statements.fresh_starts
+    }
+
+    /// For the end of a routine's statement that has started afresh by itself. Each such statement has its own bound.
+    pub fn forget_fresh_starts_beyond(&self, count: u32) {
+        self.state().statements.fresh_starts = count;
+    }
+
     #[inline]
     pub fn first_run(&self) -> Option<FirstRun> {
         self.state().statements.first_run.clone()

@@ -58,6 +58,15 @@ impl Transaction {
         Ok(())
     }
 
+    /// For a commit that a checker has refused because of `key`: moves to the present, unless that change matters.
+    pub(crate) async fn pass_harmless_change(&self, key: Key) -> Result<()> {
+        if self.state().dependence_on(&key).is_none_or(|(reads, _)| reads.is_empty()) {
+            return Err(Error::changed(key));
+        }
+        let to = self.present().await?.max(self.snapshot().await?);
+        self.refresh(key, to).await
+    }
+
     /// False if the cache cannot tell. Fails if it shows that what was read has changed, which as a rule is `suspect`.
     async fn is_unchanged_in_cache(&self, suspect: &Key, from: Epoch, to: Epoch) -> Result<bool> {
         let first = self.state().reads.iter().next().map(|read| read.target.start().clone());

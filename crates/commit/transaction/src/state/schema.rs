@@ -28,6 +28,10 @@ pub(crate) struct SchemaUse {
     pub guards: SmallVec<[Guard; 4]>,
     /// A table was used by a definition that it no longer has, so the transaction can only fail.
     is_outdated: bool,
+    /// How many guards are required.
+    pub required: u32,
+    /// The same when the statement began, unless the transaction was outdated then.
+    required_before_statement: Option<u32>,
     /// The transaction has written to the catalog.
     pub has_own_changes: bool,
     /// How often the statement has been run again by [`Transaction::catch_up_with_schema`] without getting a newer schema.
@@ -40,9 +44,22 @@ pub(crate) struct Guard {
     pub table: TableId,
     /// Every commit validates it. Otherwise it is validated whenever reads are.
     pub required: bool,
+    /// How many others were required before it.
+    rank: u32,
 }
 
 impl SchemaUse {
+    pub fn begin_statement(&mut self) {
+        self.idle_catch_ups = 0;
+        self.required_before_statement = (!self.is_outdated).then_some(self.required);
+    }
+
+    /// For an undo of all writes and locks since only `count` guards were required.
+    pub fn require_only_first(&mut self, count: u32) {
+        self.guards.iter_mut().for_each(|guard| guard.required &= guard.rank < count);
+        self.required = self.required.min(count);
+    }
+
     pub fn check_current(&self) -> Result<()> {
         if self.is_outdated { Err(Error::SchemaChanged) } else { Ok(()) }
     }
@@ -99,10 +116,13 @@ impl Transaction {
         if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {
             schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
         }
+        let new = Guard { table, required, rank: schema.required };
         match schema.guards.iter_mut().find(|guard| guard.table == table) {
-            Some(guard) => guard.required |= required,
-            None => schema.guards.push(Guard { table, required }),
+            Some(guard) if guard.required => return,
+            Some(guard) => *guard = new,
+            None => schema.guards.push(new),
         }
+        schema.required += u32::from(required);
     }
 
     /// Must go with a change of the definition of `table`. It gives every gateway a new schema version,
@@ -131,12 +151,13 @@ impl Transaction {
     /// Fails with [`Error::Rerun`] if the schema has changed since the caller's catalog. The snapshot has then
     /// moved past the change, unless something that the transaction has seen keeps it where it is.
     ///
-    /// A first statement that has waited long is moved on too. In a long queue for one name, each would
+    /// A first statement that has queued long is moved on too. In a long queue for one name, each would
     /// otherwise find its snapshot too old when its lock was granted, and none would ever commit.
     pub async fn catch_up_with_schema(&self) -> Result<()> {
         let (latest, _) = self.database.fresh_epoch(Duration::ZERO).await?;
-        let age = latest.since(self.snapshot().await?);
-        let has_aged = self.state().is_first_statement() && age > self.database.config().ask_again_after;
+        self.snapshot().await?;
+        let waited = std::mem::take(&mut self.state().queue_entries.waited);
+        let has_aged = self.state().is_first_statement() && waited > self.database.config().ask_again_after;
         let is_current = self.schema_version().await? == self.database.schema_log(|log| log.version(latest));
         // The commit finds out if the change is outdated.
         if is_current && !has_aged || self.state().schema.idle_catch_ups >= MOST_IDLE_CATCH_UPS {
@@ -150,6 +171,24 @@ impl Transaction {
         };
         self.state().schema.idle_catch_ups += u32::from(is_idle);
         Err(rerun)
+    }
+
+    /// Whether it has used a table by a definition that the table no longer has.
+    #[inline]
+    pub fn is_outdated(&self) -> bool {
+        self.state().schema.is_outdated
+    }
+
+    /// After [`Error::SchemaChanged`] under READ COMMITTED: undoes the statement, with its use of any table, so that it
+    /// can be planned again at a fresh snapshot. False if it cannot be.
+    pub fn undo_outdated_statement(&self) -> bool {
+        let state = &mut *self.state();
+        let may_undo = state.isolation == crate::Isolation::ReadCommitted && !state.schema.has_own_changes;
+        let Some(count) = state.schema.required_before_statement.filter(|_| may_undo) else { return false };
+        state.undo_statement();
+        state.schema.require_only_first(count);
+        state.schema.is_outdated = false;
+        true
     }
 
     /// Fails if a table that the transaction has used changed between `from` and `to`.

@@ -36,7 +36,7 @@ impl Transaction {
     /// Asks for the snapshot, and lets the first statement begin without it. The caller must show the client
     /// nothing until [`Self::confirm_snapshot`] has succeeded.
     pub async fn begin_tentatively(&self) -> Result<()> {
-        if self.has_snapshot() || !self.database.hears_the_cluster() {
+        if self.has_snapshot() || self.state().retry.is_some() || !self.database.hears_the_cluster() {
             return Ok(());
         }
         let waited = self.gain_admission().await?;

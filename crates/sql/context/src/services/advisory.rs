@@ -184,6 +184,8 @@ pub struct Caller<'a> {
     pub lock_timeout: Option<Duration>,
     /// Its statement has waited for a row, and reads the others at this snapshot, which the transaction has left.
     pub reads_at: Option<Epoch>,
+    /// Present for a routine's statement that can start afresh while the client's stands. It is set if that is due.
+    pub starts_afresh: Option<&'a Cell<bool>>,
 }
 
 pub async fn call(
@@ -264,7 +266,14 @@ async fn acquire(
     // To run the statement again for what it has itself done to the row would never end.
     let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();
     if let Some(earlier) = caller.reads_at {
-        let kept = transaction.start_afresh_if_held(&keys, mode, earlier.max(freed_at), free_at).await;
+        let keeping = transaction.start_afresh_if_held(&keys, mode, earlier.max(freed_at), free_at);
+        let kept = match caller.starts_afresh {
+            Some(is_due) => transaction
+                .lock_apart(keeping)
+                .await
+                .inspect_err(|it| is_due.set(*it == transaction::Error::Rerun)),
+            None => keeping.await,
+        };
         // The next run may wait for a new row, whose holder has still to take this lock.
         kept.inspect_err(|_| transaction.give_back_grant(key))?;
     }

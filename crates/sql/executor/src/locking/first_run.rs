@@ -16,6 +16,7 @@ use planner::plan::{Partitions, Scan};
 use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
 
+use super::migrants::{Migrant, Migrants};
 use crate::Execution;
 use crate::query::reader::Reader;
 
@@ -27,6 +28,8 @@ pub struct Renewal {
     changed: Changed,
     /// Only their keys are to be locked, so a row stays as it was unless somebody has locked its key too.
     shares_keys: bool,
+    /// Present if the rows are read by way of a partitioned table.
+    migrants: Option<Migrants>,
 }
 
 /// The rows that have been found to differ by now, as they were at first, by their present keys.
@@ -41,7 +44,12 @@ pub(crate) struct Runs {
     pub may_repeat_alone: bool,
     /// Its snapshot, if that has become necessary.
     pub must_repeat: Cell<Option<Epoch>>,
+    /// Present if it can also start afresh by itself: whether that has become necessary.
+    pub starts_afresh: Option<Cell<bool>>,
     changed: OnceCell<Changed>,
+    pub(super) migrants: OnceCell<Migrants>,
+    /// The stored row that a scan of renewed rows gave last.
+    pub last_row: RefCell<Bytes>,
 }
 
 impl Execution<'_> {
@@ -63,6 +71,26 @@ impl Execution<'_> {
             transaction.set_first_run(Some(transaction.first_run_at(snapshot)));
         }
         locked
+    }
+
+    /// The same for the waits of a client's `INSERT` for keys and parents, which are a part of `writing`.
+    pub async fn keeping_to_its_source<T>(&self, writing: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let (transaction, program) = (self.transaction, self.program);
+        let only_inserts =
+            self.caller.is_none() && program.changes_rows && program.nesting.targets.is_empty();
+        let start = match only_inserts && transaction.isolation() == Isolation::ReadCommitted {
+            true => Some((transaction.working_snapshot().await?, transaction.fresh_starts())),
+            false => None,
+        };
+        let written = writing.await;
+        if let Some((snapshot, fresh_starts)) = start
+            && written.as_ref().is_err_and(Failure::is_rerun)
+            && transaction.first_run().is_none()
+            && transaction.fresh_starts() == fresh_starts
+        {
+            transaction.set_first_run(Some(transaction.first_run_at(snapshot)));
+        }
+        written
     }
 
     /// For a routine's statement, whose caller will heed [`Runs::must_repeat`], undo its effects, and name the `first_run`.
@@ -121,7 +149,7 @@ impl Execution<'_> {
             _ if self.runs.first.get().is_some() => Some(self),
             Some(caller) if caller.is_volatile => None,
             Some(caller) => caller.execution.repeated_statement(),
-            None if self.program.nesting.targets.is_empty() => None,
+            None if self.program.nesting.targets.is_empty() && !self.program.changes_rows => None,
             None => self.transaction.first_run().map(|_| self),
         }
     }
@@ -145,7 +173,9 @@ impl Execution<'_> {
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();
                 let shares_keys = self.program.nesting.shared_keys.contains(&scan.first);
-                Renewal { found_at, reading: scan.reading, changed, shares_keys }
+                let is_leaf = !self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first));
+                let migrants = is_leaf.then(|| self.runs.migrants.get_or_init(Migrants::default).clone());
+                Renewal { found_at, reading: scan.reading, changed, shares_keys, migrants }
             });
             if is_target {
                 reader.bounds = reader.keys_to_read();
@@ -191,7 +221,7 @@ impl Execution<'_> {
         self.runs.changed.get_or_init(Changed::default).replace(rows)
     }
 
-    fn is_target(&self, first: Slot) -> bool {
+    pub(super) fn is_target(&self, first: Slot) -> bool {
         // The leaves of a partitioned table have its slots.
         self.program.nesting.targets.iter().any(|target| target.1 == first)
     }
@@ -207,12 +237,7 @@ impl Renewal {
     ) -> Outcome<()> {
         let found = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
         let keys = transaction.follow_rows(&found, self.found_at).await?;
-        // No scan can give a row of another partition, which the statement may even have passed over. A fresh start finds it there.
-        if found.iter().zip(&keys).any(|(key, now)| now.as_ref().is_some_and(|it| it.table() != key.table()))
-        {
-            transaction.set_first_run(None);
-            return Err(transaction.restart_statement().into());
-        }
+
         let lasting = Vec::from_iter(keys.iter().flatten().cloned());
         let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?;
         if self.shares_keys {
@@ -233,6 +258,13 @@ impl Renewal {
             batch.retain_mut(|(key, row)| {
                 let Some(present) = keys.next().flatten() else { return false };
                 let Some(now) = rows.next().flatten() else { return false };
+                if present.table() != key.table() {
+                    let Some(migrants) = &self.migrants else { return false };
+                    migrants
+                        .borrow_mut()
+                        .insert(key.clone(), Migrant { as_found: row.clone(), key: present, now });
+                    return true;
+                }
                 *key = present;
                 if now == *row {
                     changed.remove(key);

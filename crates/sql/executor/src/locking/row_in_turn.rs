@@ -27,10 +27,10 @@ type PresentRows = HashMap<Key, (Key, Bytes)>;
 /// The only row that a table has while the query's row is tested again.
 #[derive(Clone)]
 pub(crate) struct Retested {
-    first: Slot,
-    key: Key,
-    as_found: Bytes,
-    now: Bytes,
+    pub first: Slot,
+    pub key: Key,
+    pub as_found: Bytes,
+    pub now: Bytes,
 }
 
 /// The candidate that has been locked.

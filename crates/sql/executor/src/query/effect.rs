@@ -112,6 +112,7 @@ impl Execution<'_> {
                     database: context.database,
                     lock_timeout,
                     reads_at: self.snapshot_before_waits(),
+                    starts_afresh: self.runs.starts_afresh.as_ref(),
                 };
                 let answer = Box::pin(advisory::call(&caller, self.transaction, request, arguments)).await?;
                 if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {

@@ -128,6 +128,9 @@ impl Execution<'_> {
                     continue;
                 }
                 if self.passes(&scan.filter).await? {
+                    if reader.renewal.is_some() {
+                        self.runs.last_row.replace(stored);
+                    }
                     self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
                     return Ok(true);
                 }

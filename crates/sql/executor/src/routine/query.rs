@@ -416,18 +416,29 @@ impl<'a> Activation<'a> {
         wanted: Wanted,
     ) -> Outcome<Answer> {
         let Execution { context, transaction, .. } = *self.caller;
-        let (mut first_run, mut start) = (None, None);
+        let (mut first_run, mut start, fresh_starts) = (None, None, transaction.fresh_starts());
         if transaction.isolation() == Isolation::ReadCommitted && may_wait_after_effects(program) {
             // Written any later, the callers' changes would be undone with its own.
             rarely(|| self.caller.write_early(None)).await?;
             start = Some(Box::new((transaction.savepoint(), context.mark())));
         }
+        let mut has_started_afresh = false;
         loop {
             let mut execution = self.begin(program, parameters, false).await?;
             execution.prepare_to_repeat(first_run.as_ref()).await?;
+            execution.runs.starts_afresh = start.as_ref().map(|_| Default::default());
             let answer = Self::answer(&execution, wanted).await;
-            let Some(snapshot) = execution.runs.must_repeat.get() else { return answer };
-            first_run.get_or_insert_with(|| transaction.first_run_at(snapshot));
+            if execution.runs.starts_afresh.as_ref().is_some_and(|is_due| is_due.get()) {
+                first_run = None;
+                has_started_afresh = true;
+            } else if let Some(snapshot) = execution.runs.must_repeat.get() {
+                first_run.get_or_insert_with(|| transaction.first_run_at(snapshot));
+            } else {
+                if has_started_afresh && answer.is_ok() {
+                    transaction.forget_fresh_starts_beyond(fresh_starts);
+                }
+                return answer;
+            }
             if let Some((savepoint, mark)) = start.as_deref() {
                 transaction.undo_inner_statement(*savepoint);
                 context.go_back_to(mark);

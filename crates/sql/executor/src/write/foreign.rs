@@ -536,11 +536,17 @@ async fn find_parents(
     if protection != Protection::WholeIndex {
         parents.iter().for_each(|parent| transaction.require_existence(parent));
     }
-    let is_serializable = context.isolation.get() == "serializable";
-    let found = transaction
-        .get(parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
-        .await?;
-    Ok(found)
+    if context.isolation.get() != "serializable" {
+        return Ok(transaction.get(parents, Reading::Untracked).await?);
+    }
+    if protection != Protection::WholeIndex {
+        // That they stay is required already. As a read, each would conflict with any update of it.
+        let found = transaction.get(parents, Reading::Schema).await?;
+        if found.iter().all(Option::is_some) {
+            return Ok(found);
+        }
+    }
+    Ok(transaction.get(parents, Columns::NONE).await?)
 }
 
 /// Keeps others from removing `parents`. Those of several constraints take one round trip if they are asked for together.

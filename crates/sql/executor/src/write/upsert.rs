@@ -157,7 +157,10 @@ impl Execution<'_> {
             {
                 Box::pin(remove_if_left_over(context, transaction, layout, *index, key)).await?;
             }
-            let mut found = find_conflicts(context, transaction, clause, &probes).await?.into_iter();
+            let mut found = self
+                .keeping_to_its_source(Box::pin(find_conflicts(context, transaction, clause, &probes)))
+                .await?
+                .into_iter();
             for (keys, row) in proposals {
                 pace(1);
                 let arbiters = Arbiters::of(self, layout, clause, &row);

@@ -47,8 +47,10 @@ impl Session {
             self.running_time_before.set(self.governor.running_time());
             self.governor.start_clock(context.transaction_time.get());
             context.locks.have_changed.set(false);
+            let transaction = context.services.database.begin_shared(Isolation::Snapshot);
+            self.losses.iter().for_each(|losses| transaction.follow_losses(losses.clone()));
             self.open = Some(Open {
-                transaction: context.services.database.begin_shared(Isolation::Snapshot),
+                transaction,
                 is_fresh: true,
                 has_paused: false,
                 has_started_afresh: false,
@@ -99,10 +101,19 @@ impl Session {
     ) -> Outcome<T> {
         let transaction = self.load_catalog().await?;
         transaction.begin_statement();
+        let mut plans = 1;
         let done = loop {
             let mark = self.context.mark();
             match self.interruptible(edit(self, &transaction)).await {
                 Err(failure) if failure.is_rerun() => {}
+                Err(failure)
+                    if failure.is_schema_change()
+                        && self.context.routines_may_change_schema.get()
+                        && plans < super::run::MOST_PLANS
+                        && transaction.undo_outdated_statement() =>
+                {
+                    (plans, self.begin().is_snapshot_spent) = (plans + 1, true)
+                }
 
                 done => break done,
             }
@@ -213,6 +224,7 @@ impl Session {
             self.concluding = Some(committing);
         }
         let epoch = committed.inspect_err(|_| self.rollback())?;
+        self.losses = None;
         self.context.abandon_positions(Some(&self.context.state.borrow().catalog));
         let seen = epoch.or_else(|| self.is_listening().then_some(began));
         if has_new_catalog {

@@ -148,7 +148,7 @@ impl Session {
                 (Err(failure), Some(beginning))
                     if self.has_lost(&failure, attempt)
                         && sink.retract()
-                        && self.make_way(&mut attempt).await =>
+                        && self.make_way(&failure, &mut attempt).await =>
                 {
                     let time = self.context.transaction_time.get();
                     self.rollback();

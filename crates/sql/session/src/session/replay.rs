@@ -278,7 +278,8 @@ impl Session {
         let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
         let (time, mut as_told) = (self.context.transaction_time.get(), None);
         let mut taken_back = None::<(u64, Vec<u8>)>;
-        while self.make_way(attempt).await {
+        let mut later_loss = None;
+        while self.make_way(later_loss.as_ref().unwrap_or(&conflict), attempt).await {
             self.rollback();
             as_told.get_or_insert_with(|| (self.context.mark(), HeldCursors::among(&self.portals)));
             self.context.go_back_between_transactions(&history.beginning);
@@ -304,10 +305,14 @@ impl Session {
                     self.come_to(history.steps.len(), history);
                     return Ok(());
                 }
-                (Err(failure), None) if self.has_lost(&failure, *attempt) => continue,
+                (Err(failure), None) if self.has_lost(&failure, *attempt) => {
+                    later_loss = Some(failure);
+                    continue;
+                }
                 (Err(failure), Some((start, _)))
                     if self.has_lost(&failure, *attempt) && client.rewind(*start) =>
                 {
+                    later_loss = Some(failure);
                     continue;
                 }
                 // To the client this step has failed, and the messages after it have been skipped.

@@ -93,7 +93,7 @@ impl Session {
                 Err(failure) => failure,
             };
             let notices = self.context.notices.take();
-            let may_retry = self.has_lost(&failure, attempt) && self.make_way(&mut attempt).await;
+            let may_retry = self.has_lost(&failure, attempt) && self.make_way(&failure, &mut attempt).await;
             self.context.notices.replace(notices);
             if !may_retry {
                 return Err(failure);

@@ -23,6 +23,9 @@ use super::statement::Statement;
 use super::{Call, Session, Status};
 use crate::{Client, Completion};
 
+/// A statement fails if its tables keep changing while it waits.
+pub const MOST_PLANS: u32 = 16;
+
 /// Whether rolling back undoes all that the statement does, its [names of statements](only_names_statements) aside.
 pub fn can_repeat(statement: &Statement) -> bool {
     match &statement.syntax {
@@ -77,11 +80,15 @@ impl Session {
         let context = &self.context;
         context.is_alone.set(is_alone);
         context.has_savepoint.set(self.savepoints() > 0);
-        context.statement_time.set(if is_first && !has_paused {
-            context.transaction_time.get()
-        } else {
-            context.services.host.now_micros()
+        let time = self.script_time.unwrap_or_else(|| {
+            if is_first && !has_paused {
+                context.transaction_time.get()
+            } else {
+                context.services.host.now_micros()
+            }
         });
+        context.statement_time.set(time);
+        self.script_time = self.is_in_script.then_some(time);
         if !context.locks.are_none() {
             self.show_advisory_locks();
         }
@@ -214,10 +221,14 @@ impl Session {
         self.context.defer_rights(&open.transaction);
         let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
         let mut tentative = self.begin_tentatively(call.statement, types).await?.then(|| self.context.mark());
+        let mut plans = 1;
         loop {
             match (self.plan_and_run(call, is_alone, sink).await, tentative.take()) {
                 (Err(failure), Some(mark)) if self.start_afresh_after(&failure) => {
                     self.context.go_back_to(&mark)
+                }
+                (Err(Failure::PlanOutdated), _) if plans < MOST_PLANS => {
+                    (plans, self.begin().is_snapshot_spent) = (plans + 1, true)
                 }
                 (done, _) if self.context.must_confirm_rights(done.as_ref().err()) => {
                     return rarely(|| self.confirm_rights()).await.and(done);
@@ -340,6 +351,12 @@ impl Session {
                     // An error may rest on stale rows as much as a result may.
                     done = transaction.confirm_snapshot().await.map_err(Failure::from).and(done);
                 }
+                let is_outdated =
+                    || done.as_ref().is_err_and(Failure::is_schema_change) || transaction.is_outdated();
+                if program.writes && is_outdated() && transaction.undo_outdated_statement() {
+                    self.context.go_back_to(&mark);
+                    return Err(Failure::PlanOutdated);
+                }
                 match (done, &program.without_deltas) {
                     (Err(Failure::CounterMatters), Some(plain)) => {
                         transaction.restart_statement();
@@ -387,7 +404,16 @@ impl Session {
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has
     /// been tried enough, and then it stays failed.
-    pub(super) async fn make_way(&mut self, attempt: &mut u32) -> bool {
+    pub(super) async fn make_way(&mut self, failure: &Failure, attempt: &mut u32) -> bool {
+        if let Failure::Transaction(error) = failure
+            && let transaction::Error::Conflict(key) = &**error
+        {
+            let catalog = self.context.catalog();
+            let tables = catalog.tables().filter(|table| {
+                table.indexes.iter().any(|it| key.table() == Some(protocol::TableId(it.storage)))
+            });
+            self.losses.get_or_insert_default().note(key, tables.map(|table| protocol::TableId(table.oid)));
+        }
         self.fail();
         rarely(|| self.pace_loser()).await;
         let engine = &self.context.services;

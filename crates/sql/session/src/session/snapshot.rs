@@ -82,6 +82,7 @@ impl Session {
             | Failure::OidsReserved
             | Failure::TooManyRows
             | Failure::EndsTransaction { .. }
+            | Failure::PlanOutdated
             | Failure::LiteralsOutdated => false,
         };
         if may_be_stale {

@@ -1,0 +1,93 @@
+//! Under PostgreSQL's READ COMMITTED: what a statement goes by once it has waited for a key, a partition or a table.
+
+use crate::support::story::tell_at;
+
+fn tell(setup: &str, story: &str) {
+    let setup = format!("ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'; {setup}");
+    tell_at("READ COMMITTED", &setup, story);
+}
+
+#[test]
+fn an_insert_copies_no_row_that_came_while_it_waited() {
+    for (rival, clause, billed) in [
+        ("INSERT INTO billed VALUES (1, 1)", "ON CONFLICT DO NOTHING", "1; 5"),
+        ("INSERT INTO billed VALUES (1, 1)", "ON CONFLICT (id) DO UPDATE SET fan = 1", "1; 5"),
+        ("DELETE FROM billed", "UNION ALL SELECT 5, 1", "1; 5"),
+        ("SELECT FROM fans FOR UPDATE", "", "1; 5"),
+        ("SELECT FROM fans FOR UPDATE", "RETURNING id", "1; 5"),
+    ] {
+        tell(
+            "CREATE TABLE fans (id int PRIMARY KEY); CREATE TABLE orders (id int PRIMARY KEY);
+            CREATE TABLE billed (id int PRIMARY KEY, fan int REFERENCES fans);
+            INSERT INTO fans VALUES (1); INSERT INTO orders VALUES (1); INSERT INTO billed VALUES (5, 1)",
+            &format!(
+                "
+                a BEGIN; {rival}
+                b INSERT INTO billed SELECT id, 1 FROM orders {clause} => …
+                a INSERT INTO orders VALUES (2); COMMIT
+                b …
+                b SELECT id FROM billed ORDER BY id /* {rival} {clause} */ => {billed}"
+            ),
+        );
+    }
+}
+
+const ORDERS: &str = "
+    CREATE TABLE orders (id int, year int, fan int, PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
+    CREATE TABLE early PARTITION OF orders FOR VALUES FROM (2030) TO (2040);
+    CREATE TABLE late (fan int, year int NOT NULL, id int NOT NULL); ALTER TABLE orders ATTACH PARTITION late DEFAULT;
+    CREATE TABLE banned (fan int PRIMARY KEY); INSERT INTO banned VALUES (7);
+    INSERT INTO orders VALUES (1, 2030, 7), (3, 2050, 7);
+    CREATE FUNCTION place() RETURNS void LANGUAGE sql AS 'INSERT INTO orders VALUES (9, 2030, 1)';
+    CREATE FUNCTION on_cart() RETURNS trigger LANGUAGE plpgsql AS 'begin PERFORM place(); RETURN NULL; end';
+    CREATE TABLE carts (id int); CREATE TRIGGER on_cart AFTER INSERT ON carts EXECUTE FUNCTION on_cart()";
+
+#[test]
+fn a_join_follows_rows_to_other_partitions_and_takes_no_new_ones() {
+    for statement in [
+        "DELETE FROM orders USING banned WHERE orders.fan = banned.fan RETURNING id, year",
+        "UPDATE orders SET fan = 0 FROM banned WHERE orders.fan = banned.fan RETURNING id, year",
+        "SELECT id, year FROM orders JOIN banned USING (fan) ORDER BY id, year FOR UPDATE",
+        "SELECT id, year FROM orders WHERE fan = 7 ORDER BY id LIMIT 2 FOR UPDATE",
+    ] {
+        for (change, rows) in [("fan = 7", "1 | 2050; 3 | 2030"), ("fan = id + 6", "1 | 2050")] {
+            tell(
+                ORDERS,
+                &format!(
+                    "
+                    a BEGIN; UPDATE orders SET year = 4080 - year, {change}
+                    b WITH taken AS ({statement}) TABLE taken ORDER BY id => …
+                    c INSERT INTO orders VALUES (2, 2030, 7)
+                    a COMMIT
+                    b …                             => {rows}"
+                ),
+            );
+        }
+    }
+}
+
+#[test]
+fn a_writer_goes_on_after_a_change_of_a_table_that_it_did_not_name() {
+    for (write, count) in [
+        ("INSERT INTO orders VALUES (9, 2030, 1)", 1),
+        ("UPDATE orders SET fan = 1", 2),
+        ("SELECT FROM orders FOR UPDATE", 0),
+        ("SELECT place()", 1),
+        ("INSERT INTO carts VALUES (1)", 1),
+    ] {
+        tell(
+            ORDERS,
+            &format!(
+                "
+                a BEGIN; CREATE INDEX ON early (fan)
+                b BEGIN; INSERT INTO banned VALUES (8)
+                b {write}                           => …
+                a COMMIT
+                b …
+                b COMMIT /* {write} */              => COMMIT
+                b SELECT count(*), max(fan) FROM banned => 2 | 8
+                b SELECT count(*) FROM orders WHERE fan = 1 => {count}"
+            ),
+        );
+    }
+}
