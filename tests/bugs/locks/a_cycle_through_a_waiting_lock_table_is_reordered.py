@@ -18,7 +18,10 @@ with server() as s:
 
     a.must("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE")
     b.must("BEGIN; LOCK u IN ACCESS SHARE MODE")
-    answers = [asks(b, "LOCK t IN SHARE UPDATE EXCLUSIVE MODE", 1), asks(c, "BEGIN; LOCK u", 2), asks(d, "BEGIN; LOCK u", 3),
+    # The gateway would retry a victim that had sent all of its transaction at once.
+    c.must("BEGIN")
+    d.must("BEGIN")
+    answers = [asks(b, "LOCK t IN SHARE UPDATE EXCLUSIVE MODE", 1), asks(c, "LOCK u", 2), asks(d, "LOCK u", 3),
                asks(a, "LOCK u IN SHARE UPDATE EXCLUSIVE MODE", 4)]
     errors = [answer for it in answers if (answer := it.result(30)) != -1]
     expect(errors, [], what="errors in a cycle that runs through a queue")

@@ -3,7 +3,6 @@
 Seen on 4877f7ac, and not on 4f9b8974. No row is added here. Each such statement has the whole routine start afresh, and all of
 those starts count against one bound (`MOST_FRESH_STARTS`). It would be enough to start that statement afresh.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _scenes import read_committed

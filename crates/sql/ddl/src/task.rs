@@ -307,13 +307,13 @@ impl Task {
         let layout = layout_of(context, self.table())?;
         // Writers read and write the entries of a unique index on account of other rows than their own.
         let loaded_index = match *self {
-            Task::Fill { index, .. } if protection == Protection::Scan => {
+            Task::Fill { index, .. } => {
                 Some(place_of_index(&layout.table, index)).filter(|&it| !layout.table.indexes[it].is_unique())
             }
             _ => None,
         };
-        let reading =
-            if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
+        let requires_rows = loaded_index.is_some() && protection == Protection::Scan;
+        let reading = if requires_rows { Reading::Required(Columns::ALL) } else { Reading::Untracked };
         let mut reader = self.reader(&layout, reading);
         let inverted = match *self {
             Task::Fill { index, .. } => {
@@ -322,7 +322,7 @@ impl Task {
             _ => None,
         };
         let takes_few = is_contested || inverted.is_some();
-        let batches = match loaded_index {
+        let batches = match requires_rows {
             _ if takes_few || context.services.must_be_gentle() => Batches::Gentle { losses },
             _ if matches!(self, Task::Fill { .. }) && context.services.traffic.has_clients() => {
                 // Between regions, clients wait longer anyway, and so does each batch.
@@ -330,8 +330,8 @@ impl Task {
                 let multiple = 1 + distance.div_duration_f64(timing::ROUND_TRIP / 2) as usize;
                 Batches::Small { rows: ROWS_BESIDE_CLIENTS.saturating_mul(multiple) }
             }
-            Some(_) => Batches::Large,
-            None => Batches::Usual,
+            true => Batches::Large,
+            false => Batches::Usual,
         };
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
             reader.resume(&so_far.unscanned, batches);
@@ -349,7 +349,7 @@ impl Task {
                 .splice(..0, later.iter().map(|row| KeyRange::only(layout.row_key(row, &mut Vec::new()))));
         }
         match loaded_index {
-            Some(index) => load_entries(context, transaction, &layout, index, &rows)?,
+            Some(index) => load_entries(context, transaction, &layout, index, &rows, protection)?,
             None => self.batch(context, transaction, &layout, &rows).await?,
         }
         Ok(Progress { premise, unscanned: std::mem::take(reader.position()), rows: rows.len() })
@@ -493,13 +493,15 @@ fn rows_for_one_commit(
     Ok(rows.len())
 }
 
-/// Adds entries to an index that is not unique, for `rows` that the transaction requires to stay unchanged.
+/// Adds entries to an index that is not unique. The transaction requires either the `rows` or the entries to stay
+/// unchanged. Checkers see no write, so a writer that commits later does not fail.
 fn load_entries(
     context: &Context,
     transaction: &Transaction,
     layout: &Layout,
     index: usize,
     rows: &[Vec<Value>],
+    protection: Protection,
 ) -> Outcome<()> {
     let (mut scratch, mut pointer, mut entries) = (Vec::new(), Vec::new(), Buffer::default());
     for row in rows {
@@ -507,6 +509,9 @@ fn load_entries(
         layout.write_entry(index, &layout.row_key(row, &mut scratch), row, &mut pointer);
         for entry in layout.entries(index, row, context, &mut scratch)? {
             entries.push(Record { key: &entry.key, value: &pointer, is_unique: false, place: None });
+            if protection == Protection::Entries {
+                transaction.require(entry.key, Columns::ALL);
+            }
         }
     }
     transaction.guard_schema(TableId(layout.table.oid));

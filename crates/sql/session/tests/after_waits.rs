@@ -1,6 +1,9 @@
 //! Under PostgreSQL's READ COMMITTED: what a statement goes by once it has waited for a key, a partition or a table.
 
 use crate::support::story::tell_at;
+use crate::support::{Connection, World};
+use futures_util::future::{join, join_all};
+use std::cell::Cell;
 
 fn tell(setup: &str, story: &str) {
     let setup = format!("ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'; {setup}");
@@ -89,5 +92,33 @@ fn a_writer_goes_on_after_a_change_of_a_table_that_it_did_not_name() {
                 b SELECT count(*) FROM orders WHERE fan = 1 => {count}"
             ),
         );
+    }
+}
+
+#[test]
+fn the_filling_of_an_index_fails_no_writer() {
+    for index in ["(fan)", "USING gin (tags)"] {
+        let (mut world, is_built) = (World::new(), Cell::new(false));
+        world.set_up(
+            "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+            CREATE TABLE seats (id int PRIMARY KEY, fan int, tags int[]);
+            INSERT INTO seats SELECT generate_series(1, 400), 0, '{0}'",
+        );
+        let write = async |id: u64, mut writer: Connection| {
+            while !is_built.get() {
+                let update =
+                    format!("BEGIN; UPDATE seats SET fan = fan + 1, tags = ARRAY[fan + 1] WHERE id = {id}");
+                writer.run(&update).await.expect(index);
+                writer.wait(20 * id).await;
+                writer.run("COMMIT").await.expect(index);
+            }
+        };
+        let (writers, mut builder) = (join_all((1..5).map(|id| write(id, world.connect()))), world.connect());
+        world.cluster.block_on(join(writers, async {
+            builder.run(&format!("CREATE INDEX CONCURRENTLY ON seats {index}")).await.unwrap();
+            is_built.set(true);
+        }));
+        let found = "SELECT count(*) FROM generate_series(0, 999) n, LATERAL (SELECT FROM seats WHERE fan = n AND tags @> ARRAY[n]) own";
+        assert_eq!(world.ask(&mut builder, found), "400");
     }
 }

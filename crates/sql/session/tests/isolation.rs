@@ -279,7 +279,7 @@ fn a_parent_may_change_but_not_vanish_under_a_new_child() {
         "
         a BEGIN; INSERT INTO child VALUES (1, 1)
         b UPDATE t SET note = 'renamed' WHERE id = 1
-        a COMMIT                                    => COMMIT / ERROR 40001
+        a COMMIT                                    => COMMIT
         a BEGIN; INSERT INTO child VALUES (2, 2)
         b ALTER TABLE t ALTER note TYPE varchar(9); DELETE FROM t WHERE id = 2
         a COMMIT                                    => ERROR 40001

@@ -172,10 +172,10 @@ fn a_serializable_commit_passes_a_change_only_if_its_reads_would_have_gone_the_s
     ] {
         tell_at(
             "SERIALIZABLE",
-            WALLETS,
+            &WALLETS.replace("id int PRIMARY KEY, status text", "id int, status text, shop int DEFAULT 1, PRIMARY KEY (shop, id)"),
             &format!(
                 "
-                a BEGIN; INSERT INTO wallets SELECT 2, count(*) FROM (SELECT FROM orders WHERE id BETWEEN 1 AND 9 AND status = 'paid') paid
+                a BEGIN; INSERT INTO wallets VALUES (2, 0); SELECT id FROM orders WHERE shop = 1 AND status = 'paid'
                 b {rival}
                 a COMMIT /* {rival} */ => {answer}"
             ),

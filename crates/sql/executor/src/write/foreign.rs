@@ -543,6 +543,7 @@ async fn find_parents(
         // That they stay is required already. As a read, each would conflict with any update of it.
         let found = transaction.get(parents, Reading::Schema).await?;
         if found.iter().all(Option::is_some) {
+            parents.iter().for_each(|parent| transaction.require_if_redefined(parent.clone()));
             return Ok(found);
         }
     }
