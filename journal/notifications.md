@@ -27,8 +27,7 @@ the simulator has been checking all along. Whoever hears of an epoch takes later
 ## Order within an epoch
 
 The stream sorts an epoch by key. A key begins with its transaction's id, and then a counter, so a transaction's notifications stay together and in sequence.
-Transactions of one epoch are sorted by id, and not by their places in the journals. Nobody can tell: neither had been acknowledged when the other
-was appended, and neither can have read what the other wrote.
+At first the transactions of one epoch were sorted by id, in the belief that nobody could tell. [That was wrong](bugs/notifications-of-one-epoch-came-in-any-order.md), and they now go by their places in the journals.
 
 ## One bucket for each database
 

@@ -32,7 +32,7 @@ Bits were flipped in stores of 120,000 rows, beside two writers that put and del
 | The length of a record in the manifest | **RocksDB deleted the later table files, without a word.** It takes the record for a torn end. Fixed: `manifest.rs` checks the records first, and the store is set aside |
 | The kind of a record in the manifest | **RocksDB never returned from opening.** Fixed by the same check |
 | A row on one replica, and the row log on the other two | **The slot was lost.** The first erased the only sound log, since its peer had read only rows. Fixed: the peer reads its row log too |
-| Three different blocks of one commit's row log, one on each replica | **The slot is lost,** with a clear error, since a bad block costs its whole epoch. [Still open](../../tests/bugs/feed/a_slot_outlasts_different_bad_blocks_in_one_commit.py) |
+| Three different blocks of one commit's row log, one on each replica | **The slot is lost,** with a clear error, since a bad block costs its whole epoch. [Since mended](a-bad-block-took-its-whole-epoch.md) |
 
 The fixes' tests are `a_damaged_header_in_the_manifest_costs_no_table_file`, those in `manifest.rs`, and `a_row_log_is_kept_until_a_peer_has_read_its_own`.
 The last at first failed with the fix too: the stories' topology listed no storage nodes, so no hole was ever filled.

@@ -12,7 +12,6 @@ It holds if the cluster is unhealthy or the slot shows as lost before the disk i
 Seen 2 of 2. Control: with CONTROL=1 the first two disks are emptied instead of filled. This needs `unshare`.
 """
 # Slow set: takes long.
-# Expected to fail until its bug is fixed.
 import shutil
 
 from _stores import stores_on_disks, with_mounts_of_its_own

@@ -4,7 +4,6 @@ That is more damaged disks than docs/promises.md allows, and no row is lost.
 Cause: `RowLog::discard` (crates/commit/storage/src/row_log.rs) deletes the whole epoch of a bad block, before any peer has shown a copy.
 Fix: in the first and the last epoch, give up only the keys of the unreadable entries.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 import time

@@ -19,7 +19,8 @@ impl TableId {
     pub const LANES: TableId = TableId(4);
     /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
     pub const EMPTIED: TableId = TableId(9);
-    /// Each key is one notification, which its transaction touches. Nothing is stored.
+    /// Each key is one notification, which its transaction touches. Nothing is stored. The row log keeps the order of those
+    /// transactions, which they note under one key.
     pub const NOTIFICATIONS: TableId = TableId(12);
     /// What transactions did step by step, which they note under keys of their own. Only the row log keeps it.
     pub const CHANGE_LISTS: TableId = TableId(13);
@@ -51,4 +52,9 @@ impl TableId {
 
     /// Users' tables and indexes begin here. Below are SQL's own: the catalog, sequences and locks.
     pub const FIRST_FOR_USERS: TableId = TableId(16_384);
+
+    /// Whether all that the row log has of it are notes, which leave no row.
+    pub fn has_only_notes(self) -> bool {
+        matches!(self, TableId::NOTIFICATIONS | TableId::CHANGE_LISTS | TableId::PLACES)
+    }
 }

@@ -9,6 +9,7 @@ use crate::log_copier::LogCopier;
 use crate::long_rows::{Fetched, LongRows};
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
+use crate::row_log::Trimmer;
 use crate::store::{Owner, PendingEpoch, Progress, Store};
 use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
@@ -75,6 +76,7 @@ pub struct Storage<E: Engine> {
     reserve_bytes: u64,
     next_space_poll: Time,
     next_row_log_trim: Time,
+    trimmer: Trimmer,
     /// The newest epoch that readers, routers or the sequencer's topology have shown to exist.
     newest_known: Epoch,
     advanced_at: Option<Time>,
@@ -105,6 +107,7 @@ impl<E: Engine> Storage<E> {
             reserve_bytes: 0,
             next_space_poll: Time::ZERO,
             next_row_log_trim: Time::ZERO,
+            trimmer: Trimmer::default(),
             reader: Reader::new(config.clone()),
             copier: Copier::new(config.clone()),
             log_copier: LogCopier::new(&config),
@@ -503,15 +506,16 @@ impl<E: Engine> Storage<E> {
         }
         if now >= self.next_row_log_trim && self.store.row_log.is_wanted() {
             self.next_row_log_trim = now + self.config.row_log_trim_interval;
-            let is_disk_full = self.room_bytes() == Some(0);
-            self.store.row_log.trim(
+            let room_bytes = self.room_bytes();
+            self.trimmer.trim(
+                &mut self.store.row_log,
                 applied,
-                is_disk_full,
+                room_bytes,
                 &self.config,
                 &self.store.engine,
                 &mut self.store.index,
             );
-            if self.lacks_durable_log() {
+            if self.lacks_durable_log() || self.store.row_log.awaited().next().is_some() {
                 self.flusher.reconsider(&self.store);
             }
         }

@@ -12,11 +12,12 @@
 mod holes;
 mod reading;
 mod repair;
+mod trimming;
 
 pub use holes::Hole;
 pub use reading::PageReader;
+pub use trimming::Trimmer;
 
-use crate::Config;
 use crate::engine::{Effort, Engine, Error, Result, Snapshot};
 use crate::fold::runs;
 use crate::index::Index;
@@ -193,57 +194,6 @@ impl RowLog {
     pub fn forget_after(&self, applied: Epoch, index: &mut Index<impl Snapshot>) {
         if self.is_wanted() {
             index.delete_range(&KeyRange { start: end_of(applied), ..Record::RowLog.all() });
-        }
-    }
-
-    /// Throws away the entries of the epochs from `first` through `last`, which may be damaged. That leaves holes.
-    pub fn discard(&mut self, first: Epoch, last: Epoch, index: &mut Index<impl Snapshot>) {
-        let hole_in = |span: &Span| {
-            let after = span.after.max(Epoch(first.0.saturating_sub(1)));
-            Hole::new(span.keys.clone(), after, span.through.map_or(last, |through| through.min(last)))
-        };
-        self.holes.extend(self.spans.iter().map(hole_in).filter(|hole| !hole.is_empty()));
-        if first <= last {
-            index.delete_range(&KeyRange { start: entry_key(first, &[]), end: end_of(last) });
-        }
-        Record::RowLogCoverage.write(&[], self, index);
-    }
-
-    fn forget_through(&mut self, epoch: Epoch, index: &mut Index<impl Snapshot>) {
-        self.start = self.start.max(epoch);
-        self.spans.retain(|span| span.through.is_none_or(|through| through > self.start));
-        self.holes.retain(|hole| hole.through > self.start);
-        index.delete_range(&KeyRange { start: Record::RowLog.key(&[]), end: end_of(self.start) });
-        Record::RowLogCoverage.write(&[], self, index);
-    }
-
-    /// Drops what no slot needs, and what is beyond the bounds. It takes effect with the next commit.
-    pub fn trim(
-        &mut self,
-        applied: Epoch,
-        is_disk_full: bool,
-        config: &Config,
-        engine: &impl Engine,
-        index: &mut Index<impl Snapshot>,
-    ) {
-        let Some(wanted_after) = self.wanted_after else { return };
-        let unwanted = wanted_after.min(applied);
-        let length = applied.since(self.start);
-        let (bound, reason) = if is_disk_full {
-            (applied.before(length / 2), "the disk is nearly full")
-        } else if self.size_bytes(engine) > config.row_log_bytes {
-            (applied.before(length * 7 / 8), "it has reached its largest size")
-        } else {
-            (applied.before(config.row_log_retention), "it has reached its greatest age")
-        };
-        if self.start <= unwanted && unwanted < bound {
-            tracing::warn!(%wanted_after, reason, "trimming the row log past a slot");
-        }
-        if bound > unwanted.max(self.start) {
-            self.overrun_through = bound;
-        }
-        if bound.max(unwanted) > self.start {
-            self.forget_through(bound.max(unwanted), index);
         }
     }
 

@@ -278,7 +278,7 @@ impl Transaction {
                 .filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut read_write_sets));
             let holdings = state.holdings(&topology);
             let changes = state.changes(
-                id,
+                (id, topology.cluster_version),
                 &read_write_sets,
                 &holdings,
                 self.database.receipt_key(),

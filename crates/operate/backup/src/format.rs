@@ -164,7 +164,7 @@ impl Slices {
     pub fn pack(changes: Vec<Change>) -> Slices {
         let change_bytes = changes.iter().map(change_bytes).sum::<usize>() as u64;
         let (mut by_position, mut extents, mut body) = (vec![Vec::new(); BUCKETS], Vec::new(), Vec::new());
-        changes.into_iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
+        changes.iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
         for changes in by_position {
             let slice = if changes.is_empty() { Vec::new() } else { pack(&changes) };
             extents.push((slice.len() as u64, xxh3_64(&slice)));

@@ -7,7 +7,7 @@ use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Oid, Privileg
 use context::catalog_store;
 use context::failure::Outcome;
 use context::survey::{Answer, Question};
-use parser::{ast, literal_text, text_option, unpack};
+use parser::{ast, literal_text, required, text_option, unpack};
 use transaction::LockMode;
 use types::{Error, Result, code};
 
@@ -115,6 +115,29 @@ impl Editor<'_> {
             configure(&mut database, option)?;
         }
         self.catalog.put(database);
+        Ok("ALTER DATABASE")
+    }
+
+    /// Its schema `public` goes with it unless that has been given away, since in PostgreSQL it belongs to whoever owns the database.
+    pub(super) async fn change_database_owner(
+        &mut self,
+        alter: &ast::AlterOwnerStmt,
+    ) -> Outcome<&'static str> {
+        let database = self.own_database(&unpack!(required(&alter.object)?, String)?.sval)?.oid;
+        let (former, owner) = (self.catalog.owner(database), self.new_owner(required(&alter.newowner)?)?);
+        if owner == former {
+            return Ok("ALTER DATABASE");
+        }
+        let (actor, before) = self.actor();
+        if !before.role(actor).is_some_and(|role| role.superuser || role.creates_databases) {
+            return Err(denied("permission denied to change owner of database").into());
+        }
+        let public = match database == self.catalog.database {
+            true => self.catalog.schema_oid("public"),
+            false => catalog_store::load(self.transaction, database).await?.schema_oid("public"),
+        };
+        let public = public.ok().filter(|&schema| self.catalog.owner(schema) == former);
+        public.into_iter().chain([database]).try_for_each(|object| self.give(object, owner))?;
         Ok("ALTER DATABASE")
     }
 

@@ -225,6 +225,9 @@ pub async fn run(
         Syntax::ReassignOwnedStmt(reassign) => editor.reassign_owned(reassign)?,
         Syntax::GrantRoleStmt(grant) => editor.grant_roles(grant)?,
         Syntax::GrantStmt(grant) => editor.grant(grant)?,
+        Syntax::AlterOwnerStmt(alter) if alter.object_type() == parser::ast::ObjectType::ObjectDatabase => {
+            editor.change_database_owner(alter).await?
+        }
         Syntax::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
         other => return Err(unsupported(other).into()),
     };

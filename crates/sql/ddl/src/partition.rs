@@ -71,7 +71,7 @@ impl Editor<'_> {
         )])?;
         match partitioning.keys.iter().filter_map(KeySource::sql).any(is_constant) {
             true => Err(invalid_object("cannot use constant expression as partition key")),
-            false => Ok(()),
+            false => self.binder().router(table).map(drop),
         }
     }
 

@@ -82,6 +82,7 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
         "pg_sequences" => {
             catalog_view.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
         }
+        "pg_authid" => catalog_view.pg_authid(&mut rows)?,
         "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
         _ if table.schema() == PG_CATALOG => catalog_view.pg_catalog(&mut rows),

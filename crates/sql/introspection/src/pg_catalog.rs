@@ -338,9 +338,17 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
         for (table, parent) in self.catalog.tables().filter_map(|it| Some((it.oid, *it.ancestors.first()?))) {
             depend(PG_CLASS, table, parent, 0, "a");
         }
+        // pg_dump orders the refreshes only of those materialized views that depend on something themselves.
+        for relation in self
+            .relations()
+            .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_) | Relation::Sequence(_)))
+        {
+            let (oid, schema, _) = relation.identity();
+            row!(rows; classid: PG_CLASS, objid: oid, refclassid: PG_NAMESPACE, refobjid: schema, deptype: "n");
+        }
     }
 
-    /// Those by which a parallel pg_restore waits for a table's rows before it adds the table's keys and indexes.
+    /// Those by which a parallel pg_restore waits for a table's rows before it adds the table's keys, indexes and triggers.
     fn pg_depend_of_parts(&self, rows: &mut Rows) {
         let mut depend = |(class, oid): (Oid, Oid), (on_class, on): (Oid, Oid), kind: &str| {
             row!(rows; classid: class, objid: oid, refclassid: on_class, refobjid: on, deptype: kind);
@@ -352,6 +360,13 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
                     depend((PG_CLASS, index.oid), (PG_CONSTRAINT, index.oid), "i");
                 } else {
                     depend((PG_CLASS, index.oid), (PG_CLASS, table.oid), "a");
+                }
+            }
+            for trigger in &table.triggers {
+                depend((PG_TRIGGER, trigger.oid), (PG_CLASS, table.oid), "a");
+                if let Some(&original) = table.inherited.get(&trigger.oid) {
+                    depend((PG_TRIGGER, trigger.oid), (PG_TRIGGER, original), "P");
+                    depend((PG_TRIGGER, trigger.oid), (PG_CLASS, table.oid), "S");
                 }
             }
             for key in &table.foreign_keys {

@@ -56,11 +56,16 @@ impl CatalogView<'_> {
         for role in self.catalog.roles().filter(|role| role.oid != EVERYONE) {
             let (name, defaults) = (self.role_name(role.oid), role.defaults.get(&EVERYWHERE).map(config));
             match rows.table.name {
-                "pg_roles" => {
+                "pg_roles" | "pg_authid" => {
                     row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login,
                         rolcreatedb: role.creates_databases, rolconnlimit: limit(role.connection_limit),
-                        rolreplication: role.replication, rolconfig: defaults, rolcreaterole: role.creates_roles,
-                        rolinherit: !role.inherits_nothing, rolbypassrls: role.bypasses_row_security, rolvaliduntil: role.valid_until)
+                        rolreplication: role.replication, rolcreaterole: role.creates_roles,
+                        rolinherit: !role.inherits_nothing, rolbypassrls: role.bypasses_row_security, rolvaliduntil: role.valid_until);
+                    if rows.table.name == "pg_authid" {
+                        row!(rows + rolpassword: role.verifier.as_deref().filter(|it| *it != catalog::NO_PASSWORD));
+                    } else {
+                        row!(rows + rolconfig: defaults);
+                    }
                 }
                 "pg_user" if role.login => {
                     row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser,
@@ -75,6 +80,15 @@ impl CatalogView<'_> {
                 }
             }
         }
+    }
+
+    /// It has the verifiers of passwords, which pg_dumpall copies.
+    pub(super) fn pg_authid(&self, rows: &mut Rows) -> types::Result<()> {
+        if !self.context.is_superuser(&self.catalog) {
+            return Err(catalog::denied("permission denied for table pg_authid"));
+        }
+        self.roles(rows);
+        Ok(())
     }
 
     /// A zero stands for all databases, or all roles.

@@ -1,6 +1,7 @@
 //! LISTEN and NOTIFY, between sessions on different gateways.
 
 use crate::support::{Connection, World};
+use futures_util::future::join_all;
 
 /// What has come to a session by the end of its next statement, as `channel=payload`.
 fn heard(world: &mut World, listener: &mut Connection) -> String {
@@ -97,4 +98,30 @@ fn nothing_is_missed_or_repeated_while_routers_restart() {
         world.cluster.block_on(sender.wait(1000));
     }
     assert_eq!(heard(&mut world, &mut listener), "a=1 a=2 a=3");
+}
+
+#[test]
+fn commits_that_share_an_epoch_are_heard_and_published_in_the_order_in_which_they_were_applied() {
+    let mut world = World::new();
+    let mut listener = world.set_up(
+        "CREATE TABLE sold (id int PRIMARY KEY, n int); INSERT INTO sold VALUES (1, 0); CREATE TABLE orders (id int PRIMARY KEY); LISTEN a",
+    );
+    world.ask(&mut listener, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')");
+    let mut sellers = [(); 8].map(|()| world.connect());
+    for round in 0..10 {
+        // The sellers commit in the opposite order to that in which they began. Half of them share no row with anybody.
+        for (order, seller) in (round * 8..).zip(&mut sellers) {
+            let count = if order % 2 == 0 { "UPDATE sold SET n = n + 1 WHERE id = 1;" } else { "" };
+            world.ask(
+                seller,
+                &format!("BEGIN; INSERT INTO orders VALUES ({order}); {count} NOTIFY a, '{order}'"),
+            );
+        }
+        world.cluster.block_on(join_all(sellers.iter_mut().rev().map(|seller| seller.ask("COMMIT"))));
+    }
+    let sent = crate::replication::consume(&mut world).unwrap();
+    let orders = Vec::from_iter(
+        sent.iter().filter_map(|line| Some(format!("a={}", line.strip_prefix("orders: INSERT: id:")?))),
+    );
+    assert_eq!((orders.len(), heard(&mut world, &mut listener)), (80, orders.join(" ")));
 }

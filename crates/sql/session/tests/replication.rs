@@ -16,7 +16,7 @@ const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0)";
 const CREATE_SLOT: &str = "SELECT slot_name FROM pg_create_logical_replication_slot('s', 'test_decoding')";
 
 /// Takes all that the slot has, and confirms it. Each change is a line, without the names and types of columns.
-fn consume(world: &mut World) -> Result<Vec<String>, String> {
+pub fn consume(world: &mut World) -> Result<Vec<String>, String> {
     let mut consumer = world.connect_for_replication();
     let end = world.ask(&mut consumer, "SELECT pg_current_wal_lsn()");
     let mut transcript = Transcript::consuming_until(end.parse().unwrap());

@@ -42,7 +42,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::INT2 => i16::from_be_bytes(take(input)?).into(),
         Type::INT4 => take_i32(input)?.into(),
         Type::INT8 | Type::XID8 => take_i64(input)?.into(),
-        Type::CHAR if *input == [0] => take::<1>(input).map(|_| "".into())?,
+        Type::CHAR => take(input).and_then(|[byte]| crate::letter::of_byte(byte, environment))?,
         Type::BOOL => (take(input)? != [0]).into(),
         Type::FLOAT4 => f64::from(f32::from_be_bytes(take(input)?)).into(),
         Type::FLOAT8 => f64::from_be_bytes(take(input)?).into(),
@@ -199,7 +199,7 @@ fn write_any_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
                 })?;
             }
         }
-        Value::Text(letter) if ty == Type::CHAR && letter.is_empty() => out.push(0),
+        Value::Text(letter) if ty == Type::CHAR => out.push(crate::letter::byte_of(letter)),
         Value::Text(bits) if matches!(ty, Type::BIT | Type::VARBIT) => crate::bits::write(bits, out),
         Value::Null | Value::Int(_) | Value::Text(_) | Value::Char(_) | Value::Caseless(_) => {
             write_text(value, ty, environment, out)?

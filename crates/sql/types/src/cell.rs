@@ -86,7 +86,14 @@ fn corrupt(ty: Type) -> Error {
 fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
     if matches!(
         ty,
-        Type::TEXT | Type::VARCHAR | Type::JSON | Type::JSONPATH | Type::HSTORE | Type::BIT | Type::VARBIT
+        Type::TEXT
+            | Type::VARCHAR
+            | Type::CHAR
+            | Type::JSON
+            | Type::JSONPATH
+            | Type::HSTORE
+            | Type::BIT
+            | Type::VARBIT
     ) {
         return std::str::from_utf8(bytes).ok().map(Value::from);
     }

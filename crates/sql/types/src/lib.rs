@@ -25,6 +25,7 @@ mod json;
 mod json_path;
 pub mod key;
 mod large;
+mod letter;
 mod lsn;
 mod network;
 mod numeric;

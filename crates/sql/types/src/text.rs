@@ -53,11 +53,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::TSVECTOR => Value::of_vector(&search::Vector::parse(input)?)?,
         Type::TSQUERY => Value::of_query(&search::Query::parse(input, search::Dialect::Strict, None)?)?,
         Type::NAME => truncate_name(input).into(),
-        Type::CHAR => input
-            .get(..input.len().min(1))
-            .filter(|&first| first != "\\" || input.len() != 4)
-            .ok_or_else(|| Error::unsupported("a \"char\" in octal or beyond ASCII"))?
-            .into(),
+        Type::CHAR => crate::letter::parse(input, environment)?,
         Type::BOOL => parse_bool(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::NUMERIC => Value::Numeric(input.parse()?),
         Type::FLOAT4 | Type::FLOAT8 => parse_float(ty, input)?.into(),
@@ -229,6 +225,7 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
             out.extend_from_slice(itoa::Buffer::new().format(*number).as_bytes())
         }
         Value::Int(number) => display(out, counted_text(*number, ty, environment)?),
+        Value::Text(letter) if ty == Type::CHAR => crate::letter::write(letter, out),
         Value::Text(text) | Value::Char(text) | Value::Caseless(text) => {
             out.extend_from_slice(text.as_bytes())
         }

@@ -1,16 +1,16 @@
-//! Fills the row log's holes with pages of other nodes' logs.
+//! Makes holes where the row log is damaged, and fills holes with pages of other nodes' logs.
 //!
 //! Every node logs the same for a key and an epoch. So a page may be taken in twice, or overlap what is there.
 
 use super::holes::{Hole, cut_out};
-use super::{ENTRY_BYTES, RowLog, end_of, entry_key, into_vec};
-use crate::engine::{Result, Snapshot};
+use super::{ENTRY_BYTES, RowLog, Span, end_of, entry_key, into_vec};
+use crate::engine::{Result, Snapshot, Walk};
 use crate::index::Index;
 use crate::record::Record;
 use bytes::Bytes;
 use protocol::codec::Malformed;
 use protocol::message::row_log::LogPage;
-use protocol::{Change, Changes, ChangesBuilder, Epoch, HashSet, KeyRange, KeySet};
+use protocol::{Change, Changes, ChangesBuilder, Epoch, HashSet, Key, KeyRange, KeySet};
 use std::ops::ControlFlow::Break;
 
 impl RowLog {
@@ -31,6 +31,45 @@ impl RowLog {
     pub fn awaited_keys(&self, epoch: Option<Epoch>) -> KeySet {
         let holes = self.awaited().filter(|hole| epoch.is_none_or(|epoch| hole.is_open_at(epoch)));
         holes.flat_map(|hole| hole.keys.ranges().to_vec()).collect()
+    }
+
+    /// Throws away the entries with these `names`, which may be damaged. That leaves holes, which are no larger than need be,
+    /// since the other nodes may have lost other parts of the same epoch.
+    pub fn discard(&mut self, names: &KeyRange, applied: Epoch, index: &mut Index<impl Snapshot>) {
+        let Some((first, last)) = Record::RowLog.epochs_among(names).map(|it| it.into_inner()) else {
+            return;
+        };
+        let last = last.min(applied);
+        let hole_in = |span: &Span| {
+            let after = span.after.max(Epoch(first.0.saturating_sub(1)));
+            Hole::new(span.keys.clone(), after, span.through.map_or(last, |through| through.min(last)))
+        };
+        let mut holes = Vec::from_iter(self.spans.iter().map(hole_in).filter(|hole| !hole.is_empty()));
+        let key_in = |epoch, name: &[u8]| name.strip_prefix(&entry_key(epoch, &[])[..]).map(Key::from);
+        let (earlier, mut sound_until) =
+            (KeyRange { start: entry_key(first, &[]), end: names.start.clone() }, None);
+        if !earlier.is_empty() {
+            // If this fails too, no earlier key is known to be sound.
+            _ = index.newest().scan(
+                &earlier,
+                Walk { reverse: true, keys_only: true, ..Walk::BULK },
+                |name, _| {
+                    sound_until = key_in(first, name).map(|last| last.successor());
+                    Break(())
+                },
+            );
+        }
+        let before = sound_until.map(|end| (first, KeyRange { end, ..KeyRange::all() }));
+        let after = key_in(last, &names.end).map(|start| (last, KeyRange { start, ..KeyRange::all() }));
+        for (epoch, sound) in before.into_iter().chain(after).filter(|(_, sound)| !sound.is_empty()) {
+            cut_out(
+                &mut holes,
+                &Hole::new(KeySet::from_iter([sound]), Epoch(epoch.0.saturating_sub(1)), epoch),
+            );
+        }
+        self.holes.append(&mut holes);
+        names.intersection(&Record::RowLog.all()).inspect(|entries| index.delete_range(entries));
+        Record::RowLogCoverage.write(&[], self, index);
     }
 
     pub fn give_up(&mut self, part: &Hole) {

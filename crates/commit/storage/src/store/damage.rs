@@ -90,8 +90,6 @@ impl<E: Engine> Store<E> {
         if let Some(epochs) = Record::Log.epochs_among(keys) {
             self.log.forget_through(self.applied.min(*epochs.end()), &mut self.index);
         }
-        if let Some(epochs) = Record::RowLog.epochs_among(keys) {
-            self.row_log.discard(*epochs.start(), self.applied.min(*epochs.end()), &mut self.index);
-        }
+        self.row_log.discard(keys, self.applied, &mut self.index);
     }
 }

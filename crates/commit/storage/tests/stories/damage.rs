@@ -105,7 +105,51 @@ fn a_row_log_is_kept_until_a_peer_has_read_its_own() {
         }
         world.run_millis(200);
     });
-    for ((number, directory), thousandths) in (0..).zip(&directories).zip([100, 750, 750]) {
+    start_damaged_at(&mut world, &directories, [100, 750, 750]);
+    assert_eq!(count_logged_changes(&mut world, 1, from), usize::from(ROWS));
+    assert_eq!(world.metric(1, "storage_corruptions_total"), 1);
+}
+
+#[test]
+fn row_logs_that_are_all_damaged_in_different_parts_of_one_epoch_repair_each_other() {
+    let mut from = LogPosition::start_of(Epoch(0));
+    let (mut world, directories) = flushed_after(|world| {
+        world.add_slot();
+        from.epoch = world.epoch.next();
+        world.run_millis(10);
+        world.commit_to_table((0..ROWS * 10).map(|it| (it, Put(i64::from(it) * 0x1234_5678_9abc))));
+        world.run_millis(5000);
+    });
+    start_damaged_at(&mut world, &directories, [700, 800, 900]);
+    for number in 0..3 {
+        assert_eq!(count_logged_changes(&mut world, number, from.clone()), usize::from(ROWS * 10));
+        assert!(world.metric(number, "storage_corruptions_total") > 0);
+    }
+}
+
+#[test]
+fn a_row_log_that_a_full_disk_has_trimmed_is_fetched_again() {
+    let (mut world, disks) =
+        (World::new(&[(0, &[0, 1, 2], &[])]), [(); 3].map(|()| storage::memory::Disk::default()));
+    world.config.row_log_trim_interval = std::time::Duration::from_millis(100);
+    (0..).zip(&disks).for_each(|(number, disk)| world.start(number, disk.open()));
+    world.add_slot();
+    let from = LogPosition::start_of(world.epoch.next());
+    world.run_millis(10);
+    for free_bytes in [1 << 20, 1 << 39] {
+        disks[0].set_space(storage::engine::Space { total_bytes: 1 << 40, free_bytes, saved_bytes: 0 });
+        for number in 0..100 {
+            world.commit_to_table([(number + 100 * u16::from(free_bytes > 1 << 20), Put(1))]);
+            world.run_millis(100);
+        }
+        assert_eq!(world.load(0, 0).row_log_overrun >= from.epoch, free_bytes == 1 << 20);
+    }
+    assert_eq!(count_logged_changes(&mut world, 0, from), 200);
+}
+
+/// Returns once the replicas agree.
+fn start_damaged_at(world: &mut World, directories: &[TempDir; 3], thousandths: [usize; 3]) {
+    for ((number, directory), thousandths) in (0..).zip(directories).zip(thousandths) {
         // One file, in which the rows come first and the log last.
         let database = rocksdb::DB::open(&Default::default(), directory.path().join("rows")).unwrap();
         database.compact_range(None::<&[u8]>, None::<&[u8]>);
@@ -113,7 +157,10 @@ fn a_row_log_is_kept_until_a_peer_has_read_its_own() {
         damage(directory, thousandths);
         world.start(number, open(directory));
     }
-    run_until_repaired(&mut world);
+    run_until_repaired(world);
+}
+
+fn count_logged_changes(world: &mut World, number: u64, mut from: LogPosition) -> usize {
     let (end, started, mut changes) = (world.epoch, std::time::Instant::now(), 0);
     while from.epoch <= end {
         assert!(started.elapsed().as_secs() < 60, "the log has a hole at {from:?}");
@@ -123,15 +170,16 @@ fn a_row_log_is_kept_until_a_peer_has_read_its_own() {
             from: from.clone(),
             wants_old_rows: true,
         };
-        let Some(Finding::RowLog(page)) = world.probe(1, end, Question::RowLog(question)) else { continue };
+        let Some(Finding::RowLog(page)) = world.probe(number, end, Question::RowLog(question)) else {
+            continue;
+        };
         assert!(page.lost.is_empty(), "the log is lost at {from:?}");
         if page.awaited.is_empty() && !page.keys.is_empty() {
             changes += page.changes.iter().flat_map(|(_, changes)| changes.iter()).count();
             from = page.rest;
         }
     }
-    assert_eq!(changes, usize::from(ROWS));
-    assert_eq!(world.metric(1, "storage_corruptions_total"), 1);
+    changes
 }
 
 #[test]

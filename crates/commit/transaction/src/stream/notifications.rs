@@ -4,7 +4,7 @@
 //! and is ordered like any other write, and nothing is stored. A thread with listeners is one more subscriber.
 //!
 //! Invariant: a listener gets each notification on its channels that commits after it began to listen, exactly once and
-//! in the order of the stream, or else an error. It never goes on past a gap.
+//! in the order of the commits, or else an error. It never goes on past a gap.
 
 mod overflow;
 mod queue;
@@ -13,13 +13,18 @@ mod tests;
 
 use self::overflow::{Overflow, Place};
 use self::queue::Queue;
+use crate::state::State;
 use crate::{Database, Error, Result, TemporaryFile, Transaction};
 use futures_util::future::select;
-use protocol::{Changes, Epoch, HashMap, Key, KeyRange, TableId, limits, timing};
+use protocol::{
+    AttemptId, Change, Changes, ClusterVersion, Epoch, HashMap, Key, KeyRange, Operation, TableId, limits,
+    timing,
+};
 use std::cell::{Cell, LazyCell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -38,6 +43,8 @@ const CATCH_UP_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 
 /// Notifications in different scopes have nothing to do with each other. SQL has one for each database.
 pub type Scope = u32;
+/// The length of what all of a scope's keys begin with.
+const SCOPE_KEY_BYTES: usize = Key::PREFIX_LENGTH + size_of::<Scope>();
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Notification {
@@ -53,8 +60,7 @@ impl Notification {
         Key::new(Key::bucket_for(&scope.to_be_bytes()), TableId::NOTIFICATIONS, &scope.to_be_bytes())
     }
 
-    /// Within an epoch the stream is sorted by key. Transactions that share an epoch were concurrent, so any order
-    /// of them will do, as long as each one's notifications stay together and in their sequence.
+    /// Within an epoch the stream is sorted by key, so each transaction's notifications stay together and in their sequence.
     fn key(&self, scope: Scope, transaction: &[u8], sequence: u64) -> Key {
         let mut key = Self::prefix(scope);
         key.extend(&[transaction.len() as u8]);
@@ -66,7 +72,7 @@ impl Notification {
     }
 
     fn from_key(key: &[u8]) -> Option<Notification> {
-        let (length, rest) = key.get(Key::PREFIX_LENGTH + size_of::<Scope>()..)?.split_first()?;
+        let (length, rest) = key.get(SCOPE_KEY_BYTES..)?.split_first()?;
         let (sender, text) = rest.get(usize::from(*length) + size_of::<u64>()..)?.split_first_chunk()?;
         let (channel, payload) = std::str::from_utf8(text).ok()?.split_once('\0')?;
         // The process counts what it asks for. Of a short text, that would be a fraction of the block that it gets.
@@ -90,6 +96,38 @@ impl Notification {
 
 /// By channel and payload, the key under which a transaction last sent them. A rollback may have undone that.
 pub(crate) type Sent = BTreeMap<String, Key>;
+
+impl State {
+    /// What tells where the transaction stands among those of its epoch that notify. They all put it under one key, whose
+    /// changes are in commit order. The row log keeps it too, so that a slot's consumer gets them in the same order.
+    #[inline]
+    pub(crate) fn place_among_notifiers(
+        &self,
+        attempt: AttemptId,
+        version: ClusterVersion,
+    ) -> Option<Change<'_>> {
+        let sent = self.notifications.values().find(|key| self.writes.get(key).is_some())?;
+        // An earlier release's backup would take the note for a row.
+        let operation = if version >= ClusterVersion::V9 { Operation::Note(&[]) } else { Operation::Mark };
+        Some(Change { key: &sent[..SCOPE_KEY_BYTES], attempt, operation })
+    }
+}
+
+/// Each transaction's part of one epoch's changes in a scope. Those that tell of no [place](State::place_among_notifiers),
+/// as those of release 0.4 do not, come first.
+fn in_commit_order(changes: &Changes) -> impl Iterator<Item = Changes> {
+    let (mut places, mut parts) = (HashMap::default(), Vec::<(AttemptId, Range<usize>)>::new());
+    for (offset, Change { key, attempt, .. }) in changes.with_offsets() {
+        if key.len() == SCOPE_KEY_BYTES {
+            places.insert(attempt, offset);
+        } else if parts.last().is_none_or(|last| last.0 != attempt) {
+            parts.last_mut().into_iter().for_each(|last| last.1.end = offset);
+            parts.push((attempt, offset..changes.as_bytes().len()));
+        }
+    }
+    parts.sort_by_key(|(attempt, _)| places.get(attempt).copied());
+    parts.into_iter().map(|(_, offsets)| changes.between(offsets))
+}
 
 impl Transaction {
     /// Sends a notification if this transaction commits, unless it is already going to send the same.
@@ -240,9 +278,11 @@ impl Listeners {
         };
         feed.position = through;
         feed.waiters.drain(..).for_each(Waker::wake);
-        for (epoch, changes) in epochs {
+        let transactions =
+            epochs.iter().flat_map(|(epoch, all)| in_commit_order(all).map(move |own| (epoch, own)));
+        for (epoch, changes) in transactions {
             // A mark repeats the key that it is filed under.
-            let touches = changes.iter().filter(|change| change.operation == protocol::Operation::Touch);
+            let touches = changes.iter().filter(|change| change.operation == Operation::Touch);
             touches.for_each(|change| self.deliver_one(scope, *epoch, change.key));
         }
     }

@@ -32,7 +32,9 @@ impl Parts {
 
     /// By epoch, then by key, and then in commit order.
     pub fn into_changes(self) -> Vec<Change> {
-        let mut rows = NewRows::default();
+        // A short row takes several times its size here, so none of that is spent on room to grow.
+        let count = self.parts.iter().map(|(_, part)| part.iter().count()).sum();
+        let mut rows = NewRows { changes: Vec::with_capacity(count), ..NewRows::default() };
         for (epoch, part) in self.parts {
             rows.epoch = epoch;
             resolve(&part, &mut rows);
@@ -89,7 +91,7 @@ impl Gather for NewRows {
     }
 
     fn add(&mut self, RowChange { key, after, .. }: RowChange) {
-        if !matches!(key.table(), Some(TableId::CHANGE_LISTS | TableId::PLACES)) {
+        if !key.table().is_some_and(TableId::has_only_notes) {
             self.changes.push((self.epoch, key, after));
         }
     }

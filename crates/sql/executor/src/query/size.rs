@@ -45,6 +45,10 @@ impl Execution<'_> {
         else {
             return Ok(Value::Int(-1));
         };
+        // Release 0.4 left such a table behind if its key could not be bound.
+        if table.partitioning.as_ref().is_some_and(|it| it.partitions.is_empty()) {
+            return Ok(Value::Int(0));
+        }
         let layout = planner::bind::Binder::new(self.context, &catalog).layout(table)?;
         Ok((services.samples.rows(self.transaction, &layout, services.database.now()).await?.round() as i64)
             .into())

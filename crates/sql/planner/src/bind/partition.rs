@@ -20,7 +20,8 @@ fn moved(keys: &[Expr], from: &Table, to: &Table) -> Vec<Expr> {
 }
 
 impl Binder<'_> {
-    pub(super) fn router(&self, table: &Table) -> Result<Option<Rc<Router>>> {
+    /// Fails for a key by which no row could be routed.
+    pub fn router(&self, table: &Table) -> Result<Option<Rc<Router>>> {
         let Some(partitioning) = &table.partitioning else { return Ok(None) };
         let (mut binder, mut keys, mut collations) = (self.over_table(table), Vec::new(), Vec::new());
         for source in &partitioning.keys {

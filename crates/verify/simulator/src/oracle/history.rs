@@ -93,7 +93,7 @@ impl History {
             let key = Key::from(change.key);
             if key.table() < Some(TableId::FIRST_FOR_SQL)
                 && KeyRange::emptied_by(&key).is_none()
-                && !matches!(key.table(), Some(TableId::CHANGE_LISTS | TableId::PLACES))
+                && !key.table().is_some_and(TableId::has_only_notes)
             {
                 continue;
             }
