@@ -27,7 +27,7 @@ All pages cannot, or a very large catalog would never load.
 
 ## An importer met its predecessor's schema
 
-One importer ended with 42710 for every constraint, and called them unsupported. By reading, the last commit of one that had just been killed came through during its trial. It now looks at the target again after the trial, and starts over. No test forces that race.
+One importer ended with 42710 for every constraint, and called them unsupported. By reading, the last commit of one that had just been killed came through during its trial. It now looks at the target again after the trial, and starts over. `tests/bugs/import/an_importer_outlasts_the_late_commit_of_one_that_was_killed.py` forces that race.
 
 ## Runs
 

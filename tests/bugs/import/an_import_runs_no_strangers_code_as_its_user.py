@@ -31,4 +31,6 @@ with postgres() as p, cluster() as c:
     assert done.returncode == 0, done.stderr
     expect_all(("the intern is a superuser", target("SELECT rolsuper FROM pg_roles WHERE rolname = 'intern'"), False),
                ("the tables that were carried", target("SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_tables WHERE schemaname = 'public'"),
-                "defaulted indexed"))
+                "checked defaulted ending hidden indexed setting typed wrapped"),
+               ("the checks that were carried", target("SELECT count(*) FROM pg_constraint WHERE connamespace = 'public'::regnamespace"), 0),
+               ("the indexes that were carried", target("SELECT count(*) FROM pg_indexes WHERE schemaname = 'public'"), 0))

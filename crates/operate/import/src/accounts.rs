@@ -8,9 +8,10 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use client::Connection;
 
+use crate::mending::Mending;
 use crate::schema::{Stage, Statement};
 use crate::sql::{self, identifier, literal};
 
@@ -19,9 +20,14 @@ const RECORD: &str = "ledgerline_import.traits";
 /// The database's owner, those that own something in it or are named by it, and their members.
 const KNOWN: &str = "WITH RECURSIVE known (oid) AS (
         SELECT refobjid FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
-            AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+            AND (SELECT oid FROM pg_database WHERE datname = current_database())
+                = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
         UNION SELECT datdba FROM pg_database WHERE datname = current_database()
         UNION SELECT member FROM pg_auth_members JOIN known ON known.oid = roleid)";
+
+/// Whether the role `r` inherits. From PostgreSQL 16 on, each of its memberships says so for itself.
+const INHERITS: &str = "(r.rolinherit OR EXISTS (SELECT FROM pg_auth_members i
+    WHERE i.member = r.oid AND to_jsonb(i) ->> 'inherit_option' = 'true'))";
 
 /// That a role exists, or one of its attributes, members or settings.
 struct Trait {
@@ -43,45 +49,56 @@ impl Trait {
 #[derive(Default)]
 pub struct Accounts {
     traits: Vec<Trait>,
-    /// For the report.
+    /// These two are for the report: the roles that are made as they are, and what differs.
+    pub creations: Vec<String>,
     pub remarks: Vec<String>,
+    /// Why some role would get more than it has in the source, each in a sentence.
+    pub obstacles: Vec<String>,
 }
 
 impl Accounts {
     /// Those that the target lacks.
     pub async fn missing(source: &mut Connection, target: &mut Connection) -> Result<Accounts> {
-        Accounts::read(source, &roles_of(target).await?, &BTreeSet::new()).await
+        Accounts::read(source, target, &BTreeSet::new()).await
     }
 
-    /// `made` are those of the `existing` roles that this import has created.
+    /// `made` are the roles that this import has created.
     async fn read(
         source: &mut Connection,
-        existing: &BTreeSet<String>,
+        target: &mut Connection,
         made: &BTreeSet<String>,
     ) -> Result<Accounts> {
+        let existing = roles_of(target).await?;
         let has_passwords = sql::is_true(source, "has_table_privilege('pg_authid', 'SELECT')").await?;
         let query = format!(
-            "{KNOWN} SELECT rolname, oid IN (TABLE known), rolcanlogin, rolinherit, rolconnlimit, rolvaliduntil,
+            "{KNOWN} SELECT rolname, oid IN (TABLE known), rolcanlogin, {INHERITS}, rolconnlimit, rolvaliduntil,
                 CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
                 concat_ws(', ', CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
                     CASE WHEN rolreplication THEN 'REPLICATION' END, CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
-                    CASE WHEN rolcanlogin AND rolpassword NOT LIKE 'SCRAM-SHA-256$%' THEN 'its password' END)
-             FROM {} WHERE NOT rolsuper AND rolname !~ '^pg_' ORDER BY 1",
+                    CASE WHEN rolcanlogin AND rolpassword NOT LIKE 'SCRAM-SHA-256$%' THEN 'its password' END),
+                has_database_privilege(oid, current_database(), 'CONNECT')
+             FROM {} r WHERE NOT rolsuper AND rolname !~ '^pg_' ORDER BY 1",
             if has_passwords { "pg_authid" } else { "pg_roles" }
         );
         let (mut accounts, mut own) = (Accounts::default(), BTreeSet::new());
-        for [name, is_known, can_log_in, inherits, limit, expiry, password, left_out] in
+        let (mut namesakes, mut strangers) = (BTreeSet::new(), Vec::new());
+        for [name, is_known, can_log_in, inherits, limit, expiry, password, left_out, may_connect] in
             sql::rows(source, &query).await?
         {
             let role = identifier(&name);
             if !made.contains(&name) {
                 if is_known != "t" {
+                    strangers.extend(
+                        (can_log_in == "t" && may_connect == "t" && !existing.contains(&name))
+                            .then_some(role),
+                    );
                     continue;
                 }
                 if existing.contains(&name) {
                     accounts.remarks.push(format!(
                         "The target has a role {role} already, which gets the rights of the source's."
                     ));
+                    namesakes.insert(name);
                     continue;
                 }
             }
@@ -96,15 +113,31 @@ impl Accounts {
             for (_, with, without) in attributes.iter().filter(|it| it.0) {
                 accounts.alter(&name, with, without);
             }
-            let without = if left_out.is_empty() { "" } else { ", without " };
-            accounts.remarks.push(format!("The role {role} is created{without}{left_out}."));
+            if !left_out.is_empty() {
+                accounts.remarks.push(format!("The role {role} is created, without {left_out}."));
+            } else {
+                accounts.creations.push(format!("The role {role} is created."));
+            }
+            if left_out.contains("BYPASSRLS") {
+                accounts.remarks.push(format!(
+                    "So policies will hide rows from {role}, and from its views and routines. \
+                     This would lift them in every database: ALTER ROLE {role} BYPASSRLS"
+                ));
+            }
             own.insert(name);
         }
+        if !strangers.is_empty() {
+            let roles = sql::list(strangers);
+            accounts
+                .remarks
+                .push(format!("These roles have only the rights of PUBLIC, and are not created: {roles}."));
+        }
+        accounts.obstacles = surplus_of(&namesakes, source, target).await?;
 
-        let memberships = "SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), bool_or(admin_option),
-                bool_and(to_jsonb(m) ->> 'set_option' = 'false' OR rolinherit AND to_jsonb(m) ->> 'inherit_option' = 'false')
-            FROM pg_auth_members m JOIN pg_roles r ON r.oid = member GROUP BY 1, 2 ORDER BY 1, 2";
-        for [group, member, is_admin, is_limited] in sql::rows(source, memberships).await? {
+        let memberships = format!("SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), bool_or(admin_option),
+                bool_and(to_jsonb(m) ->> 'set_option' = 'false' OR {INHERITS} AND to_jsonb(m) ->> 'inherit_option' = 'false')
+            FROM pg_auth_members m JOIN pg_roles r ON r.oid = member GROUP BY 1, 2 ORDER BY 1, 2");
+        for [group, member, is_admin, is_limited] in sql::rows(source, &memberships).await? {
             let grant = format!("GRANT {} TO {}", identifier(&group), identifier(&member));
             if own.contains(&group)
                 && is_limited != "t"
@@ -160,28 +193,74 @@ impl Accounts {
     }
 }
 
-/// Within the transaction that opens the target: repeats what the source has done to its roles since they were recorded.
-pub async fn bring_up_to_date(source: &mut Connection, target: &mut Connection) -> Result<()> {
-    if !sql::has_relation(target, RECORD).await? {
-        return Ok(());
+impl Mending<'_> {
+    /// Repeats what the source has done to its roles since they were recorded.
+    pub async fn accounts(&mut self) -> Result<()> {
+        if !sql::has_relation(self.target, RECORD).await? {
+            return Ok(());
+        }
+        let existing = roles_of(self.target).await?;
+        let mut recorded = sql::rows(self.target, &format!("SELECT * FROM {RECORD}")).await?;
+        recorded.retain(|[_, role, member, _]| existing.contains(role) && existing.contains(member));
+        let made = recorded.iter().map(|[_, role, ..]| role.clone()).collect();
+        let wanted = Accounts::read(self.source, self.target, &made).await?;
+        ensure!(
+            wanted.obstacles.is_empty(),
+            "a role would gain rights:\n  {}",
+            wanted.obstacles.join("\n  ")
+        );
+        let old = BTreeSet::from_iter(recorded.iter().map(|[checksum, ..]| checksum.clone()));
+        let new = BTreeSet::from_iter(wanted.statements().map(|it| it.checksum()));
+        let lost =
+            recorded.iter().filter(|[checksum, .., taking]| !new.contains(checksum) && !taking.is_empty());
+        let gained = wanted.traits.iter().filter(|it| !old.contains(&it.statement().checksum()));
+        for (role, statement) in
+            lost.map(|[_, role, _, taking]| (role, taking)).chain(gained.map(|it| (&it.role, &it.giving)))
+        {
+            // The target lacks many of PostgreSQL's settings.
+            let is_setting =
+                |verb| statement.starts_with(&format!("ALTER ROLE {} {verb} ", identifier(role)));
+            match is_setting("SET") || is_setting("RESET") {
+                true => self.attempt(statement).await?,
+                false => self.require(statement).await?,
+            }
+        }
+        self.remarks.extend(wanted.remarks);
+        Ok(())
     }
-    let existing = roles_of(target).await?;
-    let mut recorded = sql::rows(target, &format!("SELECT * FROM {RECORD}")).await?;
-    recorded.retain(|[_, role, member, _]| existing.contains(role) && existing.contains(member));
-    let made = recorded.iter().map(|[_, role, ..]| role.clone()).collect();
-    let wanted = Vec::from_iter(Accounts::read(source, &existing, &made).await?.statements());
-    let old = BTreeSet::from_iter(recorded.iter().map(|[checksum, ..]| checksum.clone()));
-    let new = BTreeSet::from_iter(wanted.iter().map(Statement::checksum));
-    let lost = recorded.iter().filter(|[checksum, .., taking]| !new.contains(checksum) && !taking.is_empty());
-    let takings = lost.map(|[.., taking]| Statement::new(Stage::AtSwitch, taking));
-    for statement in takings.chain(wanted.into_iter().filter(|it| !old.contains(&it.checksum()))) {
-        eprintln!("The source's roles have changed, so: {}", statement.summary());
-        target.run(&statement.text).await.with_context(|| statement.summary())?;
-    }
-    Ok(())
 }
 
-async fn roles_of(target: &mut Connection) -> Result<BTreeSet<String>> {
+/// The ways to use the roles `namesakes` that only the target has. Each would pass on the rights of the source's role.
+async fn surplus_of(
+    namesakes: &BTreeSet<String>,
+    source: &mut Connection,
+    target: &mut Connection,
+) -> Result<Vec<String>> {
+    let query = &format!("SELECT rolname, 'LOGIN', NULL FROM pg_roles WHERE rolcanlogin AND NOT rolsuper
+        UNION SELECT rolname, 'BYPASSRLS', NULL FROM pg_roles WHERE rolbypassrls AND NOT rolsuper
+        UNION SELECT rolname, 'INHERIT', NULL FROM pg_roles r WHERE {INHERITS} AND NOT rolsuper
+        UNION SELECT rolname, 'SUPERUSER', NULL FROM pg_roles WHERE rolsuper
+        UNION SELECT pg_get_userbyid(roleid), NULL, rolname::text FROM pg_auth_members JOIN pg_roles r ON r.oid = member
+               WHERE NOT rolsuper");
+    let mut theirs = BTreeSet::from_iter(sql::rows(source, query).await?);
+    // The user of `--from` is the operator, whom a hosted PostgreSQL does not make a superuser.
+    theirs.insert([sql::value(source, "SELECT current_user").await?, "SUPERUSER".into(), String::new()]);
+    let mut ours = sql::rows(target, query).await?;
+    ours.retain(|it| namesakes.contains(&it[0]) && !theirs.contains(it));
+    let sentence = |[role, attribute, member]: [String; 3]| {
+        let role = identifier(&role);
+        let statement = match member.as_str() {
+            "" => format!("ALTER ROLE {role} NO{attribute}"),
+            _ => format!("REVOKE {role} FROM {}", identifier(&member)),
+        };
+        format!(
+            "The target's own {role} is not like the source's. Rename either, or run in the target: {statement}"
+        )
+    };
+    Ok(ours.into_iter().map(sentence).collect())
+}
+
+pub async fn roles_of(target: &mut Connection) -> Result<BTreeSet<String>> {
     sql::names(target, "SELECT rolname FROM pg_roles").await
 }
 

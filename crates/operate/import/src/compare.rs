@@ -55,6 +55,7 @@ pub async fn compare(
     let unread = RefCell::new(tables.iter());
     let read_target = async |turn| {
         let mut target = arguments.connect_to_target(turn).await?;
+        target.run("SET TimeZone = 'UTC'").await?;
         sql::read_at(&mut target, target_snapshot).await?;
         for table in std::iter::from_fn(|| unread.borrow_mut().next()) {
             let name = &table.name;

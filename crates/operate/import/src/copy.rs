@@ -10,6 +10,7 @@ use futures_util::future::try_join_all;
 
 use crate::source::Table;
 use crate::state::State;
+use crate::target::Columns;
 use crate::{Arguments, PROGRESS_EVERY, RETRY_PAUSE, sql, state};
 
 /// A piece that keeps failing for a reason that should pass is left to the import's own timeout.
@@ -121,9 +122,10 @@ pub async fn copy(
     try_join_all((0..workers).map(work)).await.map(drop)
 }
 
-async fn write(target: &mut Connection, piece: &Piece<'_>, lines: &[u8]) -> client::Result<()> {
+async fn write(target: &mut Connection, piece: &Piece<'_>, lines: &[u8]) -> Result<()> {
     const UNIQUE_VIOLATION: &str = "23505";
-    let copy = format!("COPY {} ({}) FROM STDIN", piece.table.name, sql::list(&piece.table.columns));
+    let (copy, lines) =
+        Columns::of(target, &piece.table.name).await?.copy(target, &piece.table.columns, lines).await?;
     let mut tries = 0;
     loop {
         let attempt = async {
@@ -132,13 +134,13 @@ async fn write(target: &mut Connection, piece: &Piece<'_>, lines: &[u8]) -> clie
                 Err(error) if error.code() == UNIQUE_VIOLATION => return target.roll_back().await,
                 noted => noted?,
             };
-            target.copy_in(&copy, lines).await?;
+            target.copy_in(&copy, &lines).await?;
             target.run("COMMIT").await.map(drop)
         };
         tries += 1;
         match attempt.await {
             Err(error) if error.is_retryable() && tries < MOST_TRIES => target.roll_back().await?,
-            outcome => return outcome,
+            outcome => return Ok(outcome?),
         }
         tokio::time::sleep(RETRY_PAUSE).await;
     }

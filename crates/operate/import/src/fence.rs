@@ -64,10 +64,10 @@ pub async fn close(source: &mut Connection, name: &str, tables: &[&Table]) -> Re
              ALTER TABLE {part} ENABLE ALWAYS TRIGGER {TRIGGER}"
         );
     }
+    require_end_of_sessions(source).await?;
     if !has_revoked(source).await? {
         triggers += &revocations(source).await?;
     }
-    require_end_of_sessions(source).await?;
     commit_despite_sessions(source, &triggers).await?;
     // Its commit also flushes those that did not wait for the disk.
     let marker =
@@ -102,8 +102,24 @@ async fn is_closed_by(source: &mut Connection, name: &str) -> Result<bool> {
     sql::is_true(source, &format!("{closer} = {}", literal(name))).await
 }
 
+/// Its callers go on to run that function, so it fails if a role with fewer rights may have written it.
 async fn has_revoked(source: &mut Connection) -> Result<bool> {
-    sql::is_true(source, &format!("to_regprocedure('{GRANT_AGAIN}') IS NOT NULL")).await
+    let query = format!(
+        "SELECT rolname, pg_has_role(proowner, current_user, 'MEMBER')
+           FROM pg_proc p JOIN pg_roles r ON r.oid = proowner WHERE p.oid = to_regprocedure('{GRANT_AGAIN}')"
+    );
+    let Some([owner, is_trusted]) = sql::rows(source, &query).await?.pop() else { return Ok(false) };
+    ensure!(is_trusted == "t", "{owner} has closed the source, and so must be the user of --from");
+    Ok(true)
+}
+
+/// Begins a transaction, which is to be rolled back, with the rights that the import `name` has revoked.
+pub async fn begin_as_if_open(source: &mut Connection, name: &str) -> Result<()> {
+    source.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+    if is_closed_by(source, name).await? && has_revoked(source).await? {
+        source.run(&format!("SELECT {GRANT_AGAIN}")).await?;
+    }
+    Ok(())
 }
 
 /// The statements, each after a semicolon, that revoke the rights to draw numbers and to create anything.

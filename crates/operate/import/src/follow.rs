@@ -196,6 +196,10 @@ impl Follower<'_> {
         while !batch.is_empty() && target::drop_early_objects(target).await? {
             target.run(&format!("COMMIT; {BEGIN}")).await?;
         }
+        // A unique key need not hold between the parts of a large transaction.
+        if self.is_in_transaction {
+            target.run("SET CONSTRAINTS ALL DEFERRED").await?;
+        }
         let mut noted = self.applied();
         loop {
             state::advance(target, noted, self.taken).await?;

@@ -11,12 +11,15 @@
 //! It is a client of both sides, and must never know anything of the cluster but PostgreSQL's protocol.
 
 mod accounts;
+mod catalogs;
 mod collations;
 mod compare;
 mod copy;
 mod fence;
 mod files;
 mod follow;
+mod habits;
+mod mending;
 mod publication;
 mod schema;
 mod source;
@@ -30,6 +33,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use client::{Connection, Url, within};
 
+use crate::habits::Habits;
 use crate::steps::{Import, Memory};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
@@ -39,6 +43,7 @@ const OUTAGE_LIMIT: Duration = Duration::from_secs(600);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// Both sides must write a value as the same text, and neither may cut a long statement short.
+/// A session of the target then takes the source's own time zone, in which it computes checks and indexes.
 const SETTINGS: [(&str, &str); 12] = [
     ("application_name", "ledgerline import"),
     ("search_path", "pg_catalog"),
@@ -92,15 +97,19 @@ pub struct Arguments {
     /// About how much of a table is copied in one transaction
     #[arg(long, value_name = "KB", default_value_t = 2048, value_parser = clap::value_parser!(u32).range(8..=65_536))]
     piece_size: u32,
+    #[arg(skip)]
+    habits: Habits,
 }
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
     for url in arguments.to.iter_mut().chain([&mut arguments.from]) {
         *url = url.clone().with_libpqs_default_tls().map_err(anyhow::Error::msg)?;
     }
+    arguments.from = arguments.from.with_md5();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         // Nothing has been done yet, so a mistake in a URL is not worth waiting out.
-        drop((arguments.connect_to_source().await?, arguments.connect_to_target(0).await?));
+        arguments.habits = Habits::of(&arguments.from).await?;
+ drop(arguments.connect_to_target(0).await?);
         let (mut outage_began, memory) = (None, Memory::default());
         loop {
             let began = Instant::now();
@@ -168,8 +177,12 @@ impl Arguments {
     async fn connect_to_target(&self, turn: usize) -> Result<Connection> {
         let mut outcome = Err(anyhow::anyhow!("no target is given"));
         for url in self.to.iter().cycle().skip(turn % self.to.len()).take(self.to.len()) {
-            let opened = within(CONNECT_LIMIT, Connection::open(&with_settings(url))).await;
-            outcome = opened.with_context(|| format!("connecting to the target at {url}"));
+            let opening = async {
+                let mut target = within(CONNECT_LIMIT, Connection::open(&with_settings(url))).await?;
+                // The check reports a zone that the target lacks.
+                self.habits.set_time_zone(&mut target).await.map(|_| target)
+            };
+            outcome = opening.await.with_context(|| format!("connecting to the target at {url}"));
             if outcome.is_ok() {
                 break;
             }

@@ -4,6 +4,7 @@
 
 pub mod cascades;
 pub mod partitions;
+mod parts;
 pub mod roles;
 pub mod routines;
 pub mod trial;
@@ -26,6 +27,9 @@ use crate::{SETTINGS, fence, publication};
 /// Stands among the statements of an import that carries owners and privileges, so that its outline tells.
 const WITH_RIGHTS: &str = "SELECT 'with owners and privileges'";
 
+/// A policy is made at the switch. An import that carries privileges also makes it before the copy, with those.
+pub const CREATE_POLICY: &str = "CREATE POLICY ";
+
 /// When a statement is run.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Eq, Ord)]
 pub enum Stage {
@@ -36,8 +40,11 @@ pub enum Stage {
     AtSwitch,
     /// What may take long, or depends on the above: the rows of materialized views, the validation of foreign keys, and comments.
     Afterwards,
+    /// The validation of a partitioned table's foreign key, which reads the partitions that are not validated by then.
+    Last,
 }
 
+#[derive(Clone)]
 pub struct Statement {
     pub stage: Stage,
     pub text: String,
@@ -60,6 +67,7 @@ struct Facts<'a> {
     /// Present if owners and privileges are carried over.
     superusers: Option<BTreeSet<String>>,
     database_owner: String,
+    lone_generations: Vec<partitions::LoneGeneration>,
 }
 
 impl Statement {
@@ -112,7 +120,7 @@ pub fn without_files(mut outline: Outline) -> Outline {
     outline
 }
 
-fn checksum(text: &str) -> String {
+pub fn checksum(text: &str) -> String {
     format!("{:016x}", xxh3_64(text.as_bytes()))
 }
 
@@ -148,10 +156,13 @@ async fn dump_of(
 ) -> Result<Vec<Statement>> {
     let views =
         sql::rows(source, "SELECT schemaname, matviewname FROM pg_matviews WHERE ispopulated").await?;
+    let mut owners = cascades::owners(source).await?;
+    owners.retain(|_, owner| !(has_rights && roles::is_predefined(owner)));
     let facts = Facts {
         tables,
         guarded: routines::guarded(source).await?,
-        owners: cascades::owners(source).await?,
+        owners,
+        lone_generations: partitions::lone_generations(source).await?,
         populated_views: views.iter().map(|[schema, name]| qualified(schema, name)).collect(),
         superusers: Some(roles::superusers(source).await?).filter(|_| has_rights),
         database_owner: roles::database_owner(source).await?,
@@ -182,7 +193,7 @@ async fn dump_of(
     translate(&format!("{}\n{limits};", String::from_utf8(output.stdout)?), &facts)
 }
 
-/// The source's relations that the target lacks although none of `refused` creates them, each with the reason.
+/// What the target lacks of the source's relations although none of `refused` creates it, each with the reason.
 pub async fn omissions(
     source: &mut Connection,
     target: &mut Connection,
@@ -199,7 +210,8 @@ pub async fn omissions(
     );
     let mut omissions = Vec::new();
     for [schema, name, extension] in sql::rows(source, &query).await? {
-        let (oid, name) = (Some(trial::oid_of_relation(&schema, &name)), qualified(&schema, &name));
+        let name = qualified(&schema, &name);
+        let oid = Some(trial::oid_of_relation(&name));
         if refused.iter().all(|(it, _)| it.creates != oid) && !sql::has_relation(target, &name).await? {
             let reason = match extension.as_str() {
                 "" => "pg_dump leaves it out".into(),
@@ -209,6 +221,10 @@ pub async fn omissions(
             };
             omissions.push((Statement::new(Stage::BeforeCopy, format!("The relation {name}")), reason));
         }
+    }
+    for generation in partitions::lone_generations(source).await? {
+        let reason = "A partition cannot generate a column that its table does not".into();
+        omissions.push((Statement::new(Stage::BeforeCopy, generation.remark()), reason));
     }
     Ok(omissions)
 }
@@ -254,7 +270,25 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
                     |name: &String| facts.populated_views.contains(name) && facts.superusers.is_some();
                 one(Stage::BeforeCopy).into_iter().chain(name.filter(is_due).map(refresh)).collect()
             }
+            NodeEnum::CreateStmt(_) if !facts.lone_generations.is_empty() => {
+                let mut lone = parts::of(text)?;
+                let own = facts
+                    .lone_generations
+                    .iter()
+                    .filter(|it| Some(trial::oid_of_relation(&it.partition)) == creates);
+                lone.retain(|part| {
+                    part.kind == parts::Kind::Generation && own.clone().any(|it| it.column == part.name)
+                });
+                vec![Statement::new(Stage::BeforeCopy, parts::without(text, &lone))]
+            }
             NodeEnum::CreatePolicyStmt(policy) => {
+                let offset = (raw.stmt_location + raw.stmt_len) as usize - text.len();
+                let text = match &facts.superusers {
+                    Some(superusers) => {
+                        roles::translate_policy(&policy, text, offset, superusers, &facts.database_owner)?
+                    }
+                    None => text.into(),
+                };
                 let table = policy
                     .table
                     .filter(|_| !policy.permissive)
@@ -262,7 +296,7 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
                 let name = identifier(&policy.policy_name);
                 let substitute = table
                     .map(|table| format!("CREATE POLICY {name} ON {table} AS RESTRICTIVE USING (false)"));
-                vec![Statement { substitute, ..Statement::new(facts.stage_of_policies(), text) }]
+                vec![Statement { substitute, ..Statement::new(Stage::AtSwitch, text) }]
             }
             NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text, facts),
             NodeEnum::CreateFunctionStmt(create) => {
@@ -302,8 +336,8 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
 }
 
 impl Facts<'_> {
-    /// They must come with the grants. An importer that carries none may be no superuser, and must not be bound by them.
-    fn stage_of_policies(&self) -> Stage {
+    /// It must come with the grants. An importer that carries none may be no superuser, and must not be bound by it.
+    fn stage_of_row_security(&self) -> Stage {
         if self.superusers.is_some() { Stage::BeforeCopy } else { Stage::AtSwitch }
     }
 }
@@ -320,7 +354,7 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, facts: &Facts) -> Ve
     match (command.subtype(), command.def.as_ref().and_then(|definition| definition.node.as_ref())) {
         // These tune PostgreSQL's own storage, planner or replication, and change no answer.
         (AtSetStatistics | AtSetStorage | AtSetOptions | AtClusterOn | AtReplicaIdentity, _) => Vec::new(),
-        (AtEnableRowSecurity | AtForceRowSecurity, _) => one(facts.stage_of_policies()),
+        (AtEnableRowSecurity | AtForceRowSecurity, _) => one(facts.stage_of_row_security()),
         (AtEnableAlwaysTrig, _) if command.name == fence::TRIGGER => Vec::new(),
         (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig, _) => one(Stage::AtSwitch),
         (AtEnableReplicaTrig, _) => {
@@ -338,13 +372,16 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, facts: &Facts) -> Ve
             let key = Statement::new(Stage::AtSwitch, format!("{text} NOT VALID{change_of_owner}"));
             // Only a table that holds rows is validated beside its writers.
             let partitioned = facts.tables.iter().filter(|it| it.name == table && it.is_partitioned);
-            let validation = |table| Statement {
+            let validation = |stage, table| Statement {
                 validates: Some(key.text.clone()),
-                ..Statement::new(Stage::Afterwards, format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}"))
+                ..Statement::new(stage, format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}"))
             };
-            let validations = Vec::from_iter(
-                partitioned.flat_map(|it| &it.parts).map(|part| &part.0).chain([&table]).map(validation),
-            );
+            let parts = partitioned.flat_map(|it| &it.parts);
+            let mut validations = Vec::from_iter(parts.map(|part| validation(Stage::Afterwards, &part.0)));
+            validations.push(validation(
+                if validations.is_empty() { Stage::Afterwards } else { Stage::Last },
+                &table,
+            ));
             [key].into_iter().chain(validations).collect()
         }
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),

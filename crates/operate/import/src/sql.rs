@@ -25,6 +25,10 @@ pub fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
 /// The condition that the schema `n` is none of the system's, nor the importer's.
 pub const IS_USERS: &str = "n.nspname !~ '^(pg_|information_schema$|ledgerline_import(_[0-9a-f]{8})?$)'";
 
+/// What follows the name of a row of `pg_proc` in its signature.
+pub const ARGUMENT_TYPES: &str = "concat('(', (SELECT string_agg(format_type(ty, NULL), ', ' ORDER BY place)
+    FROM unnest(proargtypes) WITH ORDINALITY a (ty, place)), ')')";
+
 /// Each row's first `N` columns. NULL is the empty string.
 pub async fn rows<const N: usize>(connection: &mut Connection, sql: &str) -> Result<Vec<[String; N]>> {
     let mut rows = Vec::new();
@@ -55,16 +59,39 @@ pub async fn has_relation(connection: &mut Connection, name: &str) -> Result<boo
     is_true(connection, &format!("to_regclass({}) IS NOT NULL", literal(name))).await
 }
 
-/// Runs `sql` within a transaction, which outlasts its failure. The inner error is the server's reason for refusing it.
+/// As [`rows`], with times written as the importer's sessions of the source write them.
+pub async fn rows_in_utc<const N: usize>(connection: &mut Connection, sql: &str) -> Result<Vec<[String; N]>> {
+    let zone = value(connection, "SHOW TimeZone").await?;
+    rows(connection, &format!("SET TimeZone = 'UTC'; {sql}; SET TimeZone = {}", literal(&zone))).await
+}
+
+/// The inner error is the server's reason for refusing a statement. The outer one may pass.
+pub fn unless_passing(result: client::Result<u64>) -> Result<Result<(), client::Error>> {
+    match result {
+        Err(error) if error.is_retryable() || error.leaves_doubt() => Err(error.into()),
+        result => Ok(result.map(drop)),
+    }
+}
+
+/// Runs `sql`. The inner error is the server's reason for refusing it.
+pub async fn outcome(connection: &mut Connection, sql: &str) -> Result<Result<(), client::Error>> {
+    unless_passing(connection.run(sql).await)
+}
+
+/// As [`outcome`], within a transaction, which outlasts the failure.
 pub async fn attempt(connection: &mut Connection, sql: &str) -> Result<Result<(), client::Error>> {
     connection.run("SAVEPOINT trial").await?;
-    let outcome = match connection.run(sql).await {
-        Ok(_) => Ok(()),
-        Err(error) if error.is_retryable() || error.leaves_doubt() => return Err(error.into()),
-        Err(error) => connection.run("ROLLBACK TO trial").await.map(|_| Err(error))?,
-    };
+    let outcome = outcome(connection, sql).await?;
+    if outcome.is_err() {
+        connection.run("ROLLBACK TO trial").await?;
+    }
     connection.run("RELEASE trial").await?;
     Ok(outcome)
+}
+
+/// As [`attempt`], and undoes it in any case.
+pub async fn try_out(connection: &mut Connection, sql: &str) -> Result<Result<(), client::Error>> {
+    attempt(connection, &format!("{sql}; ROLLBACK TO trial")).await
 }
 
 /// Begins a transaction that reads at a snapshot which another session has exported.

@@ -7,6 +7,7 @@ use client::Connection;
 use client::replication::Lsn;
 
 use crate::files::{self, Files};
+use crate::schema::partitions::Rearrangement;
 use crate::schema::{Outline, Stage, Statement};
 use crate::source::{PAGE_BYTES, Table};
 use crate::sql::{self, literal};
@@ -198,19 +199,25 @@ impl State {
         lsn: Lsn,
         tables: &[Table],
         files: &Files,
+        rearrangement: &Rearrangement,
     ) -> Result<()> {
+        // The source may have dropped or renamed some.
+        self.tables.values_mut().for_each(|carried| carried.is_set_aside = true);
         for table in tables {
             if let Some(carried) = self.tables.get_mut(&table.name) {
                 (carried.oid, carried.fingerprint, carried.is_set_aside) =
                     (table.oid, table.fingerprint, false);
             }
         }
-        target.run("BEGIN").await?;
+        crate::schema::begin(target).await?;
         crate::target::drop_early_objects(target).await?;
-        empty(target, self.tables.keys()).await?;
+        crate::target::keep_readers_from(target, self.set_aside()).await?;
+        let present = crate::target::tables(target).await?;
+        empty(target, self.tables.keys().filter(|name| present.contains_key(*name))).await?;
+        rearrangement.make(target).await?.iter().for_each(|remark| eprintln!("{remark}"));
         self.save_tables(target).await?;
         files::save(target, files).await?;
-        crate::target::keep_readers_from(target, []).await?;
+
         let progress = format!("snapshot = {}, lsn = '{lsn}'", literal(&snapshot));
         target.run(&format!("UPDATE ledgerline_import.progress SET {progress}; COMMIT")).await?;
         (self.snapshot, self.position) = (Some(snapshot), lsn);

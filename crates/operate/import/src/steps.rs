@@ -1,6 +1,8 @@
 //! The steps of an import, in order. Each looks at the state to see whether it is still to be done.
 
 mod cut_over;
+mod regroup;
+mod switch;
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -9,16 +11,19 @@ use anyhow::{Context, Result, bail, ensure};
 use client::replication::Lsn;
 use client::{Connection, within};
 
-use crate::accounts::{self, Accounts};
+use crate::accounts::Accounts;
+use crate::catalogs::Beginning;
 use crate::follow::TooLarge;
+use crate::mending::Mending;
+use crate::schema::partitions::Rearrangement;
 use crate::schema::trial::Trial;
+use crate::schema::views::{self, Filling};
 use crate::schema::{self, Stage, Statement};
 use crate::source::{self, Table};
-use crate::sql::{self, IS_USERS, literal, qualified};
+use crate::sql::{self, IS_USERS};
 use crate::state::{self, Carried, Phase, Request, State, Step};
 use crate::{
-    Arguments, CONNECT_LIMIT, collations, compare, copy, fence, files, is_passing, passing, publication,
-    target,
+    Arguments, CONNECT_LIMIT, collations, compare, copy, files, is_passing, passing, publication, target,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -207,7 +212,7 @@ impl<'a> Import<'a> {
             "EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE {IS_USERS})"
         );
         ensure!(!sql::is_true(target, &relations).await?, "the target database is not empty");
-        let tables = source::tables(source).await?;
+        let (beginning, tables) = (Beginning::read(source).await?, source::tables(source).await?);
         let has_rights = !arguments.no_roles && sql::value(target, "SHOW is_superuser").await? == "on";
         let mut statements = schema::dump(source, &arguments.from, &tables, None, has_rights).await?;
         let outline = schema::outline(&statements, &tables);
@@ -219,6 +224,7 @@ impl<'a> Import<'a> {
                     "Owners and privileges are carried over. The user of --to gets what is a superuser's."
                         .into(),
                 ],
+                accounts.creations.clone(),
                 accounts.remarks.clone(),
             ]
             .concat()
@@ -232,27 +238,52 @@ impl<'a> Import<'a> {
             .concat()
         };
         let Trial { mut refused, remarks: unchecked } =
-            schema::trial::run(source, target, &mut statements, &[]).await?;
+            schema::trial::run(source, target, &mut statements, &Rearrangement::default(), false).await?;
 
         schema::begin(target).await?;
         // The last commit of an importer that was killed may have come through since, and made the trial's objects.
         if sql::is_true(target, &relations).await? {
             return Err(crate::passing("the target has got tables during the trial"));
         }
-        let now = statements.iter().filter(|statement| statement.stage == Stage::BeforeCopy);
-        run_all(target, now.map(|statement| &statement.text)).await?;
+        let is_due = |it: &&Statement| {
+            it.stage == Stage::BeforeCopy || has_rights && it.text.starts_with(schema::CREATE_POLICY)
+        };
+        run_all(target, statements.iter().filter(is_due).map(|statement| &statement.text)).await?;
+        let name = format!("{}{:08x}", publication::PREFIX, rand::random::<u32>());
+        let mut mending = Mending::new(source, target);
+        if has_rights {
+            mending.rights(&name).await?;
+        }
+        let Mending { done, remarks: mut unlike, .. } = mending;
+        unlike.extend(done.iter().map(|statement| format!("To match the source: {statement}")));
+        if let Err(error) = arguments.habits.set_time_zone(target).await? {
+            unlike.push(format!(
+                "Checks, indexes and materialized views are computed in UTC, after this: {error}"
+            ));
+        }
+        refused.extend(leave_out_failing_refreshes(arguments, source, target, &mut statements).await?);
         let (mut carried, mut skipped) = (Vec::new(), Vec::new());
         for table in &tables {
             let exists = sql::has_relation(target, &table.name).await?;
             if exists { &mut carried } else { &mut skipped }.push(table);
         }
         refused.extend(schema::omissions(source, target, &refused).await?);
-        let obstacles = source::obstacles(source, &carried, arguments.follow).await?;
+        let mut obstacles = source::obstacles(source, &carried, arguments.follow).await?;
+        obstacles.extend(accounts.iter().flat_map(|it| it.obstacles.clone()));
+        let present = target::tables(target).await?;
+        let unplaced = carried
+            .iter()
+            .flat_map(|it| &it.partitions)
+            .filter(|it| !matches!(present.get(*it), Some(Some(_))));
+        obstacles.extend(
+            unplaced.map(|name| format!("The partition {name} is refused, so its rows would have no place.")),
+        );
         let remarks = [
             source::remarks(source).await?,
             collations::remarks(source, target).await?,
             if arguments.follow { publication::remarks(source).await? } else { Vec::new() },
             about_rights,
+            unlike,
             unchecked,
         ]
         .concat();
@@ -266,7 +297,7 @@ impl<'a> Import<'a> {
             return Ok(None);
         }
         let state = State {
-            name: format!("{}{:08x}", publication::PREFIX, rand::random::<u32>()),
+            name,
             source: identity,
             follows: arguments.follow,
             phase: Phase::Copying,
@@ -279,6 +310,7 @@ impl<'a> Import<'a> {
             skipped_tables: skipped.iter().map(|table| table.name.clone()).collect(),
         };
         state.create(target).await?;
+        beginning.record(target).await?;
         if let Some(accounts) = &accounts {
             accounts.record(target).await?;
         }
@@ -324,12 +356,17 @@ impl<'a> Import<'a> {
 
     /// For an import that follows, it is the one at which a new slot begins.
     async fn take_snapshot(&mut self, state: &mut State) -> Result<String> {
-        let (name, tables) = (&state.name, Vec::from_iter(state.tables.keys()));
+        if state.follows {
+            self.regroup_tables().await?;
+            *state = State::reload(&mut self.target).await?;
+        }
+        let all = source::tables(&mut self.source).await?;
+        let (name, tables) =
+            (&state.name, Vec::from_iter(state.carried(&all).iter().map(|table| &table.name)));
         source::clean_up(&mut self.source, name).await?;
         let holder = self.arguments.connect_to_source().await?;
         if state.follows {
             publication::create(&mut self.source, name, &tables).await?;
-            let all = source::tables(&mut self.source).await?;
             let partitioned = state.carried(&all).into_iter().filter(|table| table.is_partitioned);
             let parts = files::in_source(&mut self.source, partitioned.map(|table| table.oid)).await?;
             let partitions = parts.iter().filter(|(_, file)| file.holds_rows());
@@ -375,60 +412,13 @@ impl<'a> Import<'a> {
                 );
             }
         }
-        state.begin_copy(&mut self.target, snapshot.clone(), start, &before, &files).await.map(|()| snapshot)
-    }
-
-    /// Opens the target to writes, in one commit with all that must hold for them.
-    async fn switch(&mut self, state: &mut State, verdict: &str, request: Option<&Request>) -> Result<()> {
-        let mut statements = state::statements(&mut self.target, true).await?;
-        statements.push(source::read_only_statement(&mut self.target, false).await?);
-        schema::begin(&mut self.target).await?;
-        state::note_switch(&mut self.target, verdict, request).await?;
-        accounts::bring_up_to_date(&mut self.source, &mut self.target).await?;
-        target::drop_early_objects(&mut self.target).await?;
-        target::keep_readers_from(&mut self.target, []).await?;
-        run_all(&mut self.target, &statements).await?;
-        self.target.run("COMMIT").await?;
-        state.phase = Phase::Live;
-        println!(
-            "The target has all that {}, and takes writes.",
-            if state.follows { "the source committed" } else { "was copied" }
-        );
-        Ok(())
-    }
-
-    /// Several at once, since each is a commit of its own and writes are stopped meanwhile.
-    async fn copy_sequences(&mut self) -> Result<()> {
-        let sequences =
-            sql::rows(&mut self.target, "SELECT schemaname, sequencename FROM pg_sequences").await?;
-        let (mut calls, unused) = (Vec::new(), fence::sequences::first_unused(&mut self.source).await?);
-        for name in sequences.iter().map(|[schema, name]| qualified(schema, name)) {
-            let [last, is_called] =
-                sql::row(&mut self.source, &format!("SELECT last_value, is_called FROM {name}")).await?;
-            let is_called = is_called == "t" && unused.get(&name) != Some(&last);
-            calls.push(format!("SELECT setval({}, {last}, {is_called})", literal(&name)));
-        }
-        let (arguments, share) = (self.arguments, calls.len().div_ceil(self.arguments.jobs.into()).max(1));
-        let set = async |(turn, calls)| run_all(&mut arguments.connect_to_target(turn).await?, calls).await;
-        futures_util::future::try_join_all(calls.chunks(share).enumerate().map(set)).await.map(drop)
-    }
-
-    /// What can be done while the target is in use.
-    async fn finish(&mut self, state: &State) -> Result<()> {
-        assert_eq!(state.phase, Phase::Live, "the slot is needed until the target is open");
-        let stopped = fence::sequences::stop(&mut self.source, &state.name).await;
-        source::clean_up(&mut self.source, &state.name).await?;
-        let statements = state::statements(&mut self.target, false).await?;
-        let (refreshes, others): (Vec<_>, _) =
-            statements.into_iter().partition(|it| it.starts_with(schema::views::REFRESH));
-        run_all(&mut self.target, &others).await?;
-        schema::views::fill(self.arguments, refreshes).await?;
-        stopped.context(
-            "stopping the source's sequences. The target takes writes, and the same command tries again",
-        )?;
-        State::remove(&mut self.target).await?;
-        println!("The import is finished.");
-        Ok(())
+        let Import { arguments, source, target, .. } = self;
+        let rearranged = if state.follows { state.carried(&after) } else { Vec::new() };
+        let rearrangement = Rearrangement::of(source, target, &arguments.from, &rearranged).await?;
+        state
+            .begin_copy(target, snapshot.clone(), start, &before, &files, &rearrangement)
+            .await
+            .map(|()| snapshot)
     }
 
     async fn abandon(&mut self, state: &State) -> Result<()> {
@@ -445,6 +435,26 @@ impl<'a> Import<'a> {
         );
         Ok(())
     }
+}
+
+/// Returns those that it has taken out of `statements`, each with the reason.
+async fn leave_out_failing_refreshes(
+    arguments: &Arguments,
+    source: &mut Connection,
+    target: &mut Connection,
+    statements: &mut Vec<Statement>,
+) -> Result<Vec<(Statement, String)>> {
+    let refreshes = statements.iter().map(|it| it.text.clone()).filter(|it| it.starts_with(views::REFRESH));
+    let mut failures = views::fill(arguments, source, target, refreshes.collect(), Filling::Trial).await?;
+    // Any other class of error may be for want of rows.
+    failures.retain(|(_, error)| {
+        ["0A", "25", "3F", "42", "55"].iter().any(|class| error.code().starts_with(class))
+    });
+    statements.retain(|statement| failures.iter().all(|(refresh, _)| *refresh != statement.text));
+    Ok(failures
+        .into_iter()
+        .map(|(it, error)| (Statement::new(Stage::Afterwards, it), error.to_string()))
+        .collect())
 }
 
 async fn run_all(connection: &mut Connection, statements: impl IntoIterator<Item = &String>) -> Result<()> {

@@ -1,11 +1,28 @@
 //! What the operator may have done to the target's schema while the import was under way, and what readers may see there.
 
+mod columns;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use client::Connection;
 
 use crate::sql::{self, IS_USERS, identifier, literal, qualified};
+
+pub use self::columns::Columns;
+
+/// Each table and partition, with its parent if it has one. Names are quoted.
+pub async fn tables(target: &mut Connection) -> Result<BTreeMap<String, Option<String>>> {
+    let query = format!(
+        "SELECT n.nspname, c.relname, pn.nspname, p.relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+           LEFT JOIN pg_inherits i ON i.inhrelid = c.oid LEFT JOIN pg_class p ON p.oid = i.inhparent
+           LEFT JOIN pg_namespace pn ON pn.oid = p.relnamespace WHERE c.relkind IN ('r', 'p') AND {IS_USERS}"
+    );
+    let entry = |[schema, name, parent_schema, parent]: [String; 4]| {
+        (qualified(&schema, &name), (!parent.is_empty()).then(|| qualified(&parent_schema, &parent)))
+    };
+    Ok(sql::rows(target, &query).await?.into_iter().map(entry).collect())
+}
 
 /// The columns of each table. Names are quoted.
 pub async fn columns(target: &mut Connection) -> Result<BTreeMap<String, BTreeSet<String>>> {

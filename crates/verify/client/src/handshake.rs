@@ -4,17 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conveyor::Port;
+use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::{self, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio_rustls::rustls::pki_types::ServerName;
 
+use crate::certificates::configure;
 use crate::url::{Tls, Url};
 use crate::wire::{Stream, Wire, server_error};
 use crate::{Error, Result};
@@ -77,21 +75,30 @@ async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
 
 async fn authenticate(wire: &mut Wire, url: &Url) -> Result<()> {
     const DONE: u32 = 0;
+    const MD5: u32 = 5;
     const SASL: u32 = 10;
-    match challenge(wire).await?.0 {
-        DONE => return Ok(()),
-        SASL => {}
-        method => {
+    let password = url.password.as_ref().ok_or_else(|| Error::Server {
+        code: "28P01".into(),
+        message: "the server wants a password: put it in the URL or in PGPASSWORD".into(),
+    });
+    match challenge(wire).await? {
+        (DONE, _) => return Ok(()),
+        (SASL, _) => {}
+        (MD5, salt)
+            if url.allows_md5
+                && let Ok(salt) = salt.try_into() =>
+        {
+            let hash = md5_hash(url.user.as_bytes(), password?.as_bytes(), salt);
+            frontend::password_message(hash.as_bytes(), &mut wire.outgoing)?;
+            return wire.flush().await;
+        }
+        (method, _) => {
             let message =
                 format!("the server asks for authentication method {method}, and only SCRAM is supported");
             return Err(Error::Server { code: "28P01".into(), message });
         }
     }
-    let password = url.password.as_ref().ok_or_else(|| Error::Server {
-        code: "28P01".into(),
-        message: "the server wants a password: put it in the URL or in PGPASSWORD".into(),
-    })?;
-    let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+    let mut scram = ScramSha256::new(password?.as_bytes(), ChannelBinding::unsupported());
     frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut wire.outgoing)?;
     wire.flush().await?;
     scram.update(challenge(wire).await?.1)?;
@@ -121,64 +128,4 @@ async fn encrypt(mut socket: Box<dyn Stream>, url: &Url) -> Result<Box<dyn Strea
     let configuration = configure(url).map_err(|problem| Error::protocol(format!("TLS: {problem}")))?;
     let name = ServerName::try_from(url.host.clone()).map_err(|error| Error::protocol(error.to_string()))?;
     Ok(Box::new(tokio_rustls::TlsConnector::from(Arc::new(configuration)).connect(name, socket).await?))
-}
-
-fn configure(url: &Url) -> std::result::Result<ClientConfig, Box<dyn std::error::Error>> {
-    #[allow(deprecated, reason = "the same provider as the nodes use, so that only one is built")]
-    let provider = Arc::new(crypto::ring::default_provider());
-    let anyone = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
-    let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-    let builder = match &url.root_certificate {
-        Some(path) => {
-            let mut roots = RootCertStore::empty();
-            for certificate in CertificateDer::pem_file_iter(path)? {
-                roots.add(certificate?)?;
-            }
-            builder.with_root_certificates(roots)
-        }
-        None if url.tls() == Tls::Verified => return Err("verifying the server takes sslrootcert".into()),
-        None => builder.dangerous().with_custom_certificate_verifier(anyone),
-    };
-    Ok(builder.with_no_client_auth())
-}
-
-/// What `sslmode=require` means in libpq: encrypt, but take the server's word for who it is.
-#[derive(Debug)]
-struct AnyCertificate(WebPkiSupportedAlgorithms);
-
-type Verdict<T> = std::result::Result<T, rustls::Error>;
-
-impl ServerCertVerifier for AnyCertificate {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Verdict<ServerCertVerified> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Verdict<HandshakeSignatureValid> {
-        crypto::verify_tls12_signature(message, certificate, signature, &self.0)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Verdict<HandshakeSignatureValid> {
-        crypto::verify_tls13_signature(message, certificate, signature, &self.0)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
-    }
 }

@@ -4,6 +4,7 @@
 //! PostgreSQL too. A statement costs one write and, as a rule, one read. Rows are lent to a callback straight
 //! from the receive buffer, so a scan of any size allocates nothing.
 
+mod certificates;
 mod connection;
 mod handshake;
 pub mod replication;

@@ -19,6 +19,7 @@ pub struct Url {
     tls: Option<Tls>,
     pub(crate) root_certificate: Option<PathBuf>,
     pub(crate) keepalives: bool,
+    pub(crate) allows_md5: bool,
     /// For the first message of a session.
     pub(crate) settings: Vec<(&'static str, &'static str)>,
 }
@@ -28,8 +29,10 @@ pub(crate) enum Tls {
     IfDemanded,
     IfOffered,
     Never,
-    /// Encrypted. The server is also verified if a root certificate is named.
+    /// Encrypted. As with every mode, the certificate's issuer is verified if a root certificate is named.
     Required,
+    VerifiedIssuer,
+    /// The certificate must also have the host's name.
     Verified,
 }
 
@@ -59,6 +62,7 @@ impl FromStr for Url {
             tls: None,
             root_certificate: None,
             keepalives: false,
+            allows_md5: false,
             settings: Vec::new(),
         };
         options.split('&').filter(|option| !option.is_empty()).try_for_each(|option| url.set(option))?;
@@ -95,6 +99,16 @@ impl Url {
         Url { keepalives: true, ..self }
     }
 
+    /// For a PostgreSQL whose passwords are older than SCRAM. Ledgerline never asks for it.
+    pub fn with_md5(self) -> Url {
+        Url { allows_md5: true, ..self }
+    }
+
+    /// A URL that names a root certificate and no mode gets the strictest.
+    pub(crate) fn verifies_host(&self) -> bool {
+        matches!(self.tls, None | Some(Tls::Verified))
+    }
+
     /// What the URL does not say about TLS comes from `PGSSLMODE` and `PGSSLROOTCERT`, or else it is preferred.
     pub fn with_libpqs_default_tls(mut self) -> Result<Url, String> {
         if self.tls.is_none() {
@@ -117,6 +131,7 @@ impl Url {
             Tls::IfDemanded => "allow",
             Tls::Never => "disable",
             Tls::Required => "require",
+            Tls::VerifiedIssuer => "verify-ca",
             Tls::Verified => "verify-full",
         };
         let mut variables = vec![
@@ -143,7 +158,8 @@ impl Url {
             ("sslmode", "allow") => self.tls = Some(Tls::IfDemanded),
             ("sslmode", "prefer") => self.tls = Some(Tls::IfOffered),
             ("sslmode", "require") => self.tls = Some(Tls::Required),
-            ("sslmode", "verify-ca" | "verify-full") => self.tls = Some(Tls::Verified),
+            ("sslmode", "verify-ca") => self.tls = Some(Tls::VerifiedIssuer),
+            ("sslmode", "verify-full") => self.tls = Some(Tls::Verified),
             ("sslrootcert", path) => self.root_certificate = Some(decode(path).into()),
             ("host", host) => self.host = decode(host),
             ("password", password) => self.password = Some(decode(password)),

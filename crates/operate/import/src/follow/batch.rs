@@ -13,6 +13,7 @@ use client::replication::{Field, Relation};
 use super::{Unapplied, size_bytes};
 use crate::sql::{self, identifier, literal};
 use crate::state;
+use crate::target::Columns;
 
 /// Keeps each statement's text short enough to be parsed at once.
 const KEYS_PER_STATEMENT: usize = 1000;
@@ -198,9 +199,9 @@ impl Changes {
         if self.truncates {
             target.run(&format!("TRUNCATE {table}")).await?;
         }
-        let mut rows = Vec::new();
+        let (mut rows, present) = (Vec::new(), Columns::of(target, table).await?);
         if !self.removed.is_empty() || self.counts.values().any(|count| *count < 0) {
-            let types = column_types(target, &self.shape).await?;
+            let types = present.types(columns)?;
             self.fetch_unchanged(target, &types).await?;
             self.remove_by_key(target, &types).await?;
             self.remove_by_value(target, &types).await?;
@@ -210,7 +211,8 @@ impl Changes {
             (0..*count).try_for_each(|_| write_line(row, &mut rows))?;
         }
         if !rows.is_empty() {
-            target.copy_in(&format!("COPY {table} ({}) FROM STDIN", sql::list(columns)), &rows).await?;
+            let (copy, rows) = present.copy(target, columns, &rows).await?;
+            target.copy_in(&copy, &rows).await?;
         }
         Ok(())
     }
@@ -278,18 +280,6 @@ impl Changes {
         }
         Ok(())
     }
-}
-
-/// In the order of the shape's columns.
-async fn column_types(target: &mut Connection, shape: &Shape) -> Result<Vec<String>> {
-    let attributes = format!("FROM pg_attribute WHERE attrelid = {}::regclass", literal(&shape.table));
-    let rows =
-        sql::rows(target, &format!("SELECT attname, format_type(atttypid, atttypmod) {attributes}")).await?;
-    let types: HashMap<_, _> = rows.into_iter().map(|[name, ty]| (identifier(&name), ty)).collect();
-    let missing = |column| {
-        format!("the source has a new column {column}. Add it to the target too, and resume the import")
-    };
-    shape.columns.iter().map(|column| types.get(column).cloned().with_context(|| missing(column))).collect()
 }
 
 fn constant(field: &Field) -> String {

@@ -1,17 +1,24 @@
 //! How the source's owners and grants are carried over.
 //!
 //! Only what is a superuser's in the source goes to the user of `--to`. The target has no `pg_database_owner`, so the role
-//! that owns the source's database takes its place.
+//! that owns the source's database takes its place. [`crate::mending`] sees to what another predefined role owns.
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::Connection;
 use pg_query::NodeEnum;
-use pg_query::protobuf::{Node, ObjectType, RoleSpec};
+use pg_query::protobuf::{CreatePolicyStmt, Node, ObjectType, RoleSpec};
 
 use super::{Stage, Statement};
 use crate::sql::{self, identifier};
+
+pub const DATABASE_OWNER: &str = "pg_database_owner";
+
+/// `name` may be quoted.
+pub fn is_predefined(name: &str) -> bool {
+    name.trim_start_matches('"').starts_with("pg_")
+}
 
 pub async fn superusers(source: &mut Connection) -> Result<BTreeSet<String>> {
     let query = "SELECT rolname FROM pg_roles WHERE rolsuper
@@ -20,10 +27,32 @@ pub async fn superusers(source: &mut Connection) -> Result<BTreeSet<String>> {
     sql::names(source, query).await
 }
 
-/// Quoted.
 pub async fn database_owner(source: &mut Connection) -> Result<String> {
     let query = "SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = current_database()";
-    Ok(identifier(&sql::value(source, query).await?))
+    sql::value(source, query).await
+}
+
+/// The `text` of a policy, which begins at `offset` of the dump, with the target's names for its roles.
+pub fn translate_policy(
+    policy: &CreatePolicyStmt,
+    text: &str,
+    offset: usize,
+    superusers: &BTreeSet<String>,
+    database_owner: &str,
+) -> Result<String> {
+    let (tokens, mut text) = (pg_query::scan(text)?.tokens, text.to_owned());
+    for role in policy.roles.iter().rev() {
+        let Some(NodeEnum::RoleSpec(role)) = &role.node else { continue };
+        let name = match role.rolename.as_str() {
+            name if superusers.contains(name) => "CURRENT_USER".into(),
+            DATABASE_OWNER => identifier(database_owner),
+            _ => continue,
+        };
+        let token = tokens.iter().find(|token| token.start as usize + offset == role.location as usize);
+        let token = token.context("a policy's role is not where the parser says")?;
+        text.replace_range(token.start as usize..token.end as usize, &name);
+    }
+    Ok(text)
 }
 
 /// `None` unless the statement is about owners or privileges.
@@ -37,12 +66,13 @@ pub fn translate(
     let has_superuser = |roles: &[Node]| {
         roles.iter().any(|it| matches!(&it.node, Some(NodeEnum::RoleSpec(role)) if is_superuser(role)))
     };
+    let is_special = |role: &RoleSpec| is_superuser(role) || is_predefined(&role.rolename);
     let mut statement = Statement::new(Stage::BeforeCopy, text);
     let is_needless = match node {
-        NodeEnum::AlterOwnerStmt(alter) => alter.newowner.as_ref().is_some_and(is_superuser),
+        NodeEnum::AlterOwnerStmt(alter) => alter.newowner.as_ref().is_some_and(is_special),
         NodeEnum::AlterTableStmt(alter) => match alter.cmds.first().and_then(|it| it.node.as_ref()) {
             Some(NodeEnum::AlterTableCmd(command)) if let Some(owner) = &command.newowner => {
-                is_superuser(owner)
+                is_special(owner)
             }
             _ => return Ok(None),
         },
@@ -79,7 +109,7 @@ pub fn translate(
         _ => return Ok(None),
     };
     if let Some(beginning) = statement.text.strip_suffix(" pg_database_owner") {
-        statement.text = format!("{beginning} {database_owner}");
+        statement.text = format!("{beginning} {}", identifier(database_owner));
     }
     Ok(Some(Vec::from_iter((!is_needless).then_some(statement))))
 }

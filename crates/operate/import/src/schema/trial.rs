@@ -8,7 +8,9 @@ use client::Connection;
 use pg_query::NodeEnum;
 use pg_query::protobuf::{FunctionParameterMode, Node, RangeVar};
 
-use super::{Stage, Statement, begin};
+use super::partitions::Rearrangement;
+use super::{Stage, Statement, begin, parts};
+use crate::mending::{self, Mending};
 use crate::sql::{self, identifier, literal, qualified};
 use crate::target;
 
@@ -37,13 +39,16 @@ pub async fn run(
     source: &mut Connection,
     target: &mut Connection,
     statements: &mut Vec<Statement>,
-    rearrangements: &[super::partitions::Rearrangement],
+    rearrangement: &Rearrangement,
+    has_rights: bool,
 ) -> Result<Trial> {
     let mut trial = Trial::default();
     loop {
         begin(target).await?;
-        for rearrangement in rearrangements {
-            rearrangement.try_out(target).await?;
+        rearrangement.try_out(target).await?;
+        if has_rights {
+            Mending::new(source, target).accounts().await?;
+            mending::drop_policies(source, target).await?;
         }
         trial.create(target, statements).await?;
         let mut failures = Vec::new();
@@ -74,7 +79,7 @@ impl Trial {
         for statement in target::early_objects(target).await? {
             target.run(&statement).await?;
         }
-        for statement in std::mem::take(statements) {
+        for mut statement in std::mem::take(statements) {
             // To try it would read the rows.
             if let Some(key) = &statement.validates {
                 let has_object = match statement.text.strip_prefix(super::views::REFRESH) {
@@ -93,7 +98,7 @@ impl Trial {
                 }
                 continue;
             }
-            match sql::attempt(target, &statement.text).await? {
+            match attempt_without_refused_parts(target, &mut statement, &mut self.refused).await? {
                 Ok(()) => statements.push(statement),
                 Err(error) => {
                     let mut reason = error.to_string();
@@ -129,13 +134,18 @@ impl Trial {
         for alike in failures.chunk_by(|a, b| (&a.oid, &a.part) == (&b.oid, &b.part)) {
             let (failure, mut reasons) = (&alike[0], Vec::from_iter(alike.iter().map(Finding::reason)));
             reasons.dedup();
-            let reason = format!("It would fail when it runs: {}", reasons.join("; "));
+            let mut reason = format!("It would fail when it runs: {}", reasons.join("; "));
             // A default has the oid of its table, which stays.
             let creator =
                 oids.iter().position(|oid| *oid == failure.oid && !failure.kind.ends_with("default"));
             if let Some(position) = creator {
-                oids.remove(position);
-                self.refused.push((statements.remove(position), reason));
+                let (statement, _) = (statements.remove(position), oids.remove(position));
+                if let Some(substitute) = &statement.substitute {
+                    statements.insert(position, Statement::new(statement.stage, substitute));
+                    oids.insert(position, String::new());
+                    reason += &format!(". In its place comes: {substitute}");
+                }
+                self.refused.push((statement, reason));
                 has_changed = true;
             } else if self.refused.iter().all(|(known, _)| known.text != failure.subject()) {
                 self.refused.push((Statement::new(Stage::BeforeCopy, failure.subject()), reason));
@@ -149,6 +159,54 @@ impl Trial {
         }
         Ok(has_changed)
     }
+}
+
+/// As [`sql::attempt`]. If only some of its defaults and checks are refused, they move from `statement` to `refused`.
+pub async fn attempt_without_refused_parts(
+    target: &mut Connection,
+    statement: &mut Statement,
+    refused: &mut Vec<(Statement, String)>,
+) -> Result<Result<(), client::Error>> {
+    let Err(error) = sql::attempt(target, &statement.text).await? else { return Ok(Ok(())) };
+    let (parts, reasons): (Vec<_>, Vec<_>) =
+        parts::refused(target, &statement.text).await?.into_iter().unzip();
+    if parts.is_empty() {
+        return Ok(Err(error));
+    }
+    let subjects = parts.iter().map(|part| Statement::new(statement.stage, part.subject(&statement.text)));
+    refused.extend(subjects.zip(reasons));
+    statement.text = parts::without(&statement.text, &parts);
+    sql::attempt(target, &statement.text).await
+}
+
+/// Drops the defaults, checks and indexes that would be refused when they run, from the tables that `statements` have
+/// just created. Returns them, each with the reason.
+pub async fn drop_failing_parts(
+    target: &mut Connection,
+    statements: &[Statement],
+) -> Result<Vec<(Statement, String)>> {
+    let (created, mut dropped) = (
+        sql::list(statements.iter().flat_map(|it| &it.creates).map(|oid| format!("({oid})::oid"))),
+        Vec::new(),
+    );
+    if created.is_empty() {
+        return Ok(dropped);
+    }
+    for finding in findings(target).await? {
+        let removal = match finding.removal() {
+            Some(removal) => removal,
+            None if finding.kind == "index" => {
+                sql::value(target, &format!("SELECT 'DROP INDEX ' || {}::oid::regclass::text", finding.oid))
+                    .await?
+            }
+            None => continue,
+        };
+        if sql::is_true(target, &format!("{}::oid IN ({created})", oid_of_relation(&finding.object))).await? {
+            target.run(&removal).await?;
+            dropped.push((Statement::new(Stage::BeforeCopy, finding.subject()), finding.reason()));
+        }
+    }
+    Ok(dropped)
 }
 
 async fn findings(target: &mut Connection) -> Result<Vec<Finding>> {
@@ -271,17 +329,23 @@ async fn has_operator(source: &mut Connection, call: &str) -> Result<bool> {
     sql::is_true(source, &condition).await
 }
 
-pub fn oid_of_relation(schema: &str, name: &str) -> String {
-    format!("to_regclass({})", literal(&qualified(schema, name)))
+/// `name` is quoted.
+pub fn oid_of_relation(name: &str) -> String {
+    format!("to_regclass({})", literal(name))
 }
 
 /// An expression for the oid of what `statement` creates, if that is something which can fail when it runs.
 pub fn oid_of(statement: &NodeEnum) -> Option<String> {
-    let relation = oid_of_relation;
+    let relation = |schema: &str, name: &str| oid_of_relation(&qualified(schema, name));
     let table = |it: &Option<RangeVar>| it.as_ref().map(|it| relation(&it.schemaname, &it.relname));
     match statement {
         NodeEnum::CreateStmt(create) => table(&create.relation),
         NodeEnum::ViewStmt(create) => table(&create.view),
+        NodeEnum::CreateTableAsStmt(create) => table(&create.into.as_ref()?.rel),
+        NodeEnum::CreatePolicyStmt(create) => {
+            let (table, name) = (table(&create.table)?, literal(&create.policy_name));
+            Some(format!("SELECT oid FROM pg_policy WHERE polrelid = {table} AND polname = {name}"))
+        }
         NodeEnum::IndexStmt(create) => Some(relation(&create.relation.as_ref()?.schemaname, &create.idxname)),
         NodeEnum::CreateTrigStmt(create) => {
             let (table, name) = (table(&create.relation)?, literal(&create.trigname));

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{Import, POLL};
 use crate::follow::{Follower, Unapplied, Unfollowed, follow};
@@ -18,7 +18,7 @@ use crate::schema::{self, Stage};
 use crate::source::{self, Table};
 use crate::sql::{self, literal};
 use crate::state::{self, Carried, Phase, Request, State, Step};
-use crate::{PROGRESS_EVERY, compare, copy, fence, files, is_passing, publication, target};
+use crate::{PROGRESS_EVERY, compare, copy, fence, files, is_passing, passing, publication, target};
 
 /// Writes are stopped only once the importer has caught up with a moment of the source within this time.
 const CAUGHT_UP: Duration = Duration::from_secs(1);
@@ -28,30 +28,50 @@ impl Import<'_> {
     pub(super) async fn ask_for_cut_over(&mut self, state: &State) -> Result<()> {
         // A request that waited for the copy would stop writes at a time that nobody had chosen.
         ensure!(state.phase != Phase::Copying, "the cut-over is refused, because the copy is not finished");
-        if self.arguments.accept_schema_changes {
-            self.accept_schema_changes(state).await?;
-        }
-        if let Some(obstacle) = self.obstacle_to_cut_over().await? {
-            bail!("the cut-over is refused, because {obstacle}");
+        let tables = target::tables(&mut self.target).await?;
+        if let Err(error) = self.prepare_cut_over().await {
+            self.target.roll_back().await?;
+            let is_as_it_was = target::tables(&mut self.target).await? == tables;
+            return Err(if is_as_it_was {
+                error
+            } else {
+                passing("the target's partitions have changed meanwhile")
+            });
         }
         state::ask_for_cut_over(&mut self.target, !self.arguments.no_compare).await
     }
 
+    async fn prepare_cut_over(&mut self) -> Result<()> {
+        if self.arguments.accept_schema_changes {
+            self.regroup_tables().await?;
+            self.accept_schema_changes().await?;
+        }
+        if let Some(obstacle) = self.obstacle_to_cut_over().await? {
+            bail!("the cut-over is refused, because {obstacle}");
+        }
+        self.rehearse().await.context("the cut-over is refused")
+    }
+
     /// Takes the source's present schema for the one to carry over.
-    async fn accept_schema_changes(&mut self, state: &State) -> Result<()> {
+    async fn accept_schema_changes(&mut self) -> Result<()> {
         let Import { arguments, source, target, .. } = self;
-        let tables = source::tables(source).await?;
+        let (state, tables) = (State::reload(target).await?, source::tables(source).await?);
         let has_rights = schema::has_rights(&state::load_outline(target).await?);
         let mut statements = schema::dump(source, &arguments.from, &tables, None, has_rights).await?;
         let outline = schema::outline(&statements, &tables);
         statements.retain(|statement| statement.stage != Stage::BeforeCopy);
         // What was left out at the start stays out.
         let (known, waiting) = (state::load_outline(target).await?, state::statements(target, true).await?);
-        let mut rearrangements = Vec::new();
-        for table in &tables {
-            rearrangements.push(Rearrangement::of(source, target, &arguments.from, table, true).await?);
-        }
-        let mut refused = schema::trial::run(source, target, &mut statements, &rearrangements).await?.refused;
+        let later = state::statements(target, false).await?;
+        statements.retain(|it| {
+            !it.text.starts_with(schema::views::REFRESH)
+                || !known.contains_key(&it.checksum())
+                || later.contains(&it.text)
+        });
+        let rearrangement =
+            Rearrangement::of(source, target, &arguments.from, &Vec::from_iter(&tables)).await?;
+        let mut refused =
+            schema::trial::run(source, target, &mut statements, &rearrangement, has_rights).await?.refused;
         refused.retain(|(it, _)| !known.contains_key(&it.checksum()) || waiting.contains(&it.text));
         if let Some((statement, reason)) = refused.first().filter(|_| !arguments.skip_unsupported) {
             bail!(
@@ -181,7 +201,7 @@ impl Import<'_> {
 
     async fn rearrange(&mut self, state: &State, table: &Table) -> Result<Outcome> {
         match state.tables.get(&table.name) {
-            Some(carried) if !carried.is_set_aside && carried.fingerprint != table.fingerprint => {
+            Some(carried) if !carried.is_set_aside => {
                 partitions::rearrange(&mut self.source, &mut self.target, &self.arguments.from, table).await
             }
             _ => Ok(Outcome::Unchanged),
@@ -237,14 +257,16 @@ impl Import<'_> {
         let (state, tables) =
             (State::reload(&mut self.target).await?, source::tables(&mut self.source).await?);
         let columns = target::columns(&mut self.target).await?.remove(name).unwrap_or_default();
+        // The row's partition may have gone again, and left the table as it was.
+        let lacks_partition = format!("{error:#}").contains("no partition of relation");
         if let Some(table) = tables.iter().find(|table| table.name == *name)
-            && format!("{error:#}").contains("no partition of relation")
+            && lacks_partition
             && self.rearrange(&state, table).await? == Outcome::Rearranged
         {
             return Ok(true);
         }
         let is_way_on = match (state.tables.get(name), tables.iter().find(|table| table.name == *name)) {
-            (Some(carried), Some(table)) => {
+            (Some(carried), Some(table)) if !lacks_partition => {
                 carried.fingerprint != table.fingerprint && table.all_columns().all(|it| columns.contains(it))
             }
             _ => true,
@@ -325,12 +347,9 @@ impl Import<'_> {
             let uncopied = Vec::from_iter(state.set_aside().filter(|name| !names.contains(name)));
             target::keep_readers_from(&mut self.target, names.iter().chain(&uncopied).copied()).await?;
             state::empty(&mut self.target, names).await?;
-            for table in &chosen {
-                Rearrangement::of(&mut self.source, &mut self.target, &self.arguments.from, table, false)
-                    .await?
-                    .make(&mut self.target)
-                    .await?;
-            }
+            let rearrangement =
+                Rearrangement::of(&mut self.source, &mut self.target, &self.arguments.from, &chosen).await?;
+            rearrangement.make(&mut self.target).await?.iter().for_each(|remark| eprintln!("{remark}"));
             self.target.run("COMMIT").await?;
             copy::copy(self.arguments, &mut self.target, &snapshot, copy::pieces(&chosen, state)).await?;
             target::keep_readers_from(&mut self.target, uncopied).await?;

@@ -188,3 +188,46 @@ fn an_import_can_be_abandoned_and_one_that_does_not_follow_ends_by_itself() {
     assert_eq!(query(&again, "INSERT INTO t DEFAULT VALUES; SELECT count(*), max(id) FROM t"), "1001|1001");
     query(&postgres.url, "DELETE FROM t");
 }
+
+const GUARDED_SCHEMA: &str = "
+    CREATE ROLE temps; CREATE ROLE clerk IN ROLE temps; CREATE SEQUENCE kept; CREATE SEQUENCE lost;
+    CREATE TABLE cards (number text PRIMARY KEY); INSERT INTO cards VALUES ('secret');
+    CREATE FUNCTION card() RETURNS text LANGUAGE sql AS 'TABLE public.cards';
+    CREATE TABLE notes (id int PRIMARY KEY, note text DEFAULT card());
+    CREATE TABLE deals (id int PRIMARY KEY); INSERT INTO deals VALUES (1), (2), (3);
+    CREATE POLICY every ON deals USING (true); CREATE POLICY few ON deals AS RESTRICTIVE TO temps USING (id <> 2);
+    CREATE VIEW shown AS TABLE deals; CREATE VIEW numbers AS TABLE cards; ALTER VIEW numbers OWNER TO pg_read_all_settings;
+    GRANT ALL ON deals, numbers, kept, lost TO clerk";
+
+#[test]
+fn an_import_fails_closed() {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let (source, target) = (&postgres.url, &cluster.urls[0]);
+    query(source, GUARDED_SCHEMA);
+    query(target, "CREATE ROLE temps LOGIN");
+    import(&postgres, &cluster, "--check").fails_with("NOLOGIN");
+    query(target, "ALTER ROLE temps NOLOGIN");
+
+    let mut importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(target, IS_FOLLOWING);
+    let (dropping, narrowing) =
+        ("ALTER TABLE notes DROP note", "CREATE OR REPLACE VIEW shown AS TABLE deals LIMIT 0");
+    query(source, &format!("{dropping}; {narrowing}; INSERT INTO notes VALUES (1)"));
+    query(source, "REVOKE ALL ON lost FROM clerk; ALTER POLICY every ON deals USING (id <> 3)");
+    query(source, "ALTER TABLE deals ENABLE ROW LEVEL SECURITY");
+    await_true(target, "count(*) = 1 FROM notes");
+    assert_eq!(query(target, "SELECT note IS NULL FROM notes"), "t");
+    let repeat = |change| {
+        retrying(psql(target, "SET default_transaction_read_only = off").args(["-c", change])).unwrap()
+    };
+    repeat(dropping);
+    import(&postgres, &cluster, "--cut-over --accept-schema-changes").fails_with("an old definition");
+    repeat(narrowing);
+    import(&postgres, &cluster, "--cut-over --accept-schema-changes").succeeds();
+    assert!(importer.0.wait().unwrap().success());
+
+    assert_eq!(query(target, "SET ROLE clerk; SELECT sum(id), nextval('kept') FROM deals"), "1|1");
+    psql(target, "SET ROLE clerk; SELECT nextval('lost')").fails_with("42501");
+    psql(target, "SET ROLE clerk; TABLE numbers").fails_with("42501");
+}

@@ -30,6 +30,12 @@ impl Binder<'_> {
         let (mut run, mut binder) = (DryRun::new(self.context), self.for_stored().unrestricted());
         let Query { mut plan, outputs } = match object {
             Object::View(view) => binder.view(view)?,
+            Object::Table(table)
+                if holder == Holder::Query
+                    && let Some(view) = table.as_view() =>
+            {
+                binder.view(&view)?
+            }
             _ => return binder.expressions_of(object, holder)?.iter().try_for_each(|it| run.expression(it)),
         };
         for cte in &mut binder.ctes {

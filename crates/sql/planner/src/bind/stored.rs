@@ -99,12 +99,13 @@ impl Binder<'_> {
             (Object::Table(table), Holder::Policy(oid)) => {
                 let mut binder = unrestricted();
                 binder.column_slots(table, &table.name);
-                for sql in
-                    table.row_security.policies.iter().filter(|it| it.oid == oid).flat_map(|it| it.sql())
-                {
-                    binder.policy_expression(super::policy::Secured { table, first: 0, role: None }, sql)?;
-                }
-                refuse([(!binder.parameters.is_empty(), "a parameter in a policy")]).map(|()| Vec::new())
+                let texts =
+                    table.row_security.policies.iter().filter(|it| it.oid == oid).flat_map(|it| it.sql());
+                let test = |sql| {
+                    binder.policy_expression(super::policy::Secured { table, first: 0, role: None }, sql)
+                };
+                let tests = texts.map(test).collect::<Result<_>>()?;
+                refuse([(!binder.parameters.is_empty(), "a parameter in a policy")]).map(|()| tests)
             }
             (Object::Table(table), Holder::PartitionKey) => {
                 Ok(self.router(table)?.map(|it| it.keys.clone()).unwrap_or_default())

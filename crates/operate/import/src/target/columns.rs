@@ -1,0 +1,115 @@
+//! The columns of one table of the target, and the `COPY` that fills it.
+//!
+//! Invariant: the importer computes no default that could run anybody's code or use its own rights. A column that the
+//! source's rows lack, as after the source has dropped it, gets NULL unless its default is plainly harmless.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result};
+use client::Connection;
+use pg_query::NodeEnum;
+use pg_query::protobuf::Node;
+
+use crate::sql::{self, identifier, literal};
+
+const HARMLESS_CALLS: [&str; 3] = ["now()", "clock_timestamp()", "gen_random_uuid()"];
+
+/// Names are quoted.
+pub struct Columns<'a> {
+    table: &'a str,
+    /// The name and the type of each that is not generated.
+    stored: Vec<(String, String)>,
+}
+
+impl<'a> Columns<'a> {
+    pub async fn of(target: &mut Connection, table: &'a str) -> Result<Self> {
+        let query = format!(
+            "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+              WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''",
+            literal(table)
+        );
+        let rows = sql::rows(target, &query).await?;
+        Ok(Columns { table, stored: rows.into_iter().map(|[name, ty]| (identifier(&name), ty)).collect() })
+    }
+
+    pub fn stored(&self) -> impl Iterator<Item = &String> {
+        self.stored.iter().map(|(name, _)| name)
+    }
+
+    pub fn types(&self, columns: &[String]) -> Result<Vec<String>> {
+        let type_of = |column| {
+            let found = self.stored.iter().find(|(name, _)| name == column).map(|(_, ty)| ty.clone());
+            found.with_context(|| {
+                format!(
+                    "the source has a new column {column}. Add it to the target too, and resume the import"
+                )
+            })
+        };
+        columns.iter().map(type_of).collect()
+    }
+
+    /// The statement and the data that copy in `lines`, which have the `given` columns.
+    pub async fn copy<'l>(
+        &self,
+        target: &mut Connection,
+        given: &[String],
+        lines: &'l [u8],
+    ) -> Result<(String, Cow<'l, [u8]>)> {
+        let mut nulled = Vec::new();
+        if self.stored().any(|name| !given.contains(name)) {
+            nulled = self.with_risky_defaults(target).await?;
+            nulled.retain(|name| !given.contains(name));
+        }
+        let statement =
+            format!("COPY {} ({}) FROM STDIN", self.table, sql::list(given.iter().chain(&nulled)));
+        if nulled.is_empty() {
+            return Ok((statement, lines.into()));
+        }
+        let ending = "\t\\N".repeat(nulled.len()) + "\n";
+        Ok((statement, Vec::from_iter(lines.split(|&byte| byte == b'\n')).join(ending.as_bytes()).into()))
+    }
+
+    async fn with_risky_defaults(&self, target: &mut Connection) -> Result<Vec<String>> {
+        let query = format!(
+            "SELECT attname, coalesce(pg_get_expr(adbin, adrelid), typdefault, 'NULL')
+               FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+              WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''",
+            literal(self.table)
+        );
+        let rows = sql::rows(target, &query).await?.into_iter();
+        Ok(rows.filter(|[_, default]| !is_harmless(default)).map(|[name, _]| identifier(&name)).collect())
+    }
+}
+
+fn is_harmless(default: &str) -> bool {
+    fn is_plain(node: &Node) -> bool {
+        match &node.node {
+            Some(NodeEnum::SelectStmt(select)) => select.target_list.iter().all(is_plain),
+            Some(NodeEnum::ResTarget(output)) => output.val.as_deref().is_some_and(is_plain),
+            Some(NodeEnum::TypeCast(cast)) => cast.arg.as_deref().is_some_and(is_plain),
+            Some(NodeEnum::AArrayExpr(array)) => array.elements.iter().all(is_plain),
+            Some(NodeEnum::AConst(_) | NodeEnum::SqlvalueFunction(_)) => true,
+            _ => false,
+        }
+    }
+    let query = pg_query::parse(&format!("SELECT {default}"), 0).ok();
+    HARMLESS_CALLS.contains(&default)
+        || query.and_then(|mut it| it.protobuf.stmts.pop()?.stmt).is_some_and(|it| is_plain(&it))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_harmless;
+
+    #[test]
+    fn only_constants_and_the_time_are_harmless_defaults() {
+        for default in ["0", "'-1'::integer", "ARRAY[]::text[]", "CURRENT_TIMESTAMP", "now()", "NULL"] {
+            assert!(is_harmless(default), "{default}");
+        }
+        for default in
+            ["public.now()", "(public.card())::text", "ARRAY[public.card()]", "nextval('s'::regclass)"]
+        {
+            assert!(!is_harmless(default), "{default}");
+        }
+    }
+}
