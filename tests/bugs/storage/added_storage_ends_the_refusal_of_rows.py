@@ -5,7 +5,6 @@ Cause: placement (crates/operate/placement/src/ranges/bulk.rs) only evens out th
 that has its share. `ensure_room` refuses rows for each range that keeps two full replicas, and `scale` waits for that problem to end.
 Seen 2 of 2 times, and once with other sizes. With CONTROL=1 the old disks are not filled. This needs `unshare`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 import shutil
 

@@ -5,7 +5,6 @@ Cause: `ensure_room` (crates/commit/transaction/src/commit.rs) lets deltas pass,
 The updates here rewrite under 20 MB a second, and begin long after the refusal has. It holds if another table can be read all along.
 Seen 2 of 2 times, and the stores died in two earlier variants too. With CONTROL=1 the updates have `RETURNING n`, so they are no deltas. This needs `unshare`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _machines import answer_at

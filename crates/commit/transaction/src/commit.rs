@@ -197,7 +197,7 @@ impl Transaction {
     }
 
     /// Storage must apply whatever commits, and stops if it cannot. SQL's own tables may always be written, or
-    /// nothing could be dropped.
+    /// nothing could be dropped. A delta counts, since storage writes its whole row again.
     fn ensure_room(&self) -> Result<()> {
         let topology = self.database.topology();
         if topology.full_disks.is_empty() {
@@ -207,7 +207,7 @@ impl Transaction {
         let puts = state
             .writes
             .iter()
-            .filter(|(_, write)| matches!(write, Write::Put(_)))
+            .filter(|(_, write)| matches!(write, Write::Put(_) | Write::Add { .. }))
             .map(|(key, _)| key.clone());
         let keys = puts.chain(
             state

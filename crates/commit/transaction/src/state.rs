@@ -740,6 +740,7 @@ impl Transaction {
                     continue;
                 };
                 state.count_page(scan, &page);
+                state.writes.visible(past, &scan.range.start).shorten(scan, &mut page);
                 let covered = covered(scan, &page);
                 if state.statement_is_writing {
                     page.rows.iter().for_each(|(key, row)| state.row_sizes.note(key, row));

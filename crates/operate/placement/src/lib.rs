@@ -96,9 +96,13 @@ impl Config {
 }
 
 /// Whether all that an operator has asked for is done: nothing is draining, being copied or being
-/// founded, and every node that is up has work.
+/// founded, and every node that is up and has room has work.
 pub fn is_settled(topology: &Topology, is_up: impl Fn(NodeId) -> bool) -> bool {
-    let idle = |role| groups::spares(topology, role).filter(|node| is_up(*node)).count();
+    let idle = |role| {
+        groups::spares(topology, role)
+            .filter(|node| is_up(*node) && !topology.full_disks.contains(node))
+            .count()
+    };
     // A bucket is not divided until it is large or hot.
     let every_bucket_is_apart = topology.ranges.pieces().len() >= BUCKETS;
     topology.nodes.values().all(|node| !node.draining)

@@ -58,6 +58,7 @@ pub fn plan(
     repair::finish_copies(&mut draft, topology, survey);
     let stranded = repair::relieve(&mut draft);
     bulk::split_large(&mut draft);
+    bulk::leave_full_disks(&mut draft, &topology.full_disks);
     let is_repairing = repair::is_under_way(&draft);
     if !is_repairing {
         bulk::even_out(&mut draft, history);

@@ -327,7 +327,7 @@ impl Writes {
         previous
     }
 
-    pub(super) fn within(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Write)> {
+    pub(super) fn within(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = (&Key, &Write)> {
         self.rows.range::<Key, _>(past::bounds(range))
     }
 

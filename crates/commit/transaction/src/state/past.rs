@@ -12,6 +12,10 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::rc::Rc;
 
+/// A page has room for so many of the transaction's own rows, however low its scan's limit.
+const LEAST_OWN_ROWS: usize = 16;
+const LEAST_UNFILTERED_ROWS: usize = 1024;
+
 /// A moment in a transaction. It takes memory only for the later writes to tables that are read through it.
 #[derive(Clone)]
 pub struct Past(pub(super) Rc<RefCell<Replaced>>);
@@ -72,6 +76,31 @@ impl Visible<'_> {
 
     pub fn any_within(&self, range: &KeyRange) -> bool {
         self.within(range).next().is_some()
+    }
+
+    /// Ends a page where the transaction's own rows have filled it, since storage did not count those.
+    pub fn shorten(&self, scan: &Scan, page: &mut Page) {
+        // Filters are not applied to those rows, and a page that gives nothing costs a round trip.
+        let least = if scan.filters.is_empty() { LEAST_OWN_ROWS } else { LEAST_UNFILTERED_ROWS };
+        let most = least.max(scan.limit as usize);
+        if self.now.iter().len() <= most {
+            return;
+        }
+        let covered = super::covered(scan, page);
+        let keys = self.now.within(&covered).map(|(key, _)| key);
+        let mut rows = keys.filter(|key| matches!(self.get(key), Some(Write::Put(_))));
+        let KeyRange { start, end } = scan.range.clone();
+        let rest = match scan.reverse {
+            true => rows
+                .nth_back(most - 1)
+                .filter(|_| rows.next().is_some())
+                .map(|last| KeyRange { start, end: last.clone() }),
+            false => rows.nth(most).map(|next| KeyRange { start: next.clone(), end }),
+        };
+        if let Some(rest) = rest {
+            page.rows.retain(|(key, _)| !rest.contains(key));
+            page.rest = Some(rest);
+        }
     }
 
     /// Lays the writes over a page that storage made of `covered`.

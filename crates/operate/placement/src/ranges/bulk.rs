@@ -36,6 +36,23 @@ pub fn crumble(draft: &mut Draft, leaver: NodeId) {
     }
 }
 
+/// Moves a replica of each piece that is refused rows, to the emptiest node that has room for it.
+pub fn leave_full_disks(draft: &mut Draft, full_disks: &[NodeId]) {
+    for index in 0..draft.pieces.len() {
+        let piece = &draft.pieces[index];
+        let full = Vec::from_iter(piece.future().filter(|node| full_disks.contains(node)));
+        if 2 * full.len() <= piece.future().count() || piece.safe.is_empty() {
+            continue;
+        }
+        let takers = draft.fit_by(|replica| replica.bulk).into_iter();
+        let takers = takers.filter(|&to| draft.has_room(to, piece.size_bytes));
+        let mut moves = takers.flat_map(|to| full.iter().map(move |&from| (from, to)));
+        if let Some((from, to)) = moves.find(|&(from, to)| draft.may_move(index, from, to)) {
+            draft.start_copy(index, Join { node: to, replaces: Some(from) }, "moves_for_size");
+        }
+    }
+}
+
 fn bucket_start(bucket: usize) -> Key {
     Key::from(&[bucket as u8][..])
 }
