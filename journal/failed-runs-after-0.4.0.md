@@ -7,3 +7,17 @@
 - `with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum` looked for 40001 in psql's output. The first superuser's login now fails without its catalog, as it should, and psql prints no code for a login.
   The test now looks for that error's text. No second reader has checked that change yet.
 - `access/a_view_that_is_dropped_or_narrowed_gives_no_more_rights.py` held while it was marked, and did so in four more runs. The likely reason is that a view which is written through is now guarded like a table. That was not traced, and the test tries only writes.
+
+## 0d2dae44
+
+70 of 74 parts passed. All four failures came with the changes to groups and placement, which had been merged before the suite had run on them.
+
+- `what_a_leaver_helped_to_commit_survives_one_lost_disk` never ended, and was killed after 13 minutes. It took a voter that had been silent for 400 ms to be dead.
+- `a_zone_that_comes_back_gets_every_role_again_and_no_range_is_copied` copied 10.8 GB.
+- A fresh seed of the simulator never became ready, with ranges still being copied.
+- Two reproductions in `cluster` held while they were marked.
+
+## Single tests
+
+- `transactions/a_session_that_is_told_57p01_has_committed_nothing.py` once spun for good: psycopg reported a lost connection, and did not call it closed. Its loop now ends on either, as the tester who traced it proposed.
+- `scripts/upgrade-drill` from 0.4.0 to 0d2dae44 failed once with 24,320 timeouts and no loss, on four cores that a build shared. Four later runs passed. Starvation was not proved.

@@ -12,7 +12,7 @@ Writers keep a rewrite's copies current, and `can_succeed` let an added column's
 
 ## Fix
 
-Each part of the value must be immutable, or one of three volatile calls that ask nothing of the session. Any other such rewrite fails with 40001 beside writers, as the manual already said for casts. That is its cost.
+Each part of the value must be immutable, or a call that is known to ask nothing of the session. The first list of those was too short, which the tester of the fix showed with `concat` and `+ interval '1 hour'` (`schema/a_default_that_asks_nothing_of_the_session_is_added_beside_writers.py`). Any other such rewrite fails with 40001 beside writers, as the manual already said for casts. That is its cost.
 
 ## Test
 

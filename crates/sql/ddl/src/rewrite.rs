@@ -103,7 +103,7 @@ impl Editor<'_> {
             !value.waits()
                 && !(has_users_type && (is_added || is_retyped(place)))
                 && !value.any(&mut |part| {
-                    part.op.volatility() != Volatility::Immutable && !(is_added && is_anybodys(&part.op))
+                    part.op.volatility() != Volatility::Immutable && !(is_added && is_anybodys(part))
                 })
         };
         let added = new.columns.iter().skip(old.columns.len()).flat_map(|column| &column.default);
@@ -124,10 +124,23 @@ impl Editor<'_> {
     }
 }
 
-/// Whether it is a volatile call that asks nothing of the session, so that any writer's value will do for an added column.
-fn is_anybodys(op: &planner::expression::Op) -> bool {
-    const CALLS: [&str; 3] = ["random", "gen_random_uuid", "clock_timestamp"];
-    matches!(op, planner::expression::Op::Call(function) if CALLS.contains(&function.name))
+/// Whether it is a call that asks nothing of the session, though it is not immutable. Any writer's value will then do for
+/// an added column.
+fn is_anybodys(part: &Expr) -> bool {
+    let planner::expression::Op::Call(function) = &part.op else { return false };
+    let prints_in_one_way = |value: &Expr| {
+        let cast = types::Cast::find(value.ty, types::Type::TEXT, types::Coercion::Explicit);
+        cast.is_some_and(|it| it.volatility() == Volatility::Immutable)
+    };
+    let mut constants = part.arguments.iter().filter_map(Expr::as_constant);
+    match function.name {
+        "random" | "gen_random_uuid" | "clock_timestamp" => true,
+        "concat" | "concat_ws" | "format" => part.arguments.iter().all(prints_in_one_way),
+        "+" | "-" => constants
+            .any(|it| matches!(it, types::Value::Interval(span) if (span.months, span.days) == (0, 0))),
+        "extract" | "date_part" => constants.any(|it| *it == "epoch".into()),
+        _ => false,
+    }
 }
 
 fn is_stored_alike(filled: &Successor, wanted: &Successor) -> bool {

@@ -143,6 +143,8 @@ pub struct Binder<'a> {
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     time_literals: Cell<TimeLiterals>,
+    /// Present while a part of the text is bound as something that was stored under these would be.
+    borrowed_rules: Option<catalog::Rules>,
     /// Literals such as `'now'` are read at once.
     is_for_this_moment: bool,
     allow_deltas: bool,
@@ -313,6 +315,7 @@ impl<'a> Binder<'a> {
             row_uses: Vec::new(),
             needs_literals: false,
             time_literals: Cell::default(),
+            borrowed_rules: None,
             is_for_this_moment: false,
             allow_deltas: false,
             made_deltas: false,

@@ -256,6 +256,11 @@ impl Execution<'_> {
         if let Change::Row { old, new } = change {
             self.agenda.transitions.note(operation, [old, new]);
         }
+        self.queue_row(operation, change);
+    }
+
+    /// The same, for the triggers for each row alone.
+    fn queue_row(&self, operation: &Rc<Operation>, change: &Change) {
         let layout = &operation.layout;
         let is_early = |place: usize| {
             layout.is_in_foreign_key() && layout.table.triggers[place].name.as_str() < FOREIGN_KEY_TRIGGER
@@ -349,7 +354,7 @@ impl Execution<'_> {
             });
             let is_kept = |column| !columns.contains(&column);
             let Some(change) = self.before_row(&operation, old, new, &is_kept, None).await? else { continue };
-            self.after_row(&operation, &change);
+            self.queue_row(&operation, &change);
             // One at a time, since the trigger for the next row may look at this one.
             let one = Changes { layout: layout.clone(), rows: vec![change] };
             apply::write(self.context, self.transaction, &one, wait).await?;
@@ -359,18 +364,20 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// Adds what a foreign key's action has done in a partition to the transition tables of its table's `operation`.
-    pub(crate) fn note_changes_of_leaf(&self, operation: &Operation, changes: &Changes) {
-        let Some(family) = operation.layout.family.as_ref().filter(|_| !changes.rows.is_empty()) else {
-            return;
+    /// Adds what a foreign key's action has done to the transition tables of its `operation`, whose table may be partitioned.
+    pub(crate) fn note_action(&self, operation: &Operation, changes: &Changes) {
+        let in_family = operation.layout.family.as_ref().filter(|_| !changes.rows.is_empty()).map(|family| {
+            let leaf = family.leaves.iter().find(|it| it.layout.table.oid == changes.layout.table.oid);
+            (family, leaf.expect("only a leaf has rows"))
+        });
+        let shared = |row: &Vec<Value>| {
+            in_family.map_or_else(|| row.clone(), |(family, leaf)| family.shared_row(leaf, row))
         };
-        let leaf = family.leaves.iter().find(|it| it.layout.table.oid == changes.layout.table.oid);
-        let leaf = leaf.expect("only a leaf has rows");
         for change in governor::paced(&changes.rows) {
             if let Change::Row { old, new } = change
                 && new.is_some() == (operation.event == Event::Update)
             {
-                let [old, new] = [old, new].map(|row| row.as_ref().map(|row| family.shared_row(leaf, row)));
+                let [old, new] = [old, new].map(|row| row.as_ref().map(shared));
                 self.agenda.transitions.note(operation, [&old, &new]);
             }
         }

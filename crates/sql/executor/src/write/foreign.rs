@@ -728,7 +728,7 @@ async fn act(
     } else {
         Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, wait)).await?;
     }
-    operations.iter().for_each(|operation| statement.note_changes_of_leaf(operation, &changes));
+    operations.iter().for_each(|operation| statement.note_action(operation, &changes));
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }
 

@@ -80,7 +80,7 @@ impl Binder<'_> {
         let of_draft = || self.resolving.as_ref().map(|it| it.rules);
         let stored =
             self.within.as_ref().and_then(|it| it.resolution.as_ref().map(|it| it.rules).or_else(of_draft));
-        stored.or(self.scope.map(|it| it.rules)).unwrap_or(Rules::NEWEST)
+        self.borrowed_rules.or(stored).or(self.scope.map(|it| it.rules)).unwrap_or(Rules::NEWEST)
     }
 
     /// Whether names must not be looked up.

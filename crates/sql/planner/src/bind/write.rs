@@ -355,7 +355,16 @@ impl<'a> Binder<'a> {
                 }
             });
         }
-        let condition = self.condition("WHERE", &infer.where_clause)?;
+        let mut condition = self.condition("WHERE", &infer.where_clause)?;
+        // The same words name an index that was stored under other rules.
+        let mut stored =
+            indexes.iter().filter_map(|it| Some(it.predicate.as_ref()?.resolution.as_ref()?.rules));
+        if let Some(rules) = stored.find(|&it| it != self.rules()) {
+            self.borrowed_rules = Some(rules);
+            let again = self.condition("WHERE", &infer.where_clause);
+            self.borrowed_rules = None;
+            condition.extend(again?);
+        }
         let within =
             |some: &[Expr], all: &[Expr]| some.iter().all(|one| all.iter().any(|other| other.is_same(one)));
         let shifted = |exprs: &[Expr]| exprs.iter().map(|expr| expr.shifted(first)).collect::<Vec<_>>();
