@@ -21,3 +21,4 @@ A change of schema logs the ancestors' definitions, without their lists of parti
 ## Test
 
 `feed/a_partitions_rows_are_sent_with_the_columns_of_their_moment.py`. `feed/random_partitions_and_filters_are_sent_as_postgresql_sends_them.py` tries variants.
+Its first runs differed where PostgreSQL 15 goes on describing a root by an old name or identity, so it makes PostgreSQL read those again.

@@ -24,7 +24,7 @@ SCHEMA = f"""{FAMILY}; CREATE SCHEMA s; CREATE TABLE s.ends (n int PRIMARY KEY);
     CREATE PUBLICATION p FOR TABLE r, child WITH (publish_via_partition_root); CREATE PUBLICATION q FOR TABLE m;
     CREATE PUBLICATION listed FOR TABLE r (id, k) WITH (publish_via_partition_root); CREATE PUBLICATION ends FOR TABLE s.ends"""
 SLOTS = {"one": "p", "two": "p, q", "listed": "listed", "text": None}
-# PostgreSQL goes on using a root's old name until some publication changes.
+# PostgreSQL goes on using a root's old name and identity until some publication changes.
 FORGET = "ALTER PUBLICATION ends SET (publish_via_partition_root = false)"
 
 
@@ -53,7 +53,8 @@ def statement():
         f"ALTER PUBLICATION {publication} SET (publish = '{dice.choice(['insert', 'update,delete', *['insert,update,delete,truncate'] * 3])}')",
         f"ALTER PUBLICATION listed SET TABLE {table} {dice.choice(['', '', '(id, k)', '(id, k, n)'])} {where}",
         f"ALTER TABLE {dice.choice(['r0', 'r1', 'r2', 'child'])} REPLICA IDENTITY FULL",
-        "; ".join(f"ALTER TABLE {it} REPLICA IDENTITY %s" for it in ["r", "m", "r0", "r1", "r2", "child"]).replace("%s", dice.choice(["FULL", "DEFAULT"])),
+        "; ".join(f"ALTER TABLE {it} REPLICA IDENTITY %s" for it in ["r", "m", "r0", "r1", "r2", "child"]).replace("%s", dice.choice(["FULL", "DEFAULT"]))
+        + f"; {FORGET}",
         f"ALTER TABLE r {dice.choice(['ADD spare int DEFAULT 7', 'DROP spare', 'RENAME note TO remark', 'RENAME remark TO note'])}",
         f"ALTER TABLE r RENAME TO renamed; {FORGET}; {insert.replace(' r ', ' renamed ')}; ALTER TABLE renamed RENAME TO r; {FORGET}",
         f"""{insert}; ALTER TABLE r DETACH PARTITION m; ALTER PUBLICATION {publication} SET TABLE {table};

@@ -364,8 +364,19 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
             }
             for trigger in &table.triggers {
                 depend((PG_TRIGGER, trigger.oid), (PG_CLASS, table.oid), "a");
-                if let Some(&original) = table.inherited.get(&trigger.oid) {
-                    depend((PG_TRIGGER, trigger.oid), (PG_TRIGGER, original), "P");
+                // pg_dump leaves out a copy that is like its original, and so could not follow a chain through it.
+                let (mut holder, mut copy) = (table, trigger.oid);
+                while let Some((&original, &parent)) =
+                    holder.inherited.get(&copy).zip(holder.ancestors.first())
+                {
+                    depend(
+                        (PG_TRIGGER, trigger.oid),
+                        (PG_TRIGGER, original),
+                        if copy == trigger.oid { "P" } else { "a" },
+                    );
+                    (holder, copy) = (self.catalog.table(parent), original);
+                }
+                if copy != trigger.oid {
                     depend((PG_TRIGGER, trigger.oid), (PG_CLASS, table.oid), "S");
                 }
             }
