@@ -190,14 +190,15 @@ fn an_import_can_be_abandoned_and_one_that_does_not_follow_ends_by_itself() {
 }
 
 const GUARDED_SCHEMA: &str = "
-    CREATE ROLE temps; CREATE ROLE clerk IN ROLE temps; CREATE SEQUENCE kept; CREATE SEQUENCE lost;
+    CREATE ROLE temps; CREATE USER clerk BYPASSRLS IN ROLE temps; CREATE SEQUENCE kept; CREATE SEQUENCE lost;
     CREATE TABLE cards (number text PRIMARY KEY); INSERT INTO cards VALUES ('secret');
     CREATE FUNCTION card() RETURNS text LANGUAGE sql AS 'TABLE public.cards';
     CREATE TABLE notes (id int PRIMARY KEY, note text DEFAULT card());
     CREATE TABLE deals (id int PRIMARY KEY); INSERT INTO deals VALUES (1), (2), (3);
     CREATE POLICY every ON deals USING (true); CREATE POLICY few ON deals AS RESTRICTIVE TO temps USING (id <> 2);
     CREATE VIEW shown AS TABLE deals; CREATE VIEW numbers AS TABLE cards; ALTER VIEW numbers OWNER TO pg_read_all_settings;
-    GRANT ALL ON deals, numbers, kept, lost TO clerk";
+    CREATE ROLE boss; ALTER DATABASE postgres OWNER TO boss; ALTER VIEW shown OWNER TO pg_database_owner;
+    GRANT ALL ON deals, numbers, shown, kept, lost TO clerk";
 
 #[test]
 fn an_import_fails_closed() {
@@ -215,7 +216,7 @@ fn an_import_fails_closed() {
         ("ALTER TABLE notes DROP note", "CREATE OR REPLACE VIEW shown AS TABLE deals LIMIT 0");
     query(source, &format!("{dropping}; {narrowing}; INSERT INTO notes VALUES (1)"));
     query(source, "REVOKE ALL ON lost FROM clerk; ALTER POLICY every ON deals USING (id <> 3)");
-    query(source, "ALTER TABLE deals ENABLE ROW LEVEL SECURITY");
+    query(source, "ALTER TABLE deals ENABLE ROW LEVEL SECURITY; ALTER ROLE clerk NOLOGIN");
     await_true(target, "count(*) = 1 FROM notes");
     assert_eq!(query(target, "SELECT note IS NULL FROM notes"), "t");
     let repeat = |change| {
@@ -230,4 +231,6 @@ fn an_import_fails_closed() {
     assert_eq!(query(target, "SET ROLE clerk; SELECT sum(id), nextval('kept') FROM deals"), "1|1");
     psql(target, "SET ROLE clerk; SELECT nextval('lost')").fails_with("42501");
     psql(target, "SET ROLE clerk; TABLE numbers").fails_with("42501");
+    psql(target, "SET ROLE clerk; TABLE shown").fails_with("42501");
+    assert_eq!(query(target, "SELECT rolcanlogin FROM pg_roles WHERE rolname = 'clerk'"), "f");
 }
