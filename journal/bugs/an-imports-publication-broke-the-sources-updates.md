@@ -26,6 +26,8 @@ From version 18 on, stored generated columns are published, and taken out of the
 ## What is left
 
 Without a superuser, a table that loses its identity fails for up to 0.2 s, or until an importer runs. The check says so, and `an_owners_source_stays_updatable_while_no_importer_runs.py` is expected to fail.
+Giving every table `FULL` for the length of the import would close that gap. It was tried by hand on PostgreSQL 18, and not built. An update of one number beside 9.6 KB of text then logged 9,876 bytes in place of 235.
+And it only moves the fault: a new virtual column, or a publication with a column list, then fails every update with 42P10, which neither does under the default identity.
 To replace a primary key in two statements now costs a copy of the table. In one statement it does not.
 
 ## Tests

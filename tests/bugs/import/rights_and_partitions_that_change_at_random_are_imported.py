@@ -1,8 +1,9 @@
 """S3: after roles, rights, policies, partitions and rows have changed at random during an import, a role gets other answers than in the source.
 
 The operator repeats only the dropping of tables in the target. Each role then tries every relation, sequence and routine on both sides.
-SEED fixes the choices, and ROUNDS says how many imports are made. With NEWER=1 the source is the newer PostgreSQL.
+SEED fixes the choices, but not their timing, and ROUNDS says how many imports are made. With NEWER=1 the source is the newer PostgreSQL.
 """
+# Slow set: takes long, depends on a race.
 from _import import Import
 from _newer import newer_postgres
 from rig import *
