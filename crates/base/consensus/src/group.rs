@@ -204,7 +204,10 @@ impl Group {
             self.take_rollback_counters(from, message.rollback_counters, &message.body);
         }
         match message.body {
-            Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
+            Body::Probe { copy_after } => {
+                self.peer(from).has_probed = true;
+                self.answer_probe(from, copy_after, context)
+            }
             Body::Status { .. } if is_outdated => {}
             Body::Status { status, copy } => self.take_status(from, *status, copy),
             // The answer tells it that it has been replaced, or put back.
@@ -492,6 +495,12 @@ impl Group {
     /// Whether its term and its log are no older than any that it has vouched for, even on a lost disk.
     pub fn has_rejoined(&self) -> bool {
         self.recovery.is_none() && !self.is_superseded() && !self.rollback_counter.is_put_back
+    }
+
+    /// Whether every other voter has had to rejoin since this process began.
+    pub fn have_all_peers_restarted(&self) -> bool {
+        let has_probed = |voter| self.peers.get(voter).is_some_and(|peer| peer.has_probed);
+        self.voters().iter().all(|voter| *voter == self.config.me || has_probed(voter))
     }
 
     /// Whether it has yet to rejoin, and knows that its disk is empty or is not the last that stood for it.

@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -85,6 +85,10 @@ pub struct Topology {
     /// The storage nodes whose disks are down to their reserve. Empty before [`ClusterVersion::V9`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub full_disks: Vec<NodeId>,
+    /// After a start of the whole cluster: the nodes with data that have yet to show the sequencer their newest cut. Any of
+    /// them may be the only one to know that the other disks are old, so nothing is read or committed. Since version 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub awaited: BTreeSet<NodeId>,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -269,6 +273,7 @@ impl Topology {
             sealed_for: BTreeMap::new(),
             distance: Duration::ZERO,
             full_disks: Vec::new(),
+            awaited: BTreeSet::new(),
             lineage: Lineage::default(),
         }
     }

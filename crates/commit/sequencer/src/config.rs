@@ -28,6 +28,8 @@ pub struct Config {
     pub trim_interval: Duration,
     /// The size of one answer to a request for old cuts.
     pub cuts_bytes: u64,
+    /// Whether a start of the whole cluster waits for every node with data. On one machine, none can be away.
+    pub calls_roll: bool,
 }
 
 impl Default for Config {
@@ -45,6 +47,7 @@ impl Default for Config {
             most_retention: Duration::from_secs(60),
             trim_interval: timing::RENEWAL_INTERVAL,
             cuts_bytes: limits::CHUNK_BYTES as u64,
+            calls_roll: true,
         }
     }
 }

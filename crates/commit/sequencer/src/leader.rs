@@ -9,6 +9,7 @@ use crate::continuity::Continuity;
 use crate::history::{History, State};
 use crate::pacer::Pacer;
 use crate::retention::{Retention, Verdict};
+use crate::roll_call::{self, RollCall};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
@@ -48,6 +49,7 @@ pub struct Leader {
     /// The next cut begins a generation. After a cold start the journals may be from a later moment than our log, and
     /// their entries of many lost epochs, void ones too, must not commit together in one.
     voids_entries: bool,
+    roll_call: RollCall,
     watermark: Watermark,
     assignment: PartitionAssignment,
     retention: Retention,
@@ -92,6 +94,7 @@ impl Leader {
             has_news: false,
             continuity: Continuity::new(history.ancestry.clone(), term, context.random.random()),
             voids_entries: is_cold && state.topology.checkers.values().any(Option::is_some),
+            roll_call: RollCall::default(),
             watermark: Watermark::new(&state.topology, config.router_timeout),
             assignment: PartitionAssignment::new(&state.topology, epoch, last_leader, config),
             retention: Retention::new(epoch),
@@ -155,6 +158,13 @@ impl Leader {
         }
         self.has_news |= !holdings.positions.is_empty();
         self.watermark.hear(router, holdings, topology, now);
+    }
+
+    pub fn hear_seen(&mut self, node: NodeId, cuts: [CutId; 2]) {
+        let relations = cuts.map(|cut| self.continuity.check(node, cut));
+        if relations.iter().all(|it| matches!(it, Relation::Within | Relation::Overridden)) {
+            self.roll_call.hear(node, &self.proposed.topology);
+        }
     }
 
     pub fn hear_leaving(&mut self, node: NodeId, incarnation: u64) {
@@ -317,6 +327,12 @@ impl Leader {
             self.assignment.excuse_the_healthy(&self.config, now);
         }
         self.assignment.review_paths(topology, &self.config, now, context);
+        if let Some(missing) = self.roll_call.call(topology, self.term, context) {
+            self.next_topology
+                .get_or_insert_with(|| Topology::clone(topology))
+                .awaited
+                .retain(|it| missing.contains(it));
+        }
         let next = self.next_topology.as_ref().unwrap_or(topology);
         // Partitions that an accepted proposal has redrawn, or whose checkers it has removed, must be assigned in any case.
         let may_stay = next.checkers == topology.checkers
@@ -376,8 +392,10 @@ impl Leader {
             return earliest;
         }
         self.has_news = false;
+        let is_waiting = self.voids_entries && self.config.calls_roll || !topology.awaited.is_empty();
         // If only a journal has forgotten, the cuts are still the true ones. They go on empty, so that the data can be read.
-        let takes_commits = losses.is_empty() && topology.standing != protocol::Standing::Sealed;
+        let takes_commits =
+            losses.is_empty() && topology.standing != protocol::Standing::Sealed && !is_waiting;
         let positions = match takes_commits && self.watermark.has_heard_every_shard {
             true => self.watermark.positions(last, topology, now),
             false => last.positions.clone(),
@@ -415,7 +433,10 @@ impl Leader {
         }
         let voids_entries = std::mem::take(&mut self.voids_entries);
         if voids_entries {
-            self.next_topology.get_or_insert_with(|| Topology::clone(current));
+            let next = self.next_topology.get_or_insert_with(|| Topology::clone(current));
+            if self.config.calls_roll {
+                next.awaited = roll_call::nodes_with_data(current);
+            }
         }
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, self.continuity.timeline, epoch, voids_entries);

@@ -23,6 +23,7 @@ mod pacer;
 mod paths;
 mod proposal;
 mod retention;
+mod roll_call;
 mod stored;
 mod watermark;
 
@@ -42,8 +43,8 @@ use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::detour::Detour;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, CutsSeen, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time,
-    Topology, limits,
+    ClusterVersion, Context, CutsSeen, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, Position,
+    Report, Time, Topology, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -152,9 +153,20 @@ impl Sequencer {
         }
     }
 
+    /// Whether all replicas have restarted, and no leader has made a cut since. One machine's fault never brings that about.
+    fn owes_roll_call(&self) -> bool {
+        self.is_cold
+            && self.config.calls_roll
+            && self.topology.cluster_version >= ClusterVersion::V9
+            && self.group.have_all_peers_restarted()
+    }
+
     /// To be called once all that is committed has been applied.
     fn answer_snapshot_requests(&mut self, context: &mut Context) -> Result<(), Fatal> {
         let askers = std::mem::take(&mut self.askers);
+        if self.owes_roll_call() || !self.topology.awaited.is_empty() {
+            return Ok(());
+        }
         let (true, Some(history), false) = (self.group.has_rejoined(), &self.history, askers.is_empty())
         else {
             return Ok(());
@@ -322,7 +334,7 @@ impl Node for Sequencer {
             }
             Message::ToSequencer(ToSequencer::Seen(cuts)) => {
                 let Some(leader) = &mut self.leader else { return };
-                cuts.into_iter().for_each(|cut| _ = leader.continuity.check(from, cut));
+                leader.hear_seen(from, cuts);
             }
             Message::ToSequencer(ToSequencer::Alarm(losses)) => self.alarm.losses.merge(losses),
             Message::ToSequencer(message) => self.hear_router(from, message, context),
@@ -348,6 +360,7 @@ impl Node for Sequencer {
         }
         self.answer_snapshot_requests(context)?;
         self.alarm.tick(&self.topology.sequencer, context);
+        let calls_roll = self.owes_roll_call();
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
         self.seen.note(history.newest.cut.id());
         self.seen.tick(&self.topology.sequencer, context);
@@ -356,7 +369,14 @@ impl Node for Sequencer {
             let leader = self.leader.get_or_insert_with(|| {
                 let last =
                     self.followed.take().map(|(node, at)| LastLeader { node, silence: context.now - at });
-                Leader::new(term, history, last, self.is_cold, &self.config, context)
+                Leader::new(
+                    term,
+                    history,
+                    last,
+                    self.is_cold,
+                    &Config { calls_roll, ..self.config.clone() },
+                    context,
+                )
             });
             leader.clock.advance(context.now);
             leader.has_large_audience = self.audience.is_large();

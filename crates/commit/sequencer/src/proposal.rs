@@ -79,6 +79,10 @@ pub fn check(
         Err("it does not follow the current version")
     } else if proposed.cluster_version < current.cluster_version {
         Err("it undoes an upgrade")
+    } else if !proposed.awaited.is_subset(&current.awaited) {
+        Err("only the sequencer decides who is awaited")
+    } else if !proposed.awaited.is_empty() && proposed.awaited == current.awaited {
+        Err("it could drop a node that has yet to show what it has")
     } else if !all_are(&proposed.sequencer, Role::Sequencer)
         || !proposed.shards.values().all(|routers| all_are(routers, Role::Router))
         || !proposed.journals.values().all(|spec| all_are(&spec.replicas, Role::Journal))

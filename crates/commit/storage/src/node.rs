@@ -13,6 +13,7 @@ use crate::row_log::Trimmer;
 use crate::store::{Owner, PendingEpoch, Progress, Store};
 use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
+use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
 use protocol::message::read::{Answer, Read, ReadReply};
@@ -647,6 +648,9 @@ impl<E: Engine> Node for Storage<E> {
             Message::Hold(hold) => self.store.hold(hold.snapshot, context.now),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
                 context.send(from, FromRouter::Topology(self.topology().update_from(known)));
+            }
+            Message::FromSequencer(FromSequencer::Leader { .. }) if self.subscription.is_some() => {
+                context.send(from, ToSequencer::Seen([self.store.history, self.subscriber.seen().cut()]))
             }
             Message::Admin(Admin::Flush) => self.flusher.hurry(context.now),
             Message::GetLoad(question) => {

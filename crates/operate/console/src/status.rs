@@ -116,7 +116,7 @@ impl Monitor {
             }
         }
         let losses = losses(topology, &processes);
-        problems.splice(..0, losses.clone());
+        problems.splice(..0, losses.iter().cloned().chain(awaited(topology).filter(|_| losses.is_empty())));
         for range in topology.ranges.values() {
             for node in &range.replicas {
                 processes.entry(*node).and_modify(|process| process.ranges.push(range.id.to_string()));
@@ -191,6 +191,14 @@ impl Process {
             Role::Storage => self.ranges.is_empty(),
         }
     }
+}
+
+fn awaited(topology: &Topology) -> Option<String> {
+    let specs = topology.awaited.iter().filter_map(|node| topology.nodes.get(node));
+    let machines = Vec::from_iter(BTreeSet::from_iter(specs.map(|spec| &*spec.machine))).join(", ");
+    (!machines.is_empty()).then(|| format!(
+"the whole cluster has restarted, and serves nothing until it has heard from {machines}, which may have later data. \
+             If that is gone and no disk is an old image, run `ledgerline force-rejoin --trust-disks`"))
 }
 
 /// One line for processes of one role in one state.

@@ -1,27 +1,28 @@
-//! `ledgerline force-rejoin`: has restarted replicas go on without a peer that is gone.
+//! `ledgerline force-rejoin`: has restarted replicas, or a whole restarted cluster, go on without a machine that is gone.
 
 mod evidence;
 
 use crate::directory::Directory;
-use crate::status;
-use anyhow::{Context, Result};
-use console::{Condition, Process};
+use crate::{scale, status};
+use anyhow::{Context, Result, ensure};
+use console::{Condition, Monitor, Process};
 use evidence::{Evidence, Risks};
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::{Epoch, Message, Node, NodeId, Topology, timing};
 use runtime::{Access, Call};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 use tokio::time::timeout;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     directory: Directory,
-    /// The replicas that are waiting, such as n7
-    #[arg(required = true, value_parser = |text: &str| text.trim_start_matches('n').parse().map(NodeId))]
+    /// The replicas that are waiting, such as n7 [default: none, for a cluster that waits only for a missing machine]
+    #[arg(required_unless_present = "trust_disks", value_parser = |text: &str| text.trim_start_matches('n').parse().map(NodeId))]
     nodes: Vec<NodeId>,
     #[command(flatten)]
     risks: Risks,
@@ -38,7 +39,7 @@ pub fn run(Arguments { directory, nodes, risks }: Arguments) -> Result<()> {
         // After the reports, so that no report is ahead of a sequencer that is running.
         let cuts = last_cuts(&topology, &access).await;
         Evidence { processes: &processes, cuts, topology_since: topology.since }.permits(&chosen, risks)?;
-        for &Process { node, state, .. } in chosen {
+        for &&Process { node, state, .. } in &chosen {
             let mut call =
                 Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
             if state != Condition::Rejoining {
@@ -51,8 +52,34 @@ pub fn run(Arguments { directory, nodes, risks }: Arguments) -> Result<()> {
                 "{node} now rejoins on the word of the peers that answer, if they and it are a majority."
             );
         }
-        Ok(())
+        let is_forced = |it: &Process| {
+            chosen
+                .iter()
+                .any(|one| one.state == Condition::Rejoining && one.group.is_some() && one.group == it.group)
+        };
+        let given_up = processes.iter().filter(|it| it.pid.is_none() && (risks.trust_disks || is_forced(it)));
+        stop_awaiting(given_up.map(|it| it.node).collect(), monitor, &access).await
     })
+}
+
+/// Has a cluster that has restarted as a whole go on without word from these `nodes`.
+async fn stop_awaiting(nodes: BTreeSet<NodeId>, monitor: &Monitor, access: &Access) -> Result<()> {
+    let (started, awaited) = (Instant::now(), &monitor.topology().awaited & &nodes);
+    while !monitor.topology().awaited.is_disjoint(&nodes) {
+        ensure!(
+            started.elapsed() < scale::PROPOSAL_TIME,
+            "the cluster goes on waiting; see `ledgerline status`"
+        );
+        let current = monitor.topology();
+        scale::propose(
+            &current,
+            Topology { awaited: &current.awaited - &nodes, ..Topology::clone(&current) },
+            access,
+        )
+        .await?;
+    }
+    awaited.iter().for_each(|node| println!("The cluster no longer waits for {node}."));
+    Ok(())
 }
 
 /// The last in the log of each replica of the sequencer.

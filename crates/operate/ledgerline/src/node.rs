@@ -118,7 +118,9 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             let visitor = endpoint.reporting_visitor();
             // On a thread of its own, so that no cut waits for a plan.
             std::thread::Builder::new().name("placement".into()).spawn(|| drive(placement, visitor))?;
-            drive(sequencer::Sequencer::open(me, seed, disk, Default::default())?, endpoint)
+            let calls_roll = matches!(site.place, crate::directory::Place::Machine { .. });
+            let config = sequencer::Config { calls_roll, ..Default::default() };
+            drive(sequencer::Sequencer::open(me, seed, disk, config)?, endpoint)
         }
         Role::Router => {
             let memory_bytes = u64::from(site.tuning.router_memory) << 20;

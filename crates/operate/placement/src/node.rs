@@ -119,7 +119,7 @@ impl Placement {
 
     fn plan(&mut self, context: &mut Context) {
         let Some(survey) = &mut self.survey else { return };
-        if !survey.close_round(self.host, &self.topology) {
+        if !survey.close_round(self.host, &self.topology) || !self.topology.awaited.is_empty() {
             return;
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());

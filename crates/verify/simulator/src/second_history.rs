@@ -134,7 +134,7 @@ impl Run {
             2 => vec![self.dice.pick(&gateways)],
             3 => vec![self.dice.pick(&self.all(Role::Checker))],
             4 | 5 => {
-                keeps_memory = self.dice.percent(50);
+                (keeps_memory, blocks_commits) = (self.dice.percent(50), true);
                 vec![self.dice.pick(topology.ranges.pieces()).1.replicas[0]]
             }
             _ => {
@@ -186,7 +186,7 @@ impl Run {
         self.pass(absence / 2 + NOTICE_TIME);
         assert!(
             !blocks_commits || record.last_commit.get().max(record.last_cover.get()) < restored_at,
-            "commit in a second history: no router of one shard has agreed"
+            "commit in a second history: a store, or every router of one shard, has yet to agree"
         );
         match has_proof {
             true => self.expect_a_stop(record, false),

@@ -115,6 +115,7 @@ impl World {
             draining: false,
         };
         let seed = Arc::new(Topology {
+            awaited: Default::default(),
             cluster_version: protocol::ClusterVersion::NEWEST,
             succession: Default::default(),
             lineage: Default::default(),

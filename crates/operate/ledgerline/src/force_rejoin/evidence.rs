@@ -16,7 +16,7 @@ const ADVICE: &str = "Bring the missing one back, or restore a backup. Nothing w
 pub struct Risks {
     /// Vouch that no disk has been put back to an image or a copy. If one has, acknowledged commits may be lost
     #[arg(long)]
-    trust_disks: bool,
+    pub trust_disks: bool,
     /// Go on with a log that is damaged, or was torn by a loss of power. Commits beyond the damage may be lost
     #[arg(long)]
     accept_damage: bool,

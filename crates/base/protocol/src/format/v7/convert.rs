@@ -62,6 +62,7 @@ impl TryFrom<v7::Topology> for Topology {
 
     fn try_from(old: v7::Topology) -> Result<Topology, Malformed> {
         Ok(Topology {
+            awaited: Default::default(),
             cluster: old.cluster,
             cluster_version: ClusterVersion::OLDEST,
             version: old.version,
