@@ -74,6 +74,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [A replica that comes back](a-replica-that-comes-back.md): keeping Raft safe with an empty or old disk
 - [One history, whatever comes back](one-history.md): machines that were replaced, and disks of other clusters
 - [A second history is noticed](a-second-history.md): timelines, who shows which cut, and why the alarm is never false
+- [The roll call](the-roll-call.md): why a start of the whole cluster waits for every machine with data
 - [Reads beside copies](reads-beside-copies.md): a round trip for each bucket, and the price of saving a snapshot
 - [Outlines](outlines.md): a row of 40 MB travels beside the stream, and holds up nobody
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
