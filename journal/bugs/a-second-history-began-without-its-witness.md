@@ -21,3 +21,7 @@ After a start of the whole cluster, nothing is read or committed until every sto
 ## Cost
 
 After a loss of all power, a missing machine that has only storage or journals needs an operator too. The topology has a new field, `awaited`, from cluster version 9 on.
+
+## A failed run
+
+Nine of 60 seeds failed the stricter scenario at first. Its cluster had version 8, which calls no roll. The scenarios that run a cluster as shipped now have the newest version.
