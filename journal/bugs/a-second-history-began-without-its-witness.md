@@ -24,4 +24,5 @@ After a loss of all power, a missing machine that has only storage or journals n
 
 ## A failed run
 
-Nine of 60 seeds failed the stricter scenario at first. Its cluster had version 8, which calls no roll. The scenarios that run a cluster as shipped now have the newest version.
+Nine of seeds 0 to 59 fail the stricter scenario. The first guess, that its cluster had version 8, was wrong.
+By reading, a peer's first probe is answered without being believed, so `has_probed` may never be set, and no roll is called. That is not yet mended.
