@@ -13,7 +13,9 @@ So `a_cluster_starts_after_a_loss_of_power_without_one_machine.py` stays marked.
 
 ## The rule
 
-- It applies only if every replica of the sequencer has had to rejoin, and no cut was made in between. One machine's fault never brings that about.
+- A replica of the sequencer that has had to rejoin owes a roll call, until it sees a new cut or a peer that owes none vouches for it. A peer does that ahead of each answer by which it could rejoin, so one machine's fault calls no roll.
+- Meanwhile it leaves its next process no witness, or a crash at that moment would clear the debt.
+- A group that an operator has forced owes none.
 - The first cut lists all stores with ranges and all replicas of open journals in the topology. So the wait outlasts elections, and `status` can show it.
 - The leader calls them, and strikes off each whose newest cut is of its own history. Any other raises [the alarm](a-second-history.md).
 - Meanwhile no entry is covered, no snapshot is given, and placement changes nothing. It would otherwise replace the witness.

@@ -25,3 +25,7 @@ To answer heartbeats before the sync would mend slow disks, but not a short paus
 ## Cost
 
 A leader that has just been elected removes a dead voter up to ten seconds later, unless the successor catches up first.
+
+## A failed run
+
+`what_a_leaver_helped_to_commit_survives_one_lost_disk` then never ended. It needs a voter to be removed first, and paused that for only 400 ms. It now pauses it for 10.4 s, and asserts that the removal was proposed.

@@ -19,3 +19,7 @@ Stores get stand-ins as the other roles do. A member of the sequencer changes pl
 ## Tests
 
 In `tests/bugs/cluster/`: `a_zone_with_one_store_gets_it_back.py`, `scale_spreads_a_sequencer_with_a_spare_over_the_zones.py` and `a_range_with_two_replicas_in_a_lost_zone_is_repaired_soon.py`.
+
+## A failed run
+
+The first fix failed `a_zone_that_comes_back_gets_every_role_again_and_no_range_is_copied`. A zone that had just come back was still awaited, so when a second left, every range seemed to be on one replica and was copied. A replica that answers now counts.

@@ -4,7 +4,6 @@ Seen on b42cfd46. It breaks D9. journal/earlier-checks.md has the likely cause o
 
 A seed goes down another path after any change. So once the code has changed, passing here proves nothing.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

@@ -58,6 +58,8 @@ pub struct Group {
     recovery: Option<recovery::Recovery>,
     /// The log has all that the recovery learned once it is synced up to this mark.
     rejoined_at: u64,
+    /// The owner's next process is to start as after a reboot.
+    pub withholds_witness: bool,
     /// Since when something has waited for the disk, with no sync finishing.
     syncing_since: Option<Time>,
     disk_hangs: bool,
@@ -119,6 +121,7 @@ impl Group {
             peers: BTreeMap::new(),
             recovery,
             rejoined_at: 0,
+            withholds_witness: false,
             syncing_since: None,
             disk_hangs: false,
             sync_timer: Default::default(),
@@ -204,10 +207,7 @@ impl Group {
             self.take_rollback_counters(from, message.rollback_counters, &message.body);
         }
         match message.body {
-            Body::Probe { copy_after } => {
-                self.peer(from).has_probed = true;
-                self.answer_probe(from, copy_after, context)
-            }
+            Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
             Body::Status { .. } if is_outdated => {}
             Body::Status { status, copy } => self.take_status(from, *status, copy),
             // The answer tells it that it has been replaced, or put back.
@@ -301,7 +301,7 @@ impl Group {
         self.advance_rollback_counter(context);
         // Whatever rests on that sync leaves only after this turn.
         let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
-        self.raft.mut_store().bear_witness(self.config.me, is_sound)?;
+        self.raft.mut_store().bear_witness(self.config.me, is_sound && !self.withholds_witness)?;
         outcome?;
         if is_sound {
             self.raft.mut_store().dispose_of_stranded_files();
@@ -495,12 +495,6 @@ impl Group {
     /// Whether its term and its log are no older than any that it has vouched for, even on a lost disk.
     pub fn has_rejoined(&self) -> bool {
         self.recovery.is_none() && !self.is_superseded() && !self.rollback_counter.is_put_back
-    }
-
-    /// Whether every other voter has had to rejoin since this process began.
-    pub fn have_all_peers_restarted(&self) -> bool {
-        let has_probed = |voter| self.peers.get(voter).is_some_and(|peer| peer.has_probed);
-        self.voters().iter().all(|voter| *voter == self.config.me || has_probed(voter))
     }
 
     /// Whether it has yet to rejoin, and knows that its disk is empty or is not the last that stood for it.

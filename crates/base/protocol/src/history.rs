@@ -188,7 +188,11 @@ impl CutsSeen {
 
     /// It asks for no turn of its own, since a Raft replica has several a second.
     pub fn tick(&mut self, sequencer: &[NodeId], context: &mut Context) {
-        let Some(first) = self.first.filter(|_| context.now >= self.show_at) else { return };
+        if context.now < self.show_at {
+            return;
+        }
+        // A roll call also waits for one that has seen none.
+        let first = self.first.unwrap_or_default();
         self.show_at = context.now + timing::RENEWAL_INTERVAL;
         let me = context.me;
         for replica in sequencer.iter().filter(|replica| **replica != me) {

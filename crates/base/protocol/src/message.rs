@@ -116,6 +116,7 @@ impl Message {
                         | cut::ToSequencer::Alarm(_)
                         | cut::ToSequencer::Pace(_)
                         | cut::ToSequencer::Leaving { .. }
+                        | cut::ToSequencer::Vouch
                 )
                 | FromRouter(_)
                 | FromChecker(_)

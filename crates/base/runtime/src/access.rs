@@ -60,6 +60,8 @@ impl Route {
 /// every commit, one after another, and each carries a message or two for a cut however many transactions there are.
 ///
 /// A journal's reports and slices are not among them: there are many journals, and the switches merge their packets.
+///
+/// Stores copy from each other directly too. Between regions, a circuit's window would hold them to a few MB a second.
 pub fn direct_peers(role: Role) -> &'static [Role] {
     match role {
         Role::Gateway => &[Role::Sequencer],
@@ -67,6 +69,6 @@ pub fn direct_peers(role: Role) -> &'static [Role] {
         Role::Sequencer => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Checker],
         Role::Router => &[Role::Sequencer, Role::Checker],
         Role::Checker => &[Role::Router],
-        Role::Storage => &[],
+        Role::Storage => &[Role::Storage],
     }
 }

@@ -134,7 +134,7 @@ impl Uplink {
     }
 
     /// Any replica will name the leader. If they have all been replaced since our topology was
-    /// current, another router knows their successors.
+    /// current, another router knows their successors, or else a store does.
     fn search(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
         if context.now < self.next_search {
             return;
@@ -145,10 +145,9 @@ impl Uplink {
             .iter()
             .for_each(|replica| context.send(*replica, ToSequencer::Join { seen: self.seen }));
         let me = context.me;
-        if let Some(router) =
-            topology.nodes_in(Role::Router).filter(|router| *router != me).choose(&mut context.random)
-        {
-            context.send(router, ToRouter::GetTopology { known: topology.version });
+        let others = topology.nodes_in(Role::Router).chain(topology.nodes_in(Role::Storage));
+        if let Some(other) = others.filter(|other| *other != me).choose(&mut context.random) {
+            context.send(other, ToRouter::GetTopology { known: topology.version });
         }
     }
 }

@@ -41,10 +41,11 @@ use protocol::message::admin::Admin;
 use protocol::message::check::{FromChecker, Reply};
 use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::detour::Detour;
+use protocol::message::replication::Body;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    ClusterVersion, Context, CutsSeen, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, Position,
-    Report, Time, Topology, limits,
+    ClusterVersion, Context, CutsSeen, Detours, Difference, Epoch, Era, Fatal, Message, Node, NodeId,
+    Position, Report, Time, Topology, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -84,6 +85,8 @@ pub struct Sequencer {
     seen: CutsSeen,
     /// Its disk could have been an old copy when it started, and it has not seen a leader make a cut since.
     is_cold: bool,
+    /// A fellow replica has said that the group has not restarted as a whole.
+    is_vouched_for: bool,
     /// The leader's log has come from another history, and Raft has taken it for ours since the terms agree. This
     /// replica then takes no further part, and only keeps up the alarm.
     has_diverged: bool,
@@ -119,6 +122,7 @@ impl Sequencer {
             alarm: Alarm::default(),
             seen: CutsSeen::default(),
             is_cold: !group.has_rejoined(),
+            is_vouched_for: false,
             has_diverged: false,
             config,
             group,
@@ -153,12 +157,25 @@ impl Sequencer {
         }
     }
 
-    /// Whether all replicas have restarted, and no leader has made a cut since. One machine's fault never brings that about.
+    /// Whether all replicas may have restarted, with no cut made since. One machine's fault never brings that about, since
+    /// its replica rejoins by the word of peers that vouch for it. An operator who forces the group has vouched too.
     fn owes_roll_call(&self) -> bool {
         self.is_cold
             && self.config.calls_roll
             && self.topology.cluster_version >= ClusterVersion::V9
-            && self.group.have_all_peers_restarted()
+            && !self.is_vouched_for
+            && Era::of(self.group.term()) <= self.topology.era()
+    }
+
+    /// It goes ahead of each answer by which `peer` can rejoin.
+    fn vouch(&self, peer: NodeId, body: &Body, context: &mut Context) {
+        if matches!(body, Body::Probe { .. } | Body::Status { .. })
+            && self.topology.cluster_version >= ClusterVersion::V9
+            && self.group.has_rejoined()
+            && !self.owes_roll_call()
+        {
+            context.send(peer, ToSequencer::Vouch);
+        }
     }
 
     /// To be called once all that is committed has been applied.
@@ -224,6 +241,7 @@ impl Sequencer {
             | ToSequencer::Committed { .. }
             | ToSequencer::Seen(_)
             | ToSequencer::Pace(_)
+            | ToSequencer::Vouch
             | ToSequencer::Alarm(_) => {}
         }
     }
@@ -312,6 +330,7 @@ impl Node for Sequencer {
                 }
             }
             Message::Replication(message) => {
+                self.vouch(from, &message.body, context);
                 self.group.receive(from, message, context);
                 if self.group.leader() == Some(from) {
                     self.followed = Some((from, context.now));
@@ -336,6 +355,7 @@ impl Node for Sequencer {
                 let Some(leader) = &mut self.leader else { return };
                 leader.hear_seen(from, cuts);
             }
+            Message::ToSequencer(ToSequencer::Vouch) => self.is_vouched_for = true,
             Message::ToSequencer(ToSequencer::Alarm(losses)) => self.alarm.losses.merge(losses),
             Message::ToSequencer(message) => self.hear_router(from, message, context),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {
@@ -350,6 +370,7 @@ impl Node for Sequencer {
             self.alarm.tick(&self.topology.sequencer, context);
             return Ok(context.now + self.config.timing.heartbeat);
         }
+        self.group.withholds_witness = self.owes_roll_call();
         self.group.poll(context)?;
         self.leader.take_if(|leader| Some(leader.term) != self.group.leading());
         while let Some(event) = self.group.next_event()? {

@@ -571,7 +571,7 @@ impl<E: Engine> Storage<E> {
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
         assert!(durable <= applied, "{durable} is durable, and only {applied} applied");
         // Or one large epoch would have the writes of all its ranges throttled. Looking ahead has a bound of its own.
-        let applied = self.store.ahead.as_ref().map_or(applied, |ahead| ahead.through);
+        let applied = self.store.ahead.as_ref().map_or(applied, |ahead| ahead.counts_through.max(applied));
         let lost = self.safe_ranges().find(|keys| !self.store.held().covers(keys));
         assert!(lost.is_none(), "{lost:?} would be reported as safe, and is not held");
         let reports = self.safe_ranges().map(|keys| RangeReport { keys: keys.clone(), applied, durable });

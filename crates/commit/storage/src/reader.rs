@@ -381,7 +381,8 @@ impl Reader {
             (Subject::Probe(Question::Changes { keys, from, through }), Some(_)) => {
                 let gap = Gap { keys: keys.into_iter().collect(), from, through };
                 let rows = self.config.page_rows.min(crate::copier::PAGE_ROWS as usize);
-                let limit = PageLimit { rows, bytes: self.config.page_bytes };
+                let factor = store.page_factor(asker.node);
+                let limit = PageLimit { rows: factor * rows, bytes: factor * self.config.page_bytes };
                 asker.tell(store.changes_in(gap, asker.snapshot, limit)?, context);
             }
             (Subject::Probe(Question::RowLog(question)), _) => {
@@ -399,14 +400,16 @@ impl Reader {
         store: &Store<E>,
         context: &mut Context,
     ) -> Result<()> {
-        let (reader, rows) = (store.row_log_reader(question, asker.snapshot), store.index.newest());
+        let factor = store.page_factor(asker.node);
+        let (most_rows, most_bytes) = (factor * self.config.page_rows, factor * self.config.page_bytes);
+        let (reader, rows) =
+            (store.row_log_reader(question, asker.snapshot, most_bytes), store.index.newest());
         match reader.map(|reader| (reader.read(&rows, &reader.entries.end, Effort::Disk), reader)) {
             Some((Err(Error::Slow(_)), _)) if self.is_under_way(asker) => {}
             Some((Err(Error::Slow(_)), reader))
                 if self.disk_reads.running().len() < self.config.most_disk_reads =>
             {
-                let rows =
-                    rows.excerpt(&reader.entries, false, self.config.page_rows, self.config.page_bytes);
+                let rows = rows.excerpt(&reader.entries, false, most_rows, most_bytes);
                 store.engine.read_from_disk(self.disk_reads.job(
                     asker,
                     Work::RowLog(reader.into(), rows),

@@ -32,7 +32,7 @@ use bytes::Bytes;
 use gaps::Gaps;
 use protocol::{
     Changes, CutId, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Timeline, Topology,
-    codec,
+    codec, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -114,6 +114,8 @@ pub struct Store<E: Engine> {
     /// In key order.
     replicas: Vec<Replica>,
     topology_version: Option<u64>,
+    /// How many times the usual size a page for a peer has.
+    peer_page_factor: usize,
     /// Earlier epochs can be read only if they are held…
     oldest: Epoch,
     /// …or if they are no earlier than this, since when nothing has changed.
@@ -145,6 +147,7 @@ impl<E: Engine> Store<E> {
             held_since,
             replicas,
             topology_version: None,
+            peer_page_factor: 1,
             gaps,
             log,
             row_log: RowLog::default(),
@@ -339,9 +342,17 @@ impl<E: Engine> Store<E> {
         }
     }
 
+    /// How many times the usual size a page for `asker` has. A peer that catches up asks for one at a time, so between
+    /// regions they are larger. A gateway's are not, since its short reads would queue behind them.
+    pub fn page_factor(&self, asker: NodeId) -> usize {
+        if asker.is_visitor() { 1 } else { self.peer_page_factor }
+    }
+
     /// Takes on the ranges that a newer topology gives this node, and drops the others. Returns
     /// whether anything changed. The topology must come no later than the epochs that follow it.
     pub fn assign(&mut self, topology: &Topology) -> Result<bool> {
+        self.peer_page_factor =
+            1 + topology.distance.min(timing::STALL).div_duration_f64(2 * timing::JITTER) as usize;
         if self.topology_version >= Some(topology.version) {
             return Ok(false);
         }

@@ -3,13 +3,13 @@
 //! Invariant: each founding has an id of its own, so no disk of an earlier cluster from the same file passes for one of
 //! ours. The first of the sequencer's machines draws it, and only when all three have been through `init` and hold no cluster.
 
-use crate::cluster_file::ClusterFile;
+use crate::cluster_file::{ClusterFile, Ports};
 use crate::ports;
 use anyhow::Result;
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use runtime::{Access, Call, Endpoint};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};
@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 const DISCOVERY_TIME: Duration = Duration::from_secs(2);
-/// More than one, since a machine's first node may have been drained.
+/// A machine is asked on its first so many ports, and on as many later ones, since its first nodes may have been drained.
 const DISCOVERY_PORTS: usize = 3;
 /// How many are asked at a time, besides the sequencer's. If all asked all, a large fleet could not start.
 const DISCOVERY_MACHINES: usize = 16;
@@ -161,13 +161,14 @@ pub async fn invite(address: &str, topology: Arc<Topology>, access: &Access) {
     let _ = timeout(DISCOVERY_TIME, invitation).await;
 }
 
-/// Asks the first nodes of some of the other machines in `file`.
+/// Asks a few nodes on some of the other machines in `file`.
 pub async fn discover(file: &ClusterFile, own_host: &str, access: &Access) -> Result<Findings> {
     let others = file.machines.iter().filter(|it| it.host != own_host);
     let (mut machines, others): (Vec<_>, Vec<_>) = others.partition(|it| it.count(Role::Sequencer) > 0);
     machines.extend(others.choose_multiple(&mut rand::rng(), DISCOVERY_MACHINES));
-    let (name, ports) = (file.name()?, (file.ports.first_node..=u16::MAX).take(DISCOVERY_PORTS));
-    let places: Vec<_> = ports.flat_map(|port| machines.iter().map(move |it| (&it.host, port))).collect();
+    let name = file.name()?;
+    let places: Vec<_> =
+        ports_to_ask(file).flat_map(|port| machines.iter().map(move |it| (&it.host, port))).collect();
     let answers =
         join_all(places.iter().map(|(host, port)| ask(name, format!("{host}:{port}"), access))).await;
     let mut findings = Findings::default();
@@ -186,6 +187,15 @@ pub async fn discover(file: &ClusterFile, own_host: &str, access: &Access) -> Re
         }
     }
     Ok(findings)
+}
+
+/// The later ones differ from one search to the next. While a machine's nodes are being replaced it has twice as many.
+fn ports_to_ask(file: &ClusterFile) -> impl Iterator<Item = u16> {
+    let Ports { first_node, clients, console, balancer } = file.ports;
+    let most_nodes = file.machines.iter().map(|machine| machine.roles().count()).max().unwrap_or(0);
+    let ports = (first_node..=u16::MAX).filter(move |port| ![clients, console, balancer].contains(port));
+    let later = ports.clone().take(2 * most_nodes).skip(DISCOVERY_PORTS);
+    ports.take(DISCOVERY_PORTS).chain(later.choose_multiple(&mut rand::rng(), DISCOVERY_PORTS))
 }
 
 async fn ask(name: u64, address: String, access: &Access) -> Option<Answer> {
@@ -215,7 +225,7 @@ async fn ask(name: u64, address: String, access: &Access) -> Option<Answer> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster_file::{Machine, Ports};
+    use crate::cluster_file::Machine;
 
     /// What `host` starts from, if `founders` wait and each of `running` is a host, its founding and its version.
     fn outcome(host: &str, founders: &[&str], running: &[(&str, u64, u64)]) -> Option<u64> {

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use protocol::message::stream::ToRouter;
 use protocol::{Node, NodeId, NodeSpec, Role, Topology};
 use rand::seq::IteratorRandom;
-use reconcile::{groups, reconcile, staying};
+use reconcile::{groups, reconcile_around_outages, staying};
 use runtime::{Access, Call};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -100,8 +100,9 @@ async fn change(
                 process.node == node && !matches!(process.state, Condition::Down | Condition::NotAnswering)
             })
         };
+        let is_heard = |node| status.processes.iter().any(|it| it.node == node && it.pid.is_some());
         let machines = machines(&current)?;
-        let next = reconcile(&current, &machines, ports)?;
+        let next = reconcile_around_outages(&current, &machines, ports, is_heard)?;
         let is_listed = |spec: &NodeSpec| machines.iter().any(|machine| machine.host == spec.machine);
         let silent = staying(&current).find(|(node, spec)| is_listed(spec) && !is_up(*node));
         let work = match silent {

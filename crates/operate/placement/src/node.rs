@@ -46,7 +46,9 @@ pub struct Placement {
     config: Config,
     host: NodeId,
     topology: Arc<Topology>,
-    /// `None` while the host does not lead.
+    host_leads: bool,
+    /// It outlasts the host's leadership for as long as it is [timing](Survey::is_timing) something. Otherwise frequent
+    /// elections would put off every repair for good.
     survey: Option<Survey>,
     history: ranges::History,
     partitions: Partitions,
@@ -68,6 +70,7 @@ impl Placement {
             config,
             host,
             topology: seed,
+            host_leads: false,
             survey,
             history,
             partitions,
@@ -87,11 +90,16 @@ impl Placement {
         context.send(self.host, Admin::Inspect);
         self.awaits_host = true;
         survey.open_round(&self.topology);
-        self.distance.open_round(context.now);
+        if self.host_leads {
+            self.distance.open_round(context.now);
+        }
         self.plan_at = context.now + self.config.round / 2;
         for (&node, spec) in self.topology.nodes.iter().filter(|(node, _)| **node != self.host) {
             match spec.role {
-                Role::Storage => context.send(node, GetLoad { large_bytes: self.config.most_range_bytes }),
+                // A store tells of each read only once, and that is for the leader.
+                Role::Storage if self.host_leads => {
+                    context.send(node, GetLoad { large_bytes: self.config.most_range_bytes })
+                }
                 _ => context.send(node, Admin::Inspect),
             }
         }
@@ -100,17 +108,19 @@ impl Placement {
     fn glance(&mut self, context: &mut Context) {
         self.next_glance = context.now + self.config.glance;
         context.send(self.host, Admin::Inspect);
-        if self.survey.is_some() {
+        if self.host_leads {
             self.partitions.glance(self.host, &self.topology, &self.config, &mut self.steps, context);
         }
     }
 
     fn hear_host(&mut self, report: &Report, topology_version: u64, context: &mut Context) {
-        if !report.leader {
-            (self.survey, self.history, self.followers) = Default::default();
-        } else if self.survey.is_none() {
-            self.survey = Some(Survey::new(&self.config));
-            self.partitions.take_over(self.host, &self.topology, context.now);
+        if std::mem::replace(&mut self.host_leads, report.leader) != report.leader {
+            (self.history, self.followers) = Default::default();
+            self.plan_at = Time::NEVER;
+            self.survey.get_or_insert_with(|| Survey::new(&self.config)).keep_only_times();
+            if report.leader {
+                self.partitions.take_over(self.host, &self.topology, context.now);
+            }
         }
         if topology_version > self.topology.version {
             context.send(self.host, Admin::GetUpdate { known: self.topology.version });
@@ -119,7 +129,12 @@ impl Placement {
 
     fn plan(&mut self, context: &mut Context) {
         let Some(survey) = &mut self.survey else { return };
-        if !survey.close_round(self.host, &self.topology) || !self.topology.awaited.is_empty() {
+        let is_trusted = survey.close_round(self.host, &self.topology);
+        if !self.host_leads {
+            self.survey.take_if(|survey| !survey.is_timing(&self.topology));
+            return;
+        }
+        if !is_trusted || !self.topology.awaited.is_empty() {
             return;
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
@@ -152,15 +167,18 @@ impl Node for Placement {
                     self.hear_host(&report, topology_version, context);
                 }
                 let Some(survey) = &mut self.survey else { return };
+                if from != self.host || std::mem::take(&mut self.awaits_host) {
+                    survey.hear_report(from, &report);
+                }
+                if !self.host_leads {
+                    return;
+                }
                 self.partitions.hear_report(from, &report, &self.topology, context.now);
                 if let Some((spec, lateness)) = self.topology.nodes.get(&from).zip(report.lateness()) {
                     self.followers.hear(&spec.machine, lateness);
                 }
-                if from != self.host || std::mem::take(&mut self.awaits_host) {
-                    survey.hear_report(from, &report);
-                }
             }
-            Message::Partitioning(message) if self.survey.is_some() => {
+            Message::Partitioning(message) if self.host_leads => {
                 self.partitions.hear_checker(
                     from,
                     message,
@@ -205,6 +223,6 @@ impl Node for Placement {
     }
 
     fn report(&self) -> Report {
-        Report { ready: true, leader: self.survey.is_some(), epoch: None, metrics: self.steps.metrics() }
+        Report { ready: true, leader: self.host_leads, epoch: None, metrics: self.steps.metrics() }
     }
 }

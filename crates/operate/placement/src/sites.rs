@@ -2,7 +2,7 @@
 
 use crate::survey::Survey;
 use protocol::{NodeId, NodeSpec, Role, Topology};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How many of `others` are in the zone of `candidate`. `None` if one is on its very machine.
 pub fn crowding(topology: &Topology, candidate: &NodeSpec, others: &[NodeId]) -> Option<usize> {
@@ -77,11 +77,16 @@ fn recruit_where(
     add_on(topology, &machine, role)
 }
 
-/// Adds a node to a machine that has some already.
+/// Adds a node to a machine that has some already. Its port is one that was vacated if possible, since a machine with an
+/// empty disk looks for the cluster only on the first few.
 pub fn add_on(topology: &mut Topology, machine: &str, role: Role) -> Option<NodeId> {
     let mut nodes = topology.nodes.values().filter(|node| node.machine == machine);
-    let ports = nodes.clone().filter_map(|node| node.address.rsplit_once(':')?.1.parse::<u16>().ok());
-    let (neighbour, port) = (nodes.next()?, ports.max().unwrap_or(0).checked_add(1)?);
+    let port_of = |node: &NodeSpec| node.address.rsplit_once(':')?.1.parse::<u16>().ok();
+    let taken = BTreeSet::from_iter(nodes.clone().filter_map(port_of));
+    // Any other might be that of the clients or the console.
+    let vacated = topology.nodes.values().filter_map(port_of).filter(|port| !taken.contains(port)).min();
+    let next = taken.last().unwrap_or(&0).checked_add(1)?;
+    let (neighbour, port) = (nodes.next()?, vacated.map_or(next, |vacated| vacated.min(next)));
     let address = format!("{}:{port}", neighbour.machine);
     Some(topology.add_node(NodeSpec { role, address, draining: false, ..neighbour.clone() }))
 }

@@ -85,6 +85,20 @@ impl Survey {
         self.contacts.values_mut().for_each(|contact| contact.word = None);
     }
 
+    /// For when the host gains or loses the lead. A follower asks storage other questions, and may miss topologies.
+    pub fn keep_only_times(&mut self) {
+        for contact in self.contacts.values_mut() {
+            (contact.word, contact.process_nonce, contact.relieved_by) = (None, None, None);
+            contact.relieved_rounds = 0;
+        }
+    }
+
+    /// Whether some count of rounds is running, at whose end there will be something to do.
+    pub fn is_timing(&self, topology: &Topology) -> bool {
+        !topology.stand_ins.is_empty()
+            || self.contacts.values().any(|contact| contact.suspicion > 0 || contact.slow_disk_rounds > 0)
+    }
+
     pub fn hear_report(&mut self, node: NodeId, report: &Report) {
         let &Report { ready, leader, epoch, .. } = report;
         let Some(contact) = self.contacts.get_mut(&node) else { return };
@@ -128,8 +142,8 @@ impl Survey {
         let replicas: HashSet<_> = topology.ranges.values().flat_map(|range| range.all_replicas()).collect();
         let answers = |node| self.contacts.get(&node).is_some_and(|contact| contact.word.is_some());
         self.zones.observe(topology, &replicas, answers);
+        let awaited = self.zones.awaited_stores(topology, answers);
         self.compare_disks(topology);
-        let awaited = self.zones.awaited_stores(topology);
         for (node, contact) in &mut self.contacts {
             contact.answered_rounds =
                 contact.word.as_ref().map_or(0, |_| contact.answered_rounds.saturating_add(1));

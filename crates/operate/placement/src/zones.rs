@@ -68,12 +68,13 @@ impl Zones {
     }
 
     /// Those whose zones are expected back, unless a range of theirs would have to wait on a single replica.
-    pub fn awaited_stores(&self, topology: &Topology) -> HashSet<NodeId> {
+    pub fn awaited_stores(&self, topology: &Topology, answers: impl Fn(NodeId) -> bool) -> HashSet<NodeId> {
         let is_awaited = |node: &NodeId| topology.zone_of(*node).is_some_and(|zone| self.is_awaited(zone));
         let stores = topology.ranges.values().flat_map(|range| range.all_replicas());
         let mut awaited: HashSet<_> = stores.filter(is_awaited).collect();
         for range in topology.ranges.values() {
-            if range.replicas.iter().filter(|node| !is_awaited(node)).count() < 2 {
+            // A zone that has only just come back is still awaited.
+            if range.replicas.iter().filter(|node| !is_awaited(node) || answers(**node)).count() < 2 {
                 range.all_replicas().for_each(|node| _ = awaited.remove(&node));
             }
         }

@@ -41,6 +41,8 @@ pub struct Cluster {
     pub(crate) destroyed: Option<String>,
     /// How late each machine says that it is.
     pub(crate) lateness: BTreeMap<String, Rc<Cell<Duration>>>,
+    /// How often in a row each node's supervisor says that it has crashed.
+    pub(crate) crashes: BTreeMap<NodeId, Rc<Cell<u32>>>,
     /// Where each gateway's thread and each placement runs.
     visitors_machines: BTreeMap<NodeId, String>,
     visitors: u64,
@@ -205,6 +207,7 @@ impl Cluster {
             planners: BTreeMap::new(),
             destroyed: None,
             lateness: BTreeMap::new(),
+            crashes: BTreeMap::new(),
             dice,
             visitors_machines: BTreeMap::new(),
             visitors: 0,
@@ -267,7 +270,8 @@ impl Cluster {
                 let log = self.disks.get(&id).and_then(Disk::log);
                 let device = log.map(|disk| Rc::new(disk.clone()) as Rc<dyn Device>);
                 let lateness = self.lateness.entry(seed.nodes[&id].machine.clone()).or_default().clone();
-                self.world.start(id, Box::new(Inspectable { node, lateness }), device);
+                let crashes = self.crashes.entry(id).or_default().clone();
+                self.world.start(id, Box::new(Inspectable { node, lateness, crashes }), device);
                 let NodeSpec { role, machine, .. } = &seed.nodes[&id];
                 self.world.switches.attach(id, machine, Some(*role), runtime::direct_peers(*role));
                 self.locate([id, planner_of(id)], machine);

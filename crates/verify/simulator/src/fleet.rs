@@ -20,6 +20,7 @@ pub struct Inspectable {
     pub node: Box<dyn Node>,
     /// That of its machine.
     pub lateness: Rc<Cell<Duration>>,
+    pub crashes: Rc<Cell<u32>>,
 }
 
 impl Node for Inspectable {
@@ -29,6 +30,9 @@ impl Node for Inspectable {
                 let mut report = self.node.report();
                 report.metrics.retain(|(name, _)| name == Report::SYNC_TIME);
                 report.metrics.push((Report::LATENESS.to_owned(), self.lateness.get().as_micros() as u64));
+                if self.crashes.get() > 0 {
+                    report.metrics.push((Report::CRASHES.to_owned(), self.crashes.get().into()));
+                }
                 context
                     .send(from, Admin::Report { report, pid: 0, topology_version: self.topology().version });
             }

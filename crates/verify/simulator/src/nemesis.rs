@@ -7,6 +7,7 @@
 mod ambush;
 mod last_copies;
 mod switches;
+mod upkeep;
 pub mod zones;
 
 use crate::cluster::{feeder_of, metric, planner_of};
@@ -65,6 +66,9 @@ pub enum Repair {
     Resume(NodeId),
     /// Pauses a gateway that keeps stalling once more.
     Relapse(NodeId),
+    /// Ends a process that keeps crashing once more, and starts it again at once.
+    CrashAgain(NodeId),
+    Settle(NodeId),
     QuickenDisk(NodeId),
     Calm {
         machine: String,
@@ -507,6 +511,9 @@ impl Run {
             Repair::MendClock(id) => self.cluster.world.adjust_clock(id, Duration::ZERO, 100),
             Repair::Resume(id) => self.cluster.world.pause(id, false),
             Repair::Relapse(id) => self.cluster.world.pause(id, true),
+            Repair::CrashAgain(id) if self.cluster.world.is_running(id) => self.kill(&[id], true, self.now()),
+            Repair::CrashAgain(_) => {}
+            Repair::Settle(id) => self.cluster.crashes[&id].set(0),
             Repair::QuickenDisk(id) => _ = self.cluster.world.slow_disks.remove(&id),
             Repair::Calm { machine } => self.cluster.lateness[&machine].set(Duration::ZERO),
             Repair::Rush => self.rush(),

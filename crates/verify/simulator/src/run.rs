@@ -64,6 +64,8 @@ pub enum Scenario {
     Tenants,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
+    /// Three zones: spares, maintenance, slow disks, crash loops and restarts, after which all must be whole and spread
+    Upkeep,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
@@ -109,6 +111,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 | Scenario::Tenants
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
+                Scenario::Upkeep => run.go_through_upkeep(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::LostSwitch => run.do_without_a_switch(),
@@ -178,7 +181,9 @@ impl Run {
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
             }
-            Scenario::Zones => plan = Plan::draw_in_zones(dice.between(1..=3), &mut dice.fork()),
+            Scenario::Zones | Scenario::Upkeep => {
+                plan = Plan::draw_in_zones(dice.between(1..=3), &mut dice.fork())
+            }
             Scenario::LostZone | Scenario::LostRegion => {
                 (plan, mix) = (Plan::draw_in_zones(3, &mut dice.fork()), Mix::steady());
                 // As shipped, but that a death takes three seconds and not thirty.
@@ -278,7 +283,7 @@ impl Run {
         });
     }
 
-    fn close(&mut self, lost_machine: Option<&str>) {
+    pub fn close(&mut self, lost_machine: Option<&str>) {
         self.note(format_args!("the clients finish"));
         self.stage.closing.set(true);
         let working = |run: &Run| {
@@ -326,7 +331,7 @@ impl Run {
             .collect()
     }
 
-    fn audit(&mut self) {
+    pub fn audit(&mut self) {
         if !self.cluster.planners.is_empty() {
             self.recover();
             self.cluster.plan.settings.placement = None;

@@ -100,9 +100,42 @@ impl Run {
         let record = Rc::new(Record::default());
         let gateways = self.start_clients(&record);
         self.work(&record);
+        if self.dice.percent(20) {
+            self.reboot_beside_a_silent_store(&record);
+        }
         match self.dice.percent(70) {
             true => self.forget_cuts(&record, gateways),
             false => self.forget_entries(&record),
+        }
+    }
+
+    /// One replica's reboot calls no roll, even if that replica is the next to lead.
+    fn reboot_beside_a_silent_store(&mut self, record: &Record) {
+        let store = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas[0];
+        let mut others = self.all(Role::Sequencer);
+        let leads = |id: &NodeId| self.cluster.world.report(*id).is_some_and(|report| report.leader);
+        let leader = others.remove(others.iter().position(leads).unwrap_or(0));
+        self.note(format_args!("FAULT {leader} reboots while {store} is paused"));
+        self.cluster.world.pause(store, true);
+        self.part(&others, &others, DRAIN_TIME);
+        self.cluster.crash(leader, false);
+        self.cluster.start_node(leader);
+        self.pass(DRAIN_TIME);
+        self.await_commits(record);
+        self.cluster.world.pause(store, false);
+        self.work(record);
+    }
+
+    /// Each replica's process ends soon after it has rejoined, as a rule before there is a leader.
+    fn crash_the_sequencer_as_it_rejoins(&mut self) {
+        let (mut waiting, end) = (self.all(Role::Sequencer), self.now() + DRAIN_TIME);
+        while !waiting.is_empty() && self.now() < end {
+            let has_rejoined = |id: &mut NodeId| {
+                metric(&self.cluster.world.report(*id).expect("it runs"), "raft_recovering") == 0
+            };
+            let rejoined = Vec::from_iter(waiting.extract_if(.., has_rejoined));
+            self.pass(Duration::from_millis(10));
+            rejoined.into_iter().for_each(|id| self.cluster.restart_node(id));
         }
     }
 
@@ -112,12 +145,13 @@ impl Run {
         let has_proof = kind < 6 || self.dice.percent(67);
         if !has_proof {
             // The journals take entries, and hear of no later cut before they lose their power.
-            let usual = std::mem::replace(
-                &mut self.cluster.plan.settings.sequencer.trim_interval,
-                Duration::from_secs(3600),
-            );
-            self.restore(&self.all(Role::Sequencer), &BTreeMap::new());
-            self.cluster.plan.settings.sequencer.trim_interval = usual;
+            // They are told of one at intervals, and whenever storage has flushed.
+            let (mut silent, never) = (settings(), Duration::from_secs(3600));
+            silent.sequencer.trim_interval = never;
+            (silent.storage.flush_interval, silent.storage.idle_flush_interval) = (never, never);
+            let usual = std::mem::replace(&mut self.cluster.plan.settings, silent);
+            self.restore(&[self.all(Role::Sequencer), self.all(Role::Storage)].concat(), &BTreeMap::new());
+            self.cluster.plan.settings = usual;
             self.work(record);
         }
         let (images, imaged_at) = (self.take_images(), self.now());
@@ -169,7 +203,10 @@ impl Run {
         }
         // These can reach the witnesses.
         self.start_clients(record);
-        self.pass(absence / 2);
+        if self.dice.percent(30) {
+            self.crash_the_sequencer_as_it_rejoins();
+        }
+        self.pass(restored_at + absence / 2 - self.now());
         if meets_routers_early {
             self.part(
                 &self

@@ -144,6 +144,11 @@ fn zones_slow_disks_and_slow_gateways_break_no_promise() {
 }
 
 #[test]
+fn placement_ends_at_three_replicas_in_three_zones_after_any_upkeep() {
+    check(Scenario::Upkeep, 0..30);
+}
+
+#[test]
 fn commits_resume_within_a_second_while_each_zone_is_lost_in_turn() {
     check(Scenario::LostZone, 0..4);
     check(Scenario::LostRegion, 0..6);

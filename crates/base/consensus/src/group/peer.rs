@@ -25,8 +25,6 @@ pub struct Peer {
     pub lapses: [u32; 2],
     /// For a leader: for how many heartbeats in a row it has been less than one behind.
     pub steady: u32,
-    /// It has had to rejoin since our process began.
-    pub has_probed: bool,
     /// The sum of the incarnations that it knows, in this process.
     pub roll_sum: Option<u64>,
     /// The last process that came with an outdated incarnation, and whether the holder of the latest has spoken since.

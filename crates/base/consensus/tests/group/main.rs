@@ -262,13 +262,14 @@ fn a_voter_that_comes_back_as_it_is_replaced_still_covers_for_another() {
 #[test]
 fn what_a_leaver_helped_to_commit_survives_one_lost_disk() {
     let mut world = running();
-    // Replica 2 falls silent, so its replacement begins with its removal.
+    // Replica 2 is silent for long enough to count as dead, so its replacement begins with its removal.
     world.process(2).paused = true;
-    world.run(400);
+    world.run(10_400);
     let newcomer = world.add_machine();
     world.wanted = (1, ids(&[0, 1, newcomer]));
     let before = world.group(0).last();
     world.run_until(|world| world.group(0).last() > before);
+    assert_eq!(world.group(0).latest_voters(), ids(&[0, 1]));
     // Replica 1 syncs the removal, and its answer is slow.
     let mut slow = Vec::new();
     for _ in 0..4 {

@@ -158,6 +158,9 @@ pub enum ToSequencer {
     Leaving {
         incarnation: u64,
     },
+    /// To a fellow replica that is rejoining: the group has not restarted as a whole, so no roll is to be called.
+    /// Since version 9.
+    Vouch,
 }
 
 /// How soon a journal's batches need a cut. One that has said nothing lately needs it at once.

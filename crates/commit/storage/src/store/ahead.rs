@@ -17,9 +17,13 @@ use std::ops::Range;
 const OVERHEAD_BYTES: usize = 128;
 /// Rows that have yet to be fetched take no memory. They still count a little, so that their writers are throttled in the end.
 const OMITTED_BYTES_DISCOUNT: u64 = 8;
+/// Each full write buffer takes a flush, so a longer backlog shows that the disk is slower than the writers.
+const MOST_BUFFERS_UNTHROTTLED: usize = 16;
 
 pub struct Ahead {
     pub through: Epoch,
+    /// How far the sequencer may take it to have got, in judging whether to hold writers back.
+    pub counts_through: Epoch,
     /// The keys that were held when it began, but for those whose changes were too many to follow.
     pub known: KeySet,
     /// Of the changes that have been written ahead. Beyond the most, any further key that changes is no longer known.
@@ -34,7 +38,14 @@ impl<E: Engine> Store<E> {
     /// Begins with the large epoch itself, whose turn has come.
     pub fn look_ahead(&mut self, large: &mut PendingEpoch) -> Result<()> {
         let (through, known) = (self.applied, KeySet::clone(&self.held));
-        self.ahead = Some(Ahead { through, known, written_bytes: 0, stream_bytes: 0, is_open: true });
+        self.ahead = Some(Ahead {
+            through,
+            counts_through: through,
+            known,
+            written_bytes: 0,
+            stream_bytes: 0,
+            is_open: true,
+        });
         self.foresee(large)?;
         self.ahead_mut().stream_bytes = 0;
         Ok(())
@@ -63,8 +74,12 @@ impl<E: Engine> Store<E> {
 
     /// Notes that it has been shown every epoch up to `through`.
     pub fn foresee_through(&mut self, through: Epoch) {
+        let unthrottled_bytes = self.config.write_buffer_bytes.saturating_mul(MOST_BUFFERS_UNTHROTTLED);
         let (most_bytes, ahead) = (self.config.most_foreseen_bytes, self.ahead_mut());
         (ahead.through, ahead.stream_bytes) = (through, ahead.stream_bytes + OVERHEAD_BYTES);
+        if ahead.stream_bytes < unthrottled_bytes {
+            ahead.counts_through = through;
+        }
         ahead.is_open = ahead.stream_bytes < most_bytes && ahead.known.ranges().len() < limits::HINTS;
     }
 

@@ -54,9 +54,14 @@ impl<E: Engine> Store<E> {
     }
 
     /// `None` if this node has yet to get to where the question begins.
-    pub fn row_log_reader(&self, question: &ReadLog, through: Epoch) -> Option<PageReader> {
+    pub fn row_log_reader(
+        &self,
+        question: &ReadLog,
+        through: Epoch,
+        most_bytes: usize,
+    ) -> Option<PageReader> {
         let through = through.min(self.applied);
         let has_reached = self.has_begun() && question.from.epoch <= through;
-        has_reached.then(|| self.row_log.reader(question, through, self.config.page_bytes))
+        has_reached.then(|| self.row_log.reader(question, through, most_bytes))
     }
 }

@@ -110,6 +110,24 @@ fn a_delta_is_applied_once_wherever_the_buffer_fills_during_a_flush() {
 }
 
 #[test]
+fn a_store_whose_flushes_cannot_keep_up_tells_the_sequencer() {
+    let (mut world, disk) = (World::new(&[(0, &[0], &[])]), Disk::default());
+    world.config.write_buffer_bytes = 8 << 10;
+    world.start(0, disk.open());
+    world.commit_to_table([(1, Put(0))]);
+    world.run_millis(1500);
+    disk.slow_writers(u32::MAX);
+    let write = |_| {
+        world.run_millis(20);
+        world.commit_to_table((1..100).map(|number| (number, Put(1))))
+    };
+    let epochs = Vec::from_iter((0..200).map(write));
+    world.run_millis(1500);
+    assert!(applied(&mut world) < world.reported, "a short wait for the disk is to hold back no writer");
+    assert!(world.reported < epochs[150]);
+}
+
+#[test]
 fn a_crash_amid_a_large_epoch_keeps_none_of_it() {
     let disk = Disk::default();
     let (mut world, large) = amid_a_large_epoch(disk.open(), false);

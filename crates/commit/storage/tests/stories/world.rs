@@ -73,6 +73,8 @@ pub struct World {
     /// How far the stream is behind the newest cut.
     pub lag: Duration,
     pub failures: Vec<String>,
+    /// How far the last node that reported has told the sequencer that it is.
+    pub reported: Epoch,
     seed: Arc<Topology>,
     topology: Arc<Topology>,
     history: Vec<(Epoch, Changes)>,
@@ -151,6 +153,7 @@ impl World {
             trimmed,
             starved,
             lag: Duration::ZERO,
+            reported: Epoch(0),
             failures,
             seed,
             topology,
@@ -343,6 +346,9 @@ impl World {
         match message {
             ToRouter::Subscribe(it) => _ = self.sessions.entry((from, it.session)).or_insert(it),
             ToRouter::Unsubscribe { session } => _ = self.sessions.remove(&(from, session)),
+            ToRouter::Progress(protocol::message::stream::Progress::Storage(ranges)) => {
+                self.reported = ranges.first().map_or(self.reported, |range| range.applied)
+            }
             ToRouter::GetSnapshot { request, .. } => {
                 self.in_flight.push((
                     ROUTER,

@@ -34,6 +34,44 @@ pub fn reconcile(topology: &Topology, machines: &[Machine], ports: Ports) -> Res
     Ok(next)
 }
 
+/// As [`reconcile`], but a machine that is wanted and away keeps its claim on the places that others hold for it. So its
+/// zone gets them back even if `scale` no longer runs by then.
+pub fn reconcile_around_outages(
+    topology: &Topology,
+    machines: &[Machine],
+    ports: Ports,
+    is_up: impl Fn(NodeId) -> bool,
+) -> Result<Topology> {
+    let listed = |node: NodeId| {
+        let spec = topology.nodes.get(&node).filter(|spec| !spec.draining)?;
+        Some((spec.role, machines.iter().find(|machine| machine.host == spec.machine)?))
+    };
+    let mut claims = topology.stand_ins.clone();
+    claims.retain(|stand_in, relief| {
+        let is_wanted = listed(*relief).is_some_and(|(role, machine)| machine.count(role) > 0);
+        is_wanted && !is_up(*relief) && listed(*stand_in).is_some()
+    });
+    // The step is worked out as if they had been honoured already.
+    let mut honoured = topology.clone();
+    exchange_members(&mut honoured, &claims);
+    claims.keys().for_each(|stand_in| honoured.drain(*stand_in));
+    let mut next = reconcile(&honoured, machines, ports)?;
+    exchange_members(&mut next, &claims.iter().map(|(stand_in, relief)| (*relief, *stand_in)).collect());
+    for (stand_in, relief) in claims {
+        let draining = next.nodes[&relief].draining;
+        next.nodes.entry(stand_in).and_modify(|spec| spec.draining = draining);
+        next.stand_ins.extend((!draining).then_some((stand_in, relief)));
+    }
+    Ok(next)
+}
+
+fn exchange_members(topology: &mut Topology, successors: &BTreeMap<NodeId, NodeId>) {
+    let journals = topology.journals.values_mut().map(|journal| &mut journal.replicas);
+    for member in journals.chain(topology.shards.values_mut()).chain([&mut topology.sequencer]).flatten() {
+        *member = successors.get(member).copied().unwrap_or(*member);
+    }
+}
+
 /// The groups of `role` that work together, and so come and go together.
 pub fn groups(topology: &Topology, role: Role) -> Vec<Vec<NodeId>> {
     let all: Vec<_> = match role {

@@ -1,3 +1,4 @@
+use super::reconcile::reconcile;
 use super::*;
 use placement::{Config, Placement};
 use protocol::message::admin::Admin;
@@ -90,7 +91,8 @@ impl Cluster {
     /// Returns whether `scale` would have ended within `rounds`.
     fn scale(&mut self, machines: &[Machine], rounds: usize) -> bool {
         for _ in 0..rounds {
-            let next = reconcile(&self.topology, machines, Ports::DEFAULT).unwrap();
+            let is_up = |node| self.is_up(node);
+            let next = reconcile_around_outages(&self.topology, machines, Ports::DEFAULT, is_up).unwrap();
             if next != self.topology {
                 self.adopt(next);
             } else if unfinished(&self.topology, |node| self.is_up(node)).is_none() {
@@ -186,6 +188,26 @@ fn zones_that_are_named_later_are_parted_wherever_the_numbers_allow() {
             let are_parted = groups.iter().all(|group| most_in_a_zone(group) == Some(1));
             assert!(are_parted || !can_be_parted, "seed {seed}: a {role} shares its zone");
         }
+    }
+}
+
+#[test]
+fn a_change_that_is_abandoned_during_an_outage_leaves_the_zone_its_places() {
+    let mut machines = five_machines([1, 1, 1, 0, 0], [0, 0, 0, 1, 1]);
+    machines.iter_mut().zip("abcab".chars()).for_each(|(it, zone)| it.zone = Some(zone.into()));
+    let mut cluster = Cluster::new(first_topology(&machines).unwrap());
+    cluster.silent = Some("3".into());
+    (0..30).for_each(|_| cluster.round());
+    machines[3].run.insert(Role::Gateway, 1);
+    cluster.scale(&machines, 10);
+    assert_eq!(cluster.topology.nodes_in(Role::Gateway).count(), 4);
+    (0..30).for_each(|_| cluster.round());
+    cluster.silent = None;
+    (0..60).for_each(|_| cluster.round());
+    for role in [Role::Sequencer, Role::Journal] {
+        let group = &reconcile::groups(&cluster.topology, role)[0];
+        let zones = BTreeSet::from_iter(group.iter().map(|node| cluster.topology.zone_of(*node)));
+        assert_eq!(zones.len(), REPLICAS, "{role}");
     }
 }
 

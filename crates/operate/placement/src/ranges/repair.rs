@@ -24,7 +24,10 @@ pub fn finish_copies(draft: &mut Draft, topology: &Topology, survey: &Survey) {
                     && others.all(is_safe)
                     && survey.has_copied(join.node, &piece.keys, topology)
             };
-            if draft.replicas[&join.node].is_leaving {
+            // One under maintenance never counts as dead, and a repair cannot wait for as long as that may last.
+            let holds_up_repair =
+                survey.is_away(join.node) && piece.spec.replicas.iter().any(|node| survey.is_dead(*node));
+            if draft.replicas[&join.node].is_leaving || holds_up_repair {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });

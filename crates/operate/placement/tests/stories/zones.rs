@@ -2,7 +2,7 @@
 
 use crate::fleet::{Fleet, spec};
 use crate::{GB, is_spread_over_zones, selling, uses};
-use protocol::{NodeId, Role, Topology};
+use protocol::{Epoch, NodeId, Role, Topology};
 
 fn machines(topology: &Topology, nodes: &[NodeId]) -> Vec<String> {
     nodes.iter().map(|node| topology.nodes[node].machine.clone()).collect()
@@ -53,6 +53,25 @@ fn a_zone_that_comes_back_gets_every_role_again_and_no_range_is_copied() {
 }
 
 #[test]
+fn frequent_elections_put_off_neither_a_repair_nor_the_way_back() {
+    let mut fleet = in_three_zones();
+    let before = layout(fleet.topology());
+    let take_turns = |fleet: &mut Fleet| {
+        for turn in 1..=24 {
+            fleet.followers = Vec::from_iter((turn % 2 == 1).then_some(fleet.topology().sequencer[0]));
+            fleet.run(5);
+        }
+    };
+    silence_zone(&mut fleet, 2);
+    take_turns(&mut fleet);
+    let voters = machines(fleet.topology(), &fleet.topology().sequencer);
+    assert!(voters.iter().all(|machine| !fleet.silent.contains(machine)), "{voters:?}");
+    fleet.silent.clear();
+    take_turns(&mut fleet);
+    assert_eq!(layout(fleet.topology()), before);
+}
+
+#[test]
 fn a_stand_in_stays_while_another_voter_is_silent() {
     let mut fleet = in_three_zones();
     silence_zone(&mut fleet, 2);
@@ -83,6 +102,22 @@ fn a_machine_that_dies_while_another_zone_is_away_is_repaired_as_soon_as_ever() 
     fleet.run(32);
     fleet.settle(60);
     assert!(!uses(&fleet, "m10") && uses(&fleet, "m11"));
+}
+
+#[test]
+fn a_repair_does_not_wait_for_a_joiner_that_is_off_for_maintenance() {
+    let mut fleet = in_three_zones();
+    fleet.silent.insert("m10".into());
+    let joiner =
+        |fleet: &Fleet| fleet.topology().ranges.values().find_map(|it| Some(it.joining.first()?.node));
+    while joiner(&fleet).is_none() {
+        fleet.run(1);
+    }
+    let machine = fleet.topology().nodes[&joiner(&fleet).unwrap()].machine.clone();
+    fleet.edit(|topology| _ = topology.maintenance.insert(machine.clone(), Epoch(u64::MAX)));
+    fleet.silent.insert(machine);
+    fleet.run(200);
+    assert!(!uses(&fleet, "m10"));
 }
 
 #[test]

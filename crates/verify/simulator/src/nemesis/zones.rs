@@ -105,7 +105,7 @@ impl Run {
         victims
     }
 
-    fn slow_disks_down(&mut self, until: Time) {
+    pub(super) fn slow_disks_down(&mut self, until: Time) {
         let (machine, by) = (self.dice.pick(&self.cluster.plan.machines), self.dice.millis(60..=2_000));
         self.note(format_args!("FAULT syncs on {machine} take {by:?} until {} ms", until.micros / 1000));
         self.stage.count("disks_slowed_total");
