@@ -28,3 +28,5 @@ Nine of seeds 0 to 59 failed the stricter scenario. The first guess, that its cl
 The proof now runs the other way: a restarted replica calls the roll unless a peer vouches for it. So a lost message costs a needless wait, and never a commit.
 
 Seven of seeds 0 to 119 then failed with `nothing commits`, as four of 150 did before that change. The scenario's case without proof assumed that journals hear of cuts only at intervals. They also do after each flush, so the alarm was right. That case now holds the flushes back too, and 250 seeds passed.
+
+Seed 9 of `migrations` lost a machine for good 45 ms after all had restarted, and waited for it. Every node had called itself ready, although the roll call was not over. The sequencer now does so only afterwards.

@@ -167,6 +167,10 @@ impl Sequencer {
             && Era::of(self.group.term()) <= self.topology.era()
     }
 
+    fn awaits_roll_call(&self) -> bool {
+        self.owes_roll_call() || !self.topology.awaited.is_empty()
+    }
+
     /// It goes ahead of each answer by which `peer` can rejoin.
     fn vouch(&self, peer: NodeId, body: &Body, context: &mut Context) {
         if matches!(body, Body::Probe { .. } | Body::Status { .. })
@@ -181,7 +185,7 @@ impl Sequencer {
     /// To be called once all that is committed has been applied.
     fn answer_snapshot_requests(&mut self, context: &mut Context) -> Result<(), Fatal> {
         let askers = std::mem::take(&mut self.askers);
-        if self.owes_roll_call() || !self.topology.awaited.is_empty() {
+        if self.awaits_roll_call() {
             return Ok(());
         }
         let (true, Some(history), false) = (self.group.has_rejoined(), &self.history, askers.is_empty())
@@ -442,7 +446,7 @@ impl Node for Sequencer {
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.to_owned(), value));
         Report {
-            ready: self.group.is_ready() && !self.has_diverged,
+            ready: self.group.is_ready() && !self.has_diverged && !self.awaits_roll_call(),
             leader: self.leader.is_some(),
             epoch: newest.map(|cut| cut.epoch),
             metrics: metrics.chain(self.group.metrics()).chain(self.alarm.losses.metrics()).collect(),
