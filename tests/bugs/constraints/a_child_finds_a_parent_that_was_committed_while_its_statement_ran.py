@@ -6,7 +6,6 @@ Cause: `verify_for` (crates/sql/executor/src/write/foreign.rs) looks past the st
 PostgreSQL checks a key at a snapshot of its own. A COPY (`Load::write`, crates/sql/bulk/src/load.rs) also judges unique keys by its first snapshot alone.
 Seen every time, with no fault. It holds with ON_POSTGRES=1, and with CONTROL=1, where the other session commits before the statement begins.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -5,7 +5,6 @@ Cause: `Excluder::put_off` (crates/sql/executor/src/write/exclusion.rs) sets `bu
 Foreign keys make that distinction, in `leaves_check_pending`.
 Seen every time, with no fault. It holds with ON_POSTGRES=1, and with CONTROL=1, where the constraint is INITIALLY IMMEDIATE.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

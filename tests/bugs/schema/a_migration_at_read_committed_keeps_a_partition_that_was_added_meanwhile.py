@@ -6,7 +6,6 @@ Promises: D118 and D280. No fault. Failing either side is enough.
 Cause, not traced in the code: a query takes no lock, and at this level DROP goes by a newer catalog, with no check of the one that the copy had.
 Seen in 3 of 3 runs. Control: it holds with CONTROL=1, which leaves the database at the default level, and on PostgreSQL.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -7,7 +7,6 @@ Promise: D118. No fault.
 Cause, not traced in the code: at this level each statement has a new snapshot, and the reads of earlier ones seem not to be kept for the commit.
 Seen in 3 of 3 runs. Control: it holds with CONTROL=1, which leaves the database at the default level.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster() as s:

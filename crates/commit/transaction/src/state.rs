@@ -12,6 +12,7 @@ mod few_rows;
 mod following;
 pub(crate) mod found_rows;
 pub(crate) mod lease;
+mod left_behind;
 mod long_holders;
 mod merge;
 pub(crate) mod moves;
@@ -44,6 +45,7 @@ use crate::read::inflow::SharedInflow;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::left_behind::LeftBehind;
 use crate::state::past::Past;
 use crate::state::precision::Selection;
 use crate::state::read_committed::Statements;
@@ -155,6 +157,7 @@ pub(crate) struct State {
     pub trace: Trace,
     pub schema: SchemaUse,
     redefined: Redefined,
+    left_behind: LeftBehind,
     pub queue_entries: QueueEntries,
     pub skipping: Skipping,
     pub staged: Staged,
@@ -190,7 +193,12 @@ impl State {
         let (columns, required) = match reading {
             Reading::Required(columns) => (columns, true),
             Reading::Schema | Reading::Earlier(_) => return,
-            _ if self.isolation == Isolation::ReadCommitted => return,
+            _ if self.isolation == Isolation::ReadCommitted => {
+                if let Some(snapshot) = self.snapshot.filter(|_| !self.tracking_stopped) {
+                    self.left_behind.note(snapshot, target());
+                }
+                return;
+            }
             _ if self.tracking_stopped => return self.reads.give_up(),
             Reading::Columns(columns) => (columns, false),
             Reading::Untracked | Reading::Candidates(_) if self.isolation == Isolation::Serializable => {
@@ -251,6 +259,10 @@ impl State {
         let locks = self.queue_entries.start_of_statement();
         self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
         self.searches.undo_statement();
+        // The next run may keep to the rows that this one has found.
+        if self.statements.found.is_none() && self.statements.first_run.is_none() {
+            self.left_behind.undo_statement();
+        }
         self.queue_entries.undo_statement();
         self.statements.reruns += 1;
     }
@@ -438,6 +450,7 @@ impl Transaction {
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.is_between_statements = false;
         state.searches.begin_statement();
+        state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.statements.begin();
         state.schema.begin_statement();

@@ -14,7 +14,7 @@ use planner::bind::{self, Binder, check_distinct};
 use planner::expression::Expr;
 
 use planner::plan::{Plan, Program};
-use transaction::Transaction;
+use transaction::{Isolation, Transaction};
 use types::{Error, Value};
 
 use self::format::{Decoder, Format};
@@ -205,7 +205,7 @@ async fn copy_in(
                 memory.add_row(&row)?;
                 count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);
                 if writes_in_batches && count % BATCH_ROWS as u64 == 0 {
-                    Box::pin(defaults.finish()).await?;
+                    Box::pin(transaction.at_own_snapshot(defaults.finish())).await?;
                     memory.clear();
                 }
                 context.count_progress(1, 0);
@@ -218,6 +218,11 @@ async fn copy_in(
             count += 1;
         }
         if data.is_none() {
+            if transaction.isolation() == Isolation::ReadCommitted {
+                // The rows that are left are judged by all that was committed before they were sent.
+                Box::pin(load.alongside(async { Ok(transaction.take_snapshot_for_statement().await?) }))
+                    .await?;
+            }
             load.finish().await?;
             return defaults.finish().await.map(|()| count);
         }

@@ -236,7 +236,12 @@ impl<'a> Load<'a> {
                 .foreign_keys
                 .iter()
                 .all(|key| key.parent != table.oid && !table.ancestors.contains(&key.parent));
-        if is_due { self.write().await } else { Ok(()) }
+        match (is_due, self.writing, self.transaction) {
+            (false, ..) => Ok(()),
+            // The client may have seen a key freed before it sent the row that takes it.
+            (true, Writing::InBatches, transaction) => transaction.at_own_snapshot(self.write()).await,
+            (true, Writing::AtTheEnd(_), _) => self.write().await,
+        }
     }
 
     /// Whether its ordinary writes leave nothing behind for each row but the write set: no lock, parent or step.

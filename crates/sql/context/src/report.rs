@@ -67,11 +67,19 @@ impl Failure {
             Some(key) => format!("Key {key} of table \"{}\".", table.name),
             None => format!("A row of table \"{}\".", table.name),
         };
-        error.with_detail(detail).with_table(&table.name)
+        about(error.with_detail(detail), &table, context)
     }
 }
 
 /// Gives an error a detail that shows values of a table, unless the session may not read that table.
 pub fn with_values(error: Error, table: &Table, context: &Context, detail: impl FnOnce() -> String) -> Error {
     if context.may_read_all_of(table.oid) { error.with_detail(detail()) } else { error }
+}
+
+/// Names the table that an error is about, and its schema.
+pub fn about(error: Error, table: &Table, context: &Context) -> Error {
+    match context.catalog().get(table.schema) {
+        Some(schema) => error.with_schema(schema.identity().2).with_table(&table.name),
+        None => error.with_table(&table.name),
+    }
 }

@@ -126,6 +126,18 @@ pub enum Occasion {
     AloneAgain,
 }
 
+/// Whether all that has been written to a table is still found where it was, and its writers still set off the same
+/// triggers. Such a change cannot be the step by which a migration turns to a copy of the rows.
+fn keeps_all_of(old: &Table, new: &Table) -> bool {
+    let is_kept = |(place, column): (usize, &catalog::Column)| {
+        new.columns.get(place).is_some_and(|it| it.state == column.state && it.name == column.name)
+    };
+    (old.schema, &old.name, old.indexes[0].storage) == (new.schema, &new.name, new.indexes[0].storage)
+        && new.ancestors.starts_with(&old.ancestors)
+        && old.triggers == new.triggers
+        && old.visible().all(is_kept)
+}
+
 /// Returns the command's tag, and the tasks to finish after committing if the statement is alone.
 pub async fn run(
     context: &Context,
@@ -133,6 +145,9 @@ pub async fn run(
     statement: &Syntax,
     occasion: Occasion,
 ) -> Outcome<(&'static str, Vec<Unfinished>)> {
+    if context.has_obligations() {
+        Box::pin(executor::discharge_rows_without_rivals(context, transaction)).await?;
+    }
     let (mut editor, is_alone) = (Editor::new(context, transaction), occasion != Occasion::AmongOthers);
     if occasion == Occasion::AloneAgain {
         editor.rewriting = Rewriting::Beginning;
@@ -417,9 +432,16 @@ impl<'a> Editor<'a> {
             .iter()
             .filter(is_table)
             .for_each(|&oid| self.require_reads_of(before, before.table(oid), oid));
+        for &oid in difference.redefined.iter().filter(is_table) {
+            if !matches!(self.catalog.get(oid), Some(Object::Table(new)) if keeps_all_of(before.table(oid), new))
+            {
+                self.require_reads_left_behind(before, before.table(oid))?;
+            }
+        }
         for view in views {
             if let Some(table) = Binder::new(self.context, before).table_written_through(view) {
                 self.require_reads_of(before, &table, view.oid);
+                self.require_reads_left_behind(before, &table)?;
             }
         }
         share::charge(self.context, before, &self.catalog)?;
@@ -437,6 +459,18 @@ impl<'a> Editor<'a> {
         if !shared.is_empty() && !self.catalog.is_temporary(table.schema) {
             self.transaction.require_reads_of(TableId(changed), &shared);
         }
+    }
+
+    /// The same for what was read at earlier snapshots, under READ COMMITTED.
+    fn require_reads_left_behind(&self, before: &Catalog, table: &Table) -> Outcome<()> {
+        let own_storage = &self.context.state.borrow().staged.own_storage;
+        for member in governor::paced(before.family(table.oid)).filter(|it| !before.is_temporary(it.schema)) {
+            let storages = member.indexes.iter().map(|index| index.storage);
+            let of_others = Vec::from_iter(storages.filter(|it| !own_storage.contains(it)).map(TableId));
+            let ancestors = member.ancestors.iter().copied().map(TableId);
+            self.transaction.require_reads_left_behind(TableId(member.oid), ancestors, &of_others)?;
+        }
+        Ok(())
     }
 
     fn find(&self, name: Name) -> Option<&Object> {

@@ -58,6 +58,7 @@ impl Editor<'_> {
             _ => 1,
         };
         constraints.sort_by_key(turn);
+        let constraints = without_repeated_keys(constraints);
         let (keys, others) = constraints.split_at(constraints.partition_point(|it| turn(it) == 0));
         keys.iter().try_for_each(|key| self.add_constraint(&mut table, key, true))?;
         if table.indexes.is_empty() {
@@ -205,8 +206,35 @@ impl Editor<'_> {
                 "conflicting NULL/NOT NULL declarations for column \"{name}\""
             )));
         }
-        Ok(constraints)
+        Ok(without_repeated_keys(constraints))
     }
+}
+
+/// As in PostgreSQL, a key that is declared twice is made once. It is primary if either is, and has the first name given.
+fn without_repeated_keys(constraints: Vec<ast::Constraint>) -> Vec<ast::Constraint> {
+    use ast::ConstrType::{ConstrPrimary, ConstrUnique};
+    let mut kept = Vec::<ast::Constraint>::new();
+    for next in constraints {
+        governor::work(kept.len());
+        let traits = |it: &ast::Constraint| {
+            (it.deferrable, it.initdeferred, it.nulls_not_distinct, it.without_overlaps)
+        };
+        let is_same = |first: &&mut ast::Constraint| {
+            let kinds = (first.contype(), next.contype());
+            matches!(kinds, (ConstrPrimary | ConstrUnique, ConstrUnique) | (ConstrUnique, ConstrPrimary))
+                && (&first.keys, &first.including, traits(first))
+                    == (&next.keys, &next.including, traits(&next))
+        };
+        let Some(first) = kept.iter_mut().find(is_same) else {
+            kept.push(next);
+            continue;
+        };
+        let repeated = if next.contype() == ConstrPrimary { std::mem::replace(first, next) } else { next };
+        if first.conname.is_empty() {
+            first.conname = repeated.conname;
+        }
+    }
+    kept
 }
 
 pub fn identity_kind(constraint: &ast::Constraint) -> Generated {

@@ -226,6 +226,9 @@ impl<'a> Execution<'a> {
             let wait = self.program.writes.then(|| self.context.lock_wait());
             self.keeping_to_its_source(pinned(|| apply(self, changes, wait))).await?;
         }
+        if !self.interference.broken.is_empty() {
+            Box::pin(self.interference.broken.check(self.context, self.transaction)).await?;
+        }
         if !self.agenda.is_empty() {
             Box::pin(self.fire_after_triggers()).await?;
         }

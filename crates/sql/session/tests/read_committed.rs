@@ -398,3 +398,75 @@ fn workers_that_take_jobs_in_a_routine_never_fail() {
     })));
     assert_eq!(world.ask(&mut reader, "SELECT count(*) FROM jobs WHERE runs = 1"), "80");
 }
+
+#[test]
+fn a_migration_that_turns_to_a_copy_loses_no_row() {
+    for (read, change) in [
+        ("TABLE t", "DROP TABLE t CASCADE"),
+        ("TABLE t", "TRUNCATE t CASCADE"),
+        ("TABLE t", "ALTER TABLE t RENAME TO old"),
+        ("TABLE t", "ALTER TABLE t ADD m int; ALTER TABLE t DROP n"),
+        ("TABLE t", "SAVEPOINT s; DROP TABLE t CASCADE; ROLLBACK TO s; DROP TABLE t CASCADE"),
+        ("SELECT id FROM t WHERE code = 'c'", "DO 'begin DROP TABLE t CASCADE; end'"),
+        (
+            "SELECT id FROM child WHERE id = ANY (ARRAY(SELECT generate_series(1, 20000))); TABLE t",
+            "DROP TABLE t CASCADE",
+        ),
+    ] {
+        tell(&format!(
+            "
+            a BEGIN; CREATE TABLE copy AS {read}
+            b INSERT INTO t VALUES (3, 30, 'c')
+            a {change}; COMMIT                      => ERROR 40001
+            a ROLLBACK
+            a BEGIN; CREATE TABLE copy AS {read}
+            a {change}; COMMIT"
+        ));
+    }
+}
+
+#[test]
+fn a_migration_that_turns_to_a_copy_loses_no_partition() {
+    for change in ["DROP TABLE p", "TRUNCATE p", "ALTER TABLE p RENAME TO old"] {
+        tell(&format!(
+            "
+            a CREATE TABLE p (n int) PARTITION BY LIST (n)
+            a BEGIN; CREATE TABLE copy AS TABLE p
+            b CREATE TABLE one PARTITION OF p FOR VALUES IN (1); INSERT INTO p VALUES (1)
+            a {change}; COMMIT                      => ERROR 40001"
+        ));
+    }
+}
+
+#[test]
+fn a_migration_minds_no_write_that_it_cannot_lose() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET n = 0 WHERE n IS NULL
+        b INSERT INTO t VALUES (3, 30, 'c')
+        a ALTER TABLE t ALTER n SET NOT NULL, ADD m int; CREATE INDEX ON t (n); COMMIT
+        a BEGIN; SELECT n FROM t WHERE id = 1
+        b UPDATE t SET n = 21 WHERE id = 2
+        a ALTER TABLE t DROP m; COMMIT
+        b BEGIN; INSERT INTO t VALUES (4, 40, 'd')
+        a BEGIN
+        a LOCK TABLE t                              => …
+        b COMMIT
+        a …
+        a CREATE TABLE copy AS TABLE t; DROP TABLE t CASCADE; COMMIT
+        a SELECT count(*) FROM copy                 => 4",
+    );
+}
+
+#[test]
+fn a_child_finds_a_parent_that_is_newer_than_its_statement() {
+    tell(
+        "
+        a INSERT INTO child SELECT 1, 3 FROM pg_sleep(1)    => …
+        b INSERT INTO t VALUES (3)
+        a …                                                 => INSERT 0 1
+        a UPDATE child SET parent = 4 FROM pg_sleep(1)      => …
+        b INSERT INTO t VALUES (5)
+        a …                                                 => ERROR 23503",
+    );
+}

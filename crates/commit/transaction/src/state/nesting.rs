@@ -7,7 +7,7 @@
 
 use super::{Savepoint, State};
 use crate::read::holds::InUse;
-use crate::{Isolation, Result, Transaction};
+use crate::{Error, Isolation, Result, Transaction};
 use protocol::{Epoch, Key};
 
 /// The snapshot of a statement while one of its routine's runs.
@@ -31,6 +31,18 @@ impl Transaction {
         let outer = self.keep_snapshot().await?;
         self.take_snapshot_for_statement().await?;
         Ok(outer)
+    }
+
+    /// Under READ COMMITTED, runs a part of a statement at a fresh snapshot. At any other level, just runs it.
+    pub async fn at_own_snapshot<T, E: From<Error>>(
+        &self,
+        part: impl Future<Output = std::result::Result<T, E>>,
+    ) -> std::result::Result<T, E> {
+        if self.isolation() != Isolation::ReadCommitted {
+            return part.await;
+        }
+        let outer = self.begin_inner_statement().await?;
+        part.await.inspect(|_| self.return_to(outer))
     }
 
     /// The present snapshot, to [return to](Self::return_to) should it move.

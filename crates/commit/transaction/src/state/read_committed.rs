@@ -1,6 +1,6 @@
 //! READ COMMITTED: a snapshot for each statement.
 //!
-//! The snapshot moves on without asking anybody, and plain reads are forgotten. What cannot be forgotten is a
+//! The snapshot moves on without asking anybody, and plain reads are [left behind](super::left_behind). What cannot be is a
 //! write, a required read, or a row that was locked to be written. Each keeps a *base*, the snapshot of that moment.
 //! A routine may move the snapshot between a row's lock and its write, so the lock needs its own. Before the commit,
 //! checkers confirm that each is unchanged from its base to the last snapshot. From there on the transaction is
@@ -12,6 +12,7 @@
 use crate::commit::outcome;
 use crate::locks::Skipping;
 use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
+use crate::state::buffer::Read;
 use crate::state::departures::LogExcerpt;
 use crate::state::found_rows::{FirstRun, FoundRows};
 use crate::state::{Savepoint, State};
@@ -172,6 +173,14 @@ impl State {
         from
     }
 
+    /// Adds required `reads` that were made at `snapshot`.
+    pub(super) fn require_since(&mut self, snapshot: Epoch, reads: impl Iterator<Item = Read>) {
+        self.base_on_snapshot();
+        reads.for_each(|read| self.reads.push(read));
+        self.statements.bases.push(self.base_at(snapshot));
+        self.statements.has_moved_on = true;
+    }
+
     /// Returns what [`Self::earlier_read_write_sets`] will now cover, which is to be confirmed to `to` or later.
     pub(super) fn begin_confirmation(&mut self, to: Epoch) -> (Confirmation, Epoch) {
         let snapshot = self.base_on_snapshot();
@@ -247,8 +256,7 @@ impl Transaction {
     /// acknowledged before now. [`Self::advance_schema`] then tells whether the catalog has changed.
     pub async fn renew_snapshot(&self) -> Result<()> {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level forgets its reads");
-        // A table that has only been read may change from here on.
-        self.state().schema.guards.retain(|guard| guard.required);
+        self.state().leave_definitions_behind();
         self.take_snapshot_for_statement().await
     }
 
@@ -415,6 +423,7 @@ impl Transaction {
         let from = self.working_snapshot().await?;
         self.check_guards(from, to)?;
         self.state().leave_snapshot_for(to);
+        self.keep_first_snapshot_readable();
         // The newer catalog must fit the transaction's own changes of schema, which are laid over it.
         let has_own_changes = self.state().schema.has_own_changes;
         if has_own_changes && self.database.schema_log(|log| log.version(from) != log.version(to)) {

@@ -281,7 +281,7 @@ impl Transaction {
     }
 }
 
-fn buckets_of(table: TableId) -> impl Iterator<Item = KeyRange> {
+pub(super) fn buckets_of(table: TableId) -> impl Iterator<Item = KeyRange> {
     (0..=u8::MAX).map(move |bucket| KeyRange::with_prefix(Key::new(bucket, table, &[])))
 }
 

@@ -72,6 +72,12 @@ impl Context {
         obligations.filter(is_pending).filter_map(|(_, it)| pick(it)).collect()
     }
 
+    pub fn is_pending(&self, constraint: Oid) -> bool {
+        let (all, state) = (self.deferred.borrow(), self.state.borrow());
+        let met = state.discharged.get(&constraint).copied().unwrap_or(0);
+        governor::paced(all[met..state.obligations].iter().rev()).any(|it| it.constraint == constraint)
+    }
+
     /// Notes that all of a constraint's obligations so far have been met.
     pub fn discharge(&self, constraint: Oid) {
         let state = &mut *self.state.borrow_mut();

@@ -18,6 +18,7 @@ use types::{Error, Result, Value, code};
 
 use crate::write::apply::{self, Changes};
 use crate::write::change_list;
+use crate::write::exclusion::Broken;
 use crate::{Cursor, Execution};
 
 /// The statement on whose behalf another runs.
@@ -38,6 +39,7 @@ pub(crate) struct Interference {
     /// Its own changes that had to be written early. Their foreign keys are checked at its end, and an upsert in
     /// another of its parts must know them.
     pub unchecked: RefCell<Vec<Changes>>,
+    pub broken: Broken,
 }
 
 impl<'a> Execution<'a> {
@@ -100,7 +102,8 @@ impl<'a> Execution<'a> {
             let steps = change_list::note_in_order(execution, &due)?;
             for changes in due {
                 let wait = Some(self.context.lock_wait());
-                apply::write_part(self.context, self.transaction, &changes, wait, steps).await?;
+                let broken = Some(&execution.interference.broken);
+                apply::write_part(self.context, self.transaction, &changes, wait, steps, broken).await?;
                 execution.end_crossings_to(&changes.layout);
                 execution.note_written(&changes.layout);
                 let mut unchecked = execution.interference.unchecked.borrow_mut();

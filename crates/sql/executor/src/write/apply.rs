@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use catalog::{Check, IndexKind, KeySource, Table};
 use context::failure::{Outcome, show};
-use context::report::with_values;
+use context::report::{about, with_values};
 use context::{Context, pace, sequence, table_locks};
 use planner::expression::Expr;
 use planner::plan::{Entry, Layout};
@@ -17,7 +17,7 @@ use protocol::{HashSet, Key, TableId, rarely};
 use transaction::{Departures, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
-use super::exclusion::Excluder;
+use super::exclusion::{Broken, Excluder};
 use super::foreign;
 use super::mirror::mirror;
 use super::unsteady;
@@ -117,7 +117,7 @@ fn test_row(
     let failing = |code, message: String| {
         let values: Vec<_> =
             table.visible().map(|(place, column)| show(&row[place], column.ty, context)).collect();
-        let error = Error::new(code, message).with_table(&table.name);
+        let error = about(Error::new(code, message), table, context);
         with_values(error, table, context, || format!("Failing row contains ({}).", values.join(", ")))
     };
     if let Some((column, _)) =
@@ -167,7 +167,7 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
     for mut changes in changes {
         match statement.has_borders() {
             true => rarely(|| statement.write_in_order(&mut changes, &related, wait, steps)).await?,
-            false => write_part(context, transaction, &changes, wait, steps).await?,
+            false => write_part(context, transaction, &changes, wait, steps, None).await?,
         }
         statement.end_crossings_to(&changes.layout);
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
@@ -264,16 +264,18 @@ pub fn write(
     changes: &Changes,
     wait: Option<Wait>,
 ) -> impl Future<Output = Outcome<()>> {
-    write_part(context, transaction, changes, wait, Noted::NotYet)
+    write_part(context, transaction, changes, wait, Noted::NotYet, None)
 }
 
 /// As [`write`], for one of several tables, whose `steps` may have been [noted together](change_list::note_in_order).
+/// If the statement may have more to write there, it can leave a deferrable constraint `broken` until then.
 pub(crate) async fn write_part(
     context: &Context,
     transaction: &Transaction,
     changes: &Changes,
     wait: Option<Wait>,
     steps: Noted,
+    broken: Option<&Broken>,
 ) -> Outcome<()> {
     let settled = match adds_unsettled_key(changes) {
         true => Some(rarely(|| unsteady::settle_keys(context, transaction, &changes.layout)).await?),
@@ -410,7 +412,7 @@ pub(crate) async fn write_part(
     }
     transaction.note_departures(departures);
     if !claims.is_empty() {
-        Box::pin(enforce_exclusions(context, transaction, changes, claims, statement_wait)).await?;
+        Box::pin(enforce_exclusions(context, transaction, changes, claims, statement_wait, broken)).await?;
     }
     match &layout.table.successor {
         Some(successor) => rarely(|| mirror(context, transaction, changes, successor)).await,
@@ -424,6 +426,7 @@ async fn enforce_exclusions(
     changes: &Changes,
     mut claims: Vec<Probe>,
     wait: Option<Wait>,
+    broken: Option<&Broken>,
 ) -> Outcome<()> {
     claims.sort_by_key(|claim| claim.index);
     for claims in claims.chunk_by(|one, next| one.index == next.index) {
@@ -437,7 +440,7 @@ async fn enforce_exclusions(
                 new_rows.extend(new.as_deref());
             }
         }
-        excluder.enforce(&old_rows, &new_rows, wait).await?;
+        excluder.enforce(&old_rows, &new_rows, wait, broken).await?;
     }
     Ok(())
 }
@@ -514,7 +517,7 @@ pub fn duplicate_key(layout: &Layout, index: usize, values: &[Value], context: &
     let values: Vec<_> = keys.zip(values).map(|(key, value)| show(value, key.ty, context)).collect();
     let message = format!("duplicate key value violates unique constraint \"{}\"", definition.name);
     let error =
-        Error::new(code::UNIQUE_VIOLATION, message).with_table(&table.name).with_constraint(&definition.name);
+        about(Error::new(code::UNIQUE_VIOLATION, message), table, context).with_constraint(&definition.name);
     with_values(error, table, context, || {
         format!("Key ({})=({}) already exists.", key_names(table, definition, context), values.join(", "))
     })

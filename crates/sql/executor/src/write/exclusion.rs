@@ -7,12 +7,13 @@
 //! Invariant: once a check has passed, no two entries clash. If some of a sorted list of ranges overlap, two neighbours do.
 //! So where the only other operator is `&&` of ranges, it is enough to read a new entry's two neighbours.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Exclusion, IndexKind, Table};
-use context::failure::{Outcome, show};
-use context::report::with_values;
+use catalog::{Deferral, Exclusion, IndexKind, Oid, Table};
+use context::failure::{Failure, Outcome, show};
+use context::report::{about, with_values};
 use context::{Context, Obligation, pace};
 use planner::bind::Binder;
 use planner::plan::Layout;
@@ -45,6 +46,30 @@ pub(super) struct Claims {
     made: HashMap<Key, Vec<Claim>>,
     /// The keys of those that go.
     given_up: HashSet<Key>,
+}
+
+/// The deferrable constraints that a part of a statement has left broken, each with its table and its index's place. A
+/// later part may mend them.
+#[derive(Default)]
+pub(crate) struct Broken(RefCell<BTreeMap<Oid, (Rc<Table>, usize)>>);
+
+impl Broken {
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    /// Due once all of the statement's changes have been written.
+    pub(crate) async fn check(&self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+        for (table, index) in self.0.take().into_values() {
+            check_put_off(context, transaction, &table, index).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_clash(failure: &Failure) -> bool {
+    matches!(failure, Failure::Sql(it) if it.code == code::UNIQUE_VIOLATION || it.code == code::EXCLUSION_VIOLATION)
 }
 
 /// One constraint, as a transaction checks it.
@@ -87,7 +112,14 @@ impl<'a> Excluder<'a> {
     }
 
     /// Follows the write that has taken the entries of the `old` rows out of the index, and put those of the `new` in.
-    pub(super) async fn enforce(self, old: &[&[Value]], new: &[&[Value]], wait: Option<Wait>) -> Outcome<()> {
+    /// `broken` is given if the statement has more to write.
+    pub(super) async fn enforce(
+        self,
+        old: &[&[Value]],
+        new: &[&[Value]],
+        wait: Option<Wait>,
+        broken: Option<&Broken>,
+    ) -> Outcome<()> {
         if self.context.locks_keys() {
             let claims = old.iter().chain(new).filter_map(|row| self.claim_of(row).transpose());
             let groups = claims.map(|claim| Ok(claim?.group)).collect::<Result<BTreeSet<_>>>()?;
@@ -97,7 +129,22 @@ impl<'a> Excluder<'a> {
             self.put_off(new);
             return Ok(());
         }
-        self.check(new).await
+        if new.is_empty() || self.rule.deferral == Deferral::NotDeferrable {
+            return self.check(new).await;
+        }
+        let constraint = self.layout.table.indexes[self.index].oid;
+        match (self.check(new).await, broken) {
+            (Err(failure), Some(broken)) if is_clash(&failure) => {
+                broken.0.borrow_mut().insert(constraint, (self.layout.table.clone(), self.index));
+            }
+            // While two entries clash, one of them may stand between a new entry and its rival.
+            (Ok(()), _)
+                if self.rule.equalities() < self.rule.operators.len()
+                    && self.context.is_pending(constraint) => {}
+            (checked, _) => return checked,
+        }
+        self.put_off(new);
+        Ok(())
     }
 
     /// Where keys are locked, no conflict may fail a commit. So the writers of a group take turns, and each sees the last.
@@ -333,7 +380,7 @@ impl<'a> Excluder<'a> {
             code::EXCLUSION_VIOLATION,
             format!("{what} exclusion constraint \"{}\"", definition.name),
         );
-        with_values(error.with_table(&table.name).with_constraint(&definition.name), table, context, || {
+        with_values(about(error, table, context).with_constraint(&definition.name), table, context, || {
             let names = key_names(table, &definition.as_declared(), context);
             format!("Key ({names})=({}) conflicts with {which} ({names})=({}).", list(own), list(other))
         })
@@ -354,5 +401,21 @@ pub(super) async fn check_put_off(
     let keys = due.iter().flatten().map(|values| layout.indexes[0].key(values, &mut Vec::new()));
     excluder.check_stored(keys.collect()).await?;
     context.discharge(constraint);
+    Ok(())
+}
+
+/// Checks the rows that were put off ahead of time, and leaves only those constraints pending that they break. PostgreSQL
+/// has no check pending for a row without a rival, so such a row must not keep its table from being changed.
+pub async fn discharge_rows_without_rivals(context: &Context, transaction: &Transaction) -> Outcome<()> {
+    let catalog = context.catalog();
+    for (table, constraint) in context.pending::<_, BTreeSet<_>>(|it| Some((it.busy_table?, it.constraint))) {
+        let Some(catalog::Object::Table(table)) = catalog.get(table) else { continue };
+        if let Some(index) = table.indexes.iter().position(|index| index.oid == constraint) {
+            match check_put_off(context, transaction, table, index).await {
+                Err(failure) if is_clash(&failure) => {}
+                checked => checked?,
+            }
+        }
+    }
     Ok(())
 }

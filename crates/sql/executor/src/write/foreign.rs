@@ -482,7 +482,12 @@ async fn verify_with(
         return Ok(());
     }
     let parents = parent_keys(context, key, &keys)?;
-    let found = find_parents(context, transaction, key, &parents, protection).await?;
+    let mut found = find_parents(context, transaction, key, &parents, protection).await?;
+    if side == Side::Child && transaction.isolation() == Isolation::ReadCommitted && found.contains(&None) {
+        // As in PostgreSQL, a parent counts that has been committed since the statement began.
+        let again = find_parents(context, transaction, key, &parents, protection);
+        found = Box::pin(transaction.at_own_snapshot(again)).await?;
+    }
     if let (Protection::EachParent { wait: Some(wait) }, Side::Child) = (protection, side)
         && catalog.table(key.parent).indexes[0].oid != key.parent_index
     {
@@ -786,6 +791,7 @@ fn violation(
         true => format!("Key ({})=({})", names.join(", "), values.join(", ")),
         false => "Key".to_owned(),
     };
+    let about_child = |error| context::report::about(error, child, context);
     let (child, parent, constraint) = (&child.name, &parent.name, &key.name);
     let (message, detail) = match side {
         Side::Child => (
@@ -799,8 +805,7 @@ fn violation(
             format!("{shown} is still referenced from table \"{child}\"."),
         ),
     };
-    Error::new(code::FOREIGN_KEY_VIOLATION, message)
+    about_child(Error::new(code::FOREIGN_KEY_VIOLATION, message))
         .with_detail(detail)
-        .with_table(child)
         .with_constraint(constraint)
 }

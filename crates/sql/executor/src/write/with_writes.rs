@@ -112,7 +112,8 @@ impl Execution<'_> {
         for end in ends {
             let later = rest.split_off(end - changes.rows.len());
             let part = Changes { layout: layout.clone(), rows: std::mem::replace(&mut rest, later) };
-            write_part(self.context, self.transaction, &part, wait, steps).await?;
+            let broken = (!rest.is_empty()).then_some(&self.interference.broken);
+            write_part(self.context, self.transaction, &part, wait, steps, broken).await?;
             changes.rows.extend(part.rows);
         }
         Ok(())

@@ -96,3 +96,63 @@ DROP TABLE seats CASCADE;
 --> DROP TABLE
 COMMIT;
 --> COMMIT
+-- A row without a rival keeps nobody from changing its table.
+CREATE TABLE acts (id int PRIMARY KEY, place int UNIQUE INITIALLY DEFERRED);
+--> CREATE TABLE
+BEGIN;
+--> BEGIN
+INSERT INTO acts VALUES (1, 1), (2, 2);
+--> INSERT 0 2
+ALTER TABLE acts DROP CONSTRAINT acts_pkey;
+--> ALTER TABLE
+INSERT INTO acts VALUES (3, 2);
+--> INSERT 0 1
+SAVEPOINT s;
+--> SAVEPOINT
+CREATE INDEX ON acts (id);
+--> ERROR 55006
+ROLLBACK TO s;
+--> ROLLBACK
+DELETE FROM acts WHERE id = 2;
+--> DELETE 1
+CREATE TABLE unrelated ();
+--> CREATE TABLE
+ROLLBACK TO s;
+--> ROLLBACK
+COMMIT;
+--> ERROR 23505
+-- A deferrable constraint may be broken in the middle of a statement, but hides no rival then.
+CREATE TABLE visits (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (days WITH &&) DEFERRABLE);
+--> CREATE TABLE
+INSERT INTO visits VALUES (1, '[1,100)');
+--> INSERT 0 1
+CREATE FUNCTION rebook(int4range) RETURNS int4range LANGUAGE sql AS $$ INSERT INTO visits VALUES (3, $1); DELETE FROM visits WHERE id = 2; SELECT '[200,201)'::int4range $$;
+--> CREATE FUNCTION
+INSERT INTO visits SELECT i * 2, CASE i WHEN 1 THEN '[2,3)' ELSE rebook('[50,51)') END FROM generate_series(1, 2) i;
+--> ERROR 23P01
+INSERT INTO visits SELECT i * 5, CASE i WHEN 1 THEN '[2,3)' ELSE rebook('[150,151)') END FROM generate_series(1, 2) i;
+--> ERROR 23P01
+INSERT INTO visits SELECT i * 2, CASE i WHEN 1 THEN '[2,3)' ELSE rebook('[150,151)') END FROM generate_series(1, 2) i;
+--> INSERT 0 2
+TABLE visits;
+--> id:int4 | days:int4range
+--> 1 | [1,100)
+--> 3 | [150,151)
+--> 4 | [200,201)
+-- A key that is declared twice is made once.
+CREATE TABLE twice (a int UNIQUE PRIMARY KEY, b int UNIQUE, c int, CONSTRAINT named UNIQUE (a), UNIQUE (b), UNIQUE (b) DEFERRABLE,
+    UNIQUE (b, c), UNIQUE (c, b), CONSTRAINT pair UNIQUE (b, c), UNIQUE (b) INCLUDE (c));
+--> CREATE TABLE
+ALTER TABLE twice ADD d int UNIQUE UNIQUE;
+--> ALTER TABLE
+SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'twice'::regclass;
+--> conname:name | pg_get_constraintdef:text
+--> named | PRIMARY KEY (a)
+--> pair | UNIQUE (b, c)
+--> twice_b_c_key | UNIQUE (b) INCLUDE (c)
+--> twice_b_key | UNIQUE (b)
+--> twice_b_key1 | UNIQUE (b) DEFERRABLE
+--> twice_c_b_key | UNIQUE (c, b)
+--> twice_d_key | UNIQUE (d)
+CREATE TABLE two_keys (a int PRIMARY KEY, PRIMARY KEY (a));
+--> ERROR 42P16

@@ -265,7 +265,7 @@ fn refuse_swap(layout: &Layout, key: &Key, row: &[Value], context: &Context) -> 
     let (table, index) = (&layout.table, index_of(layout, key));
     if let catalog::Index { name, exclusion: Some(_), .. } = &table.indexes[index] {
         let message = format!("conflicting key value violates exclusion constraint \"{name}\"");
-        let error = Error::new(code::EXCLUSION_VIOLATION, message).with_table(&table.name);
+        let error = context::report::about(Error::new(code::EXCLUSION_VIOLATION, message), table, context);
         return error.with_constraint(name).with_hint(
             "A subscriber cannot swap two rows' places in one step. Move one of them aside first.",
         );
