@@ -12,7 +12,7 @@ Every use of the column was cast back to `text`. That is right for `=`, but `cit
 
 ## Fix
 
-A `text` column before LIKE or `~` gets no cast.
+A `text` column before LIKE or `~` gets no cast. The tester of this fix showed that SIMILAR TO had been missed. It is now stored as the `~` that it stands for (`tests/bugs/stored/a_similar_to_check_ignores_case_once_its_column_is_citext.py`).
 
 ## Tests
 

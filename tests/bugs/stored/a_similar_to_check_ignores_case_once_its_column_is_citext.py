@@ -4,7 +4,6 @@ Promises: D31 and D50. One session, no fault. 0.4.0 has the bug too.
 Cause, a guess: the fix for stored patterns covers LIKE and `~`, but not SIMILAR TO.
 Seen in 2 of 2 runs. Control: it holds on PostgreSQL.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -49,7 +49,11 @@ impl Editor<'_> {
             let subject =
                 if let Holder::Trigger(_) = holder { Subject::Trigger(&old) } else { Subject::Table(&old) };
             if holder == Holder::Default(place) || known.names_column(place) {
-                *sql = Sql::redraft(&binder.print_with_types(known, subject, place, ty));
+                let mut text = binder.print_with_types(known, subject, place, ty);
+                if ty == types::Type::CITEXT && text.contains(" SIMILAR TO ") {
+                    text = without_similar_to(&text)?;
+                }
+                *sql = Sql::redraft(&text);
             }
         }
         // A default that is a bare string was read as the old type, and is cast from that.
@@ -245,6 +249,20 @@ impl Editor<'_> {
         }
         Ok(())
     }
+}
+
+/// Writes each as the operator that it stands for. Only that can be stored with its extension's schema.
+fn without_similar_to(text: &str) -> Result<String> {
+    let mut expression = parse_expression(text)?;
+    if let Some(syntax) = &mut expression.node {
+        parser::walk(syntax, &mut |part| match part {
+            Syntax::AExpr(test) if test.kind() == ast::AExprKind::AexprSimilar => {
+                test.set_kind(ast::AExprKind::AexprOp)
+            }
+            _ => {}
+        });
+    }
+    parser::expression_text(&expression)
 }
 
 /// The objects that have changed, and those whose SQL may be bound differently for that.

@@ -4,7 +4,8 @@ use crate::harness::*;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
-use std::process::Command;
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
 use tempfile::{TempDir, tempdir};
 
 pub struct Fleet {
@@ -91,6 +92,10 @@ fn a_machine_is_replaced_under_its_own_name_and_then_under_another() {
 fn with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum() {
     let (fleet, [_first, second, third]) = Fleet::start();
     query(&fleet.url(1), TABLE);
+    let mut earlier = psql(&fleet.url(1), "SELECT 1");
+    earlier.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut earlier = earlier.spawn().unwrap();
+    earlier.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     drop((third, second));
     let _second = fleet.run(2);
 
@@ -100,7 +105,10 @@ fn with_one_machine_gone_and_another_restarted_an_operator_restores_the_quorum()
             status["processes"].as_array()?.iter().filter(|process| process["state"] == "rejoining");
         Some(rejoining.map(|process| process["node"].clone()).collect::<Vec<_>>()).filter(|it| it.len() == 3)
     });
-    // It is the login that fails, and psql prints no code for that. This is the text of its 40001.
+    earlier.stdin.take().unwrap().write_all(b"INSERT INTO t VALUES (0);").unwrap();
+    let complaint = String::from_utf8(earlier.wait_with_output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("40001"), "{complaint}");
+    // For a new session it is the login that fails, and psql prints no code for that. This is the text of its 40001.
     psql(&fleet.url(1), "INSERT INTO t VALUES (0)").fails_with("timed out waiting for a snapshot");
     let nodes = waiting.iter().map(|node| format!("n{node}")).collect::<Vec<_>>().join(" ");
     fleet.command("status", 1).fails_with(&format!("rejoining  {nodes}"));

@@ -14,7 +14,8 @@ use super::Binder;
 use super::row_type::{fields_of, known_places, reshaped};
 
 /// The operators that match a pattern and heed case, as the deparser writes them.
-const MATCHES: [&str; 6] = [" LIKE ", " NOT LIKE ", " ~ ", " !~ ", " ~~ ", " !~~ "];
+const MATCHES: [&str; 8] =
+    [" SIMILAR TO ", " NOT SIMILAR TO ", " LIKE ", " NOT LIKE ", " ~ ", " !~ ", " ~~ ", " !~~ "];
 
 /// What the columns in an expression are those of.
 #[derive(Clone, Copy)]
