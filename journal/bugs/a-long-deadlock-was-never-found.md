@@ -18,7 +18,7 @@ A full chain loses its oldest transaction instead of its last. The youngest stay
 
 ## Tries and cost
 
-It is still slow: 34.5 s for a ring of 65. Larger rings were not run. The messages keep their form.
+It is still slow: 34.5 s for a ring of 65. A ring of 150 ends too, in the simulator (`a_deadlock_that_is_longer_than_any_chain_has_one_victim`). The messages keep their form.
 
 ## Test
 

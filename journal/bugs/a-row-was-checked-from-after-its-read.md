@@ -30,3 +30,6 @@ At that level each written row costs one more key in memory. After a change of c
 ## Test
 
 `tests/bugs/isolation/an_update_at_read_committed_loses_no_update_when_a_checker_is_killed.py`.
+`a_new_checker_that_lags_loses_no_deposit` forces the race. It missed the mutant while one checker had all keys, since the lost lock of the table then failed the commit.
+
+A lead said that the holder of an advisory lock might read stale rows after such a takeover. `a_new_checkers_advisory_lock_shows_what_was_done_under_it` finds none.

@@ -22,4 +22,4 @@ That run costs two more round trips, only where a routine has gone ahead of the 
 
 ## Test
 
-`tests/bugs/isolation/an_update_that_calls_a_routine_loses_no_update_at_read_committed.py`.
+`tests/bugs/isolation/an_update_that_calls_a_routine_loses_no_update_at_read_committed.py`. `a_checker_that_lags_loses_no_deposit` forces the race.

@@ -4,9 +4,9 @@
 //! must hold one coin for each of its marks.
 
 use crate::support::{Connection, Transcript, World};
-use futures_util::future::{Either, join_all, select};
+use futures_util::future::{Either, join, join_all, select};
 use protocol::{RangeMap, Role};
-use simulator::Dice;
+use simulator::{Dice, Disturbance, Effect};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
@@ -217,4 +217,59 @@ fn the_answers_tell_what_was_committed_under_snapshot_isolation() {
 #[test]
 fn the_answers_tell_what_was_committed_under_postgresqls_read_committed() {
     (0..SEEDS).for_each(|seed| run(seed, true));
+}
+
+/// A deposit that calls routines is overtaken by another, and then by a third, of which the checkers hear late.
+fn deposit_behind_a_late_stream(failing_partition: Option<usize>, millis: u64) {
+    let mut world = World::new();
+    // The table's lock must outlast the row's checker. Its stripe goes by the number of the session.
+    world.cluster.rearrange(|topology| topology.checkers = RangeMap::even(vec![None; 2]));
+    if failing_partition == Some(0) {
+        (0..3).for_each(|_| drop(world.connect()));
+    }
+    world.set_up(&format!(
+        "{SCHEMA}; INSERT INTO wallets VALUES (1, 0);
+        CREATE FUNCTION after(millis int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(millis / 1000.0); RETURN (SELECT balance FROM wallets WHERE id = 1);
+        END $$;
+        ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"
+    ));
+    let deposit = "UPDATE wallets SET balance = balance + 1, note = 0 WHERE id = 1";
+    let slow_deposit = format!("{deposit} AND after({millis}) >= 0 RETURNING after(0)");
+    let (mut slow, mut rival, clock) = (world.connect(), world.connect(), world.cluster.clock());
+    let mut slow = pin!(slow.run(&slow_deposit));
+    let first = Box::pin(async {
+        rival.wait(20).await;
+        rival
+            .run(&format!("BEGIN; {deposit}; END; BEGIN ISOLATION LEVEL REPEATABLE READ; {deposit}"))
+            .await
+            .unwrap();
+        rival.wait(10).await;
+    });
+    assert!(matches!(world.cluster.block_on(select(&mut slow, first)), Either::Right(_)));
+    let [from, to] =
+        [Role::Router, Role::Checker].map(|role| world.cluster.topology().nodes_in(role).collect());
+    let (effect, until) =
+        (Effect::Slow { by: Duration::from_millis(80) }, clock.now() + Duration::from_secs(2));
+    world.cluster.world.network.disturb(Disturbance { from, to, effect, until });
+    assert_eq!(world.ask(&mut rival, "COMMIT"), "COMMIT");
+    if let Some(place) = failing_partition {
+        let owner = world.cluster.topology().checkers.pieces()[place].1.unwrap();
+        world.cluster.restart_node(owner.node);
+    }
+    let (answer, ()) = world.cluster.block_on(join(slow, rival.wait(2000)));
+    let balance = if answer.is_ok() { "3" } else { "2" };
+    assert_eq!(world.ask(&mut rival, "SELECT balance FROM wallets"), balance, "after {millis} ms");
+}
+
+#[test]
+fn a_checker_that_lags_loses_no_deposit() {
+    [70, 90, 110].into_iter().for_each(|millis| deposit_behind_a_late_stream(None, millis));
+}
+
+#[test]
+fn a_new_checker_that_lags_loses_no_deposit() {
+    for place in 0..2 {
+        (100..700).step_by(40).for_each(|millis| deposit_behind_a_late_stream(Some(place), millis));
+    }
 }

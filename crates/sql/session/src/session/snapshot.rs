@@ -199,6 +199,11 @@ impl Session {
     }
 
     async fn read_catalog(&mut self) -> Outcome<()> {
+        if self.losses.is_some() {
+            // It may have to wait for its turn.
+            let transaction = self.begin().transaction.clone();
+            rarely(|| self.interruptible(async { Ok(transaction.snapshot().await?) })).await?;
+        }
         let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
         if !open.transaction.has_snapshot() {
             count_preparation(self.preparation.take(), &open.transaction, context);
