@@ -20,6 +20,8 @@ The cursor retracts its reads so that the snapshot can move, and then compares i
 
 To take the snapshot back was considered. Counters have been rebased and locks granted at the newer one by then, so it would need an undo of its own.
 
+A lead asked what a cancel does before the first row is fetched. That cursor is then spent, so its reads were never shown (`a_cursor_whose_first_fetch_was_stopped_gives_no_row_of_its_retracted_reads`).
+
 ## Test
 
 `tests/bugs/isolation/a_failed_fetch_leaves_the_cursors_reads_in_force.py`. In `crates/sql/session/tests/snapshot_moves.rs`, the two tests named `a_fetch_that_…`.

@@ -14,7 +14,7 @@ Only statements that lock or change the rows which they find kept their first sn
 
 ## Fix
 
-A client's `INSERT` keeps it too, whether it waits for a key or for a parent. Keys, conflicts and parents are judged at the newer one.
+A client's `INSERT` keeps it too, whether it waits for a key or for a parent. Keys, conflicts and parents are judged at the newer one. A routine's `INSERT … SELECT … ON CONFLICT` is run again by itself, at its first snapshot.
 
 ## Tries and cost
 

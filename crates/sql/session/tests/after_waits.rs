@@ -122,3 +122,33 @@ fn the_filling_of_an_index_fails_no_writer() {
         assert_eq!(world.ask(&mut builder, found), "400");
     }
 }
+
+#[test]
+fn a_routines_upsert_copies_no_row_that_came_while_it_waited() {
+    tell(
+        "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE billed (id int PRIMARY KEY); INSERT INTO orders VALUES (1);
+        CREATE FUNCTION bill() RETURNS void LANGUAGE sql AS
+            'INSERT INTO billed VALUES (9); INSERT INTO billed TABLE orders ON CONFLICT DO NOTHING'",
+        "
+        a BEGIN; INSERT INTO billed VALUES (1)
+        b SELECT bill()                             => …
+        a INSERT INTO orders VALUES (2); COMMIT
+        b …
+        b SELECT id FROM billed ORDER BY id         => 1; 9",
+    );
+}
+
+#[test]
+fn an_update_of_a_child_waits_for_a_change_of_its_parents_table() {
+    tell(
+        "CREATE TABLE fans (id int PRIMARY KEY); CREATE TABLE orders (fan int REFERENCES fans);
+        INSERT INTO fans VALUES (1), (2); INSERT INTO orders VALUES (1)",
+        "
+        a BEGIN; ALTER TABLE fans ADD name text
+        b BEGIN
+        b UPDATE orders SET fan = 2                 => …
+        a COMMIT
+        b …
+        b COMMIT                                    => COMMIT",
+    );
+}

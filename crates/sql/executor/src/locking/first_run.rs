@@ -52,6 +52,13 @@ pub(crate) struct Runs {
     pub last_row: RefCell<Bytes>,
 }
 
+impl Runs {
+    /// Whether its routine can undo all that it has done, and not only its locks.
+    pub fn can_be_undone_alone(&self) -> bool {
+        self.starts_afresh.is_some()
+    }
+}
+
 impl Execution<'_> {
     /// If `locking` has the statement run again, that keeps to the rows of this run.
     pub(crate) async fn keeping_to_its_rows<T>(

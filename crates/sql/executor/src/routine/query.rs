@@ -9,7 +9,7 @@ use parser::plpgsql::{Precedence, Query, Sql};
 use parser::{Syntax, parse, syntax_error};
 use planner::bind::{Reference, Scope, Variable};
 use planner::expression::{Expr, Op};
-use planner::plan::{Node, OutputColumn, Program};
+use planner::plan::{Action, Node, OutputColumn, Program};
 use protocol::rarely;
 use transaction::{Isolation, Outer};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
@@ -88,8 +88,12 @@ pub fn unfit_for_loop(statement: &Syntax) -> Option<Error> {
 fn may_wait_after_effects(program: &Program) -> bool {
     let nesting = &program.nesting;
     let has_triggers = || nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
-    !nesting.targets.is_empty()
-        && (nesting.is_interleaved || nesting.has_effects || program.changes_rows && has_triggers())
+    let upserts_query = matches!(&program.plan.node, Node::Write(write)
+        if matches!(write.action, Action::Insert { on_conflict: Some(_), .. }))
+        && !matches!(program.plan.inputs[0].node, Node::Unit | Node::Values { .. });
+    upserts_query
+        || !nesting.targets.is_empty()
+            && (nesting.is_interleaved || nesting.has_effects || program.changes_rows && has_triggers())
 }
 
 impl<'a> Activation<'a> {

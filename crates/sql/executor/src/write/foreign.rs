@@ -536,6 +536,8 @@ async fn find_parents(
         if let [parent] = parents {
             transaction.read_ahead(parent.clone());
         }
+        protocol::rarely(|| table_locks::lock_for_row_locks(context, transaction, [key.parent].into_iter()))
+            .await?;
         protocol::rarely(|| hold_parents(transaction, parents, wait)).await?;
     }
     if protection != Protection::WholeIndex {

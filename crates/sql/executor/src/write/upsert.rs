@@ -157,10 +157,12 @@ impl Execution<'_> {
             {
                 Box::pin(remove_if_left_over(context, transaction, layout, *index, key)).await?;
             }
-            let mut found = self
-                .keeping_to_its_source(Box::pin(find_conflicts(context, transaction, clause, &probes)))
-                .await?
-                .into_iter();
+            let finding = Box::pin(find_conflicts(context, transaction, clause, &probes));
+            let found = match self.runs.can_be_undone_alone() {
+                true => self.keeping_to_its_rows(finding).await?,
+                false => self.keeping_to_its_source(finding).await?,
+            };
+            let mut found = found.into_iter();
             for (keys, row) in proposals {
                 pace(1);
                 let arbiters = Arbiters::of(self, layout, clause, &row);
