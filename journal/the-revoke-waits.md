@@ -5,6 +5,8 @@ Every figure had been of the first superuser, who cannot lose a right, so none s
 **The decision.** A write goes by what its gateway has heard, under a lease that is counted in epochs. The commit's deadline enforces the lease, and a `REVOKE` waits for every gateway or for the lease's end.
 **The number.** An ordinary role's checkout takes 4.3 round trips. The common path has no further message and no further key.
 
+Since then, [a write waits for its rights too](bugs/a-count-told-a-revoked-value.md), because its count told of rows. The figures below are from before that.
+
 ## What has to hold
 
 A `REVOKE` that has returned stops the next statement at every gateway that could be reached. At one that was paused or cut off, no further row is shown and no write commits. No clock decides either.

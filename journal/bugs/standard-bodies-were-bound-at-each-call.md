@@ -27,5 +27,5 @@ The first version also looked for the index of an `ON CONFLICT (…)` when the b
 ## Cost
 
 It is a new stored form, which needs cluster version 9. Until then the body is a string, and a definer's always gets its author's path.
-What 0.4.0 stored cannot be told from a body in quotes, so it goes on as one until it is made again.
+What 0.4.0 stored cannot be told from a body in quotes, so it has [rules of its own](an-old-standard-body-followed-its-caller.md).
 The little that a view may not have, such as a collation of one's own, is now refused in such a body too.

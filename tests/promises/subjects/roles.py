@@ -25,7 +25,6 @@ async def is_allowed(c, text):
 
 
 async def lose_a_right(c):
-    """Without credentials a name that is no role is a superuser, so the role logs in only once, before it is dropped."""
     loss, attempt = c.random.choice(["drop", "revoke", "demote"]), c.random.choice(list(TRIES))
     async with c.operation("role") as made:
         role = f"guest{made['id']}"

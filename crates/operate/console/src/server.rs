@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use subtle::ConstantTimeEq;
@@ -104,6 +105,7 @@ pub async fn serve(
 
 impl Console {
     async fn converse(self: Rc<Self>, socket: TcpStream) -> io::Result<()> {
+        let client = socket.peer_addr()?;
         let stream = match &self.guard {
             Some(guard) => {
                 let handshake = guard.certificates.current().from_clients.accept(socket);
@@ -111,7 +113,7 @@ impl Console {
             }
             None => Either::Right(socket),
         };
-        let service = hyper::service::service_fn(|request| self.answer(request));
+        let service = hyper::service::service_fn(|request| self.answer(request, client));
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(GREETING_TIME)
@@ -121,7 +123,11 @@ impl Console {
             .map_err(io::Error::other)
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Infallible> {
+    async fn answer(
+        &self,
+        request: Request<Incoming>,
+        client: SocketAddr,
+    ) -> Result<Response<Full<Bytes>>, Infallible> {
         let response = Response::builder()
             .header(header::CACHE_CONTROL, "no-store")
             .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
@@ -131,6 +137,10 @@ impl Console {
                 (response.status(status), kind, body)
             }
             Err(Refusal::Stranger) => {
+                // A browser first asks without a password.
+                if request.headers().contains_key(header::AUTHORIZATION) {
+                    tracing::warn!(%client, reason = "the console was given a wrong password or token", "refused a login");
+                }
                 let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
                 let challenge = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="Ledgerline""#);
                 (challenge, "text/plain", "Sign in as ledgerline, with its password in SQL.\n".into())

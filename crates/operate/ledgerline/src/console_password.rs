@@ -6,14 +6,14 @@
 use crate::directory::Site;
 use anyhow::{Result, anyhow};
 use backup::Cluster;
-use catalog::Verifier;
+use catalog::{Role, Verifier};
 use console::{Monitor, Passwords};
 use context::catalog_store;
 use futures_util::future::LocalBoxFuture;
 use protocol::Node;
 use runtime::Access;
-use std::cell::{Cell, RefCell};
-use std::time::{Duration, Instant};
+use std::cell::RefCell;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use tokio::sync::{Mutex, oneshot};
 use transaction::Isolation;
 
@@ -29,9 +29,8 @@ pub struct ConsolePassword {
     first: Verifier,
     /// When the catalog was last asked. Held while it is, so that a crowd asks once.
     asked: Mutex<Option<Instant>>,
-    is_known: Cell<bool>,
-    /// `None` if the role has no password.
-    verifier: RefCell<Option<Verifier>>,
+    /// `None` until the catalog has been read.
+    founder: RefCell<Option<Role>>,
 }
 
 impl ConsolePassword {
@@ -43,8 +42,7 @@ impl ConsolePassword {
             access: site.access()?,
             first: Verifier::new(&credentials.password()?, rand::random::<[u8; 16]>().into()),
             asked: Mutex::default(),
-            is_known: Cell::new(false),
-            verifier: RefCell::default(),
+            founder: RefCell::default(),
         }))
     }
 
@@ -52,15 +50,16 @@ impl ConsolePassword {
         let arrived = Instant::now();
         let mut asked = self.asked.lock().await;
         // Without any answer yet, only those who have waited for the last attempt share its failure.
-        if asked.is_some_and(|time| time > arrived || self.is_known.get() && time.elapsed() < FRESH_FOR) {
+        if asked.is_some_and(|time| {
+            time > arrived || self.founder.borrow().is_some() && time.elapsed() < FRESH_FOR
+        }) {
             return;
         }
         let cluster = Cluster { topology: self.monitor.topology(), access: self.access.clone(), threads: 1 };
-        let (first, (sender, answer)) = (self.first.clone(), oneshot::channel());
-        std::thread::spawn(move || sender.send(read_verifier(&cluster, &first)));
-        if let Ok(Ok(verifier)) = answer.await {
-            self.verifier.replace(verifier);
-            self.is_known.set(true);
+        let (sender, answer) = oneshot::channel();
+        std::thread::spawn(move || _ = sender.send(read_founder(&cluster)));
+        if let Ok(Ok(founder)) = answer.await {
+            self.founder.replace(Some(founder));
         }
         *asked = Some(Instant::now());
     }
@@ -70,15 +69,17 @@ impl Passwords for ConsolePassword {
     fn check<'a>(&'a self, password: &'a str) -> LocalBoxFuture<'a, Option<bool>> {
         Box::pin(async {
             self.refresh().await;
-            self.is_known
-                .get()
-                .then(|| self.verifier.borrow().as_ref().is_some_and(|it| it.accepts(password)))
+            let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+            self.founder.borrow().as_ref().map(|role| {
+                role.verifier_given(&self.first).is_some_and(|it| it.accepts(password))
+                    && role.may_give_password_at(now)
+            })
         })
     }
 
     fn keep_current(&self) -> LocalBoxFuture<'_, std::convert::Infallible> {
         Box::pin(async {
-            while !self.is_known.get() {
+            while self.founder.borrow().is_none() {
                 self.refresh().await;
                 tokio::time::sleep(FRESH_FOR).await;
             }
@@ -93,10 +94,10 @@ impl Passwords for ConsolePassword {
     }
 }
 
-fn read_verifier(cluster: &Cluster, first: &Verifier) -> Result<Option<Verifier>> {
+fn read_founder(cluster: &Cluster) -> Result<Role> {
     cluster.visit(async |database| {
         let transaction = database.begin(Isolation::Snapshot);
         let founder = tokio::time::timeout(READ_TIMEOUT, catalog_store::load_founder(&transaction)).await?;
-        Ok(founder.map_err(|_| anyhow!("the catalog cannot be read"))?.verifier_given(first))
+        founder.map_err(|_| anyhow!("the catalog cannot be read"))
     })
 }

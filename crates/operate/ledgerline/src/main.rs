@@ -9,6 +9,7 @@ mod directory;
 mod durable;
 mod force_rejoin;
 mod joining;
+mod log;
 mod lookouts;
 mod machine;
 mod maintenance;
@@ -29,9 +30,8 @@ mod verify;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::process::ExitCode;
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: governor::Allocator = governor::Allocator;
@@ -98,7 +98,7 @@ enum Command {
 fn main() -> ExitCode {
     refuse_huge_pages();
     let command = Command::parse();
-    start_logging();
+    log::start();
     raise_file_limit();
     // A benchmark writes nothing but its results.
     if !matches!(command, Command::Bench(_)) {
@@ -135,19 +135,6 @@ fn main() -> ExitCode {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
-    }
-}
-
-fn start_logging() {
-    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .with_ansi(std::io::stderr().is_terminal());
-    match std::env::var("LEDGERLINE_LOG_FORMAT").as_deref() {
-        Ok("json") => logs.json().init(),
-        _ => logs.init(),
     }
 }
 

@@ -13,6 +13,7 @@ mod object;
 mod oids;
 mod operator_class;
 mod password;
+mod revocation;
 pub mod system;
 pub mod table_event;
 mod text_search;
@@ -32,6 +33,7 @@ pub use object::*;
 pub use oids::*;
 pub use operator_class::OperatorClass;
 pub use password::Verifier;
+pub use revocation::security_has_changed;
 
 pub const CATALOG: TableId = TableId::CATALOG;
 pub const SEQUENCES: TableId = TableId::SEQUENCES;

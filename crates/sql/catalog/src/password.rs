@@ -6,7 +6,9 @@ use std::num::NonZeroU32;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ring::{digest, hmac, pbkdf2};
+use stringprep::tables;
 use subtle::ConstantTimeEq;
+use unicode_normalization::UnicodeNormalization;
 
 const PREFIX: &str = "SCRAM-SHA-256$";
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
@@ -32,14 +34,38 @@ fn hash(key: &[u8]) -> Key {
     digest::digest(&digest::SHA256, key).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
+/// SASLprep (RFC 4013) as libpq does it, which looks for forbidden characters before it normalizes, and not after.
+/// `None` if there are any. The password then counts as it is.
+fn prepared(password: &str) -> Option<String> {
+    const FORBIDDEN: [fn(char) -> bool; 9] = [
+        tables::ascii_control_character,
+        tables::non_ascii_control_character,
+        tables::private_use,
+        tables::non_character_code_point,
+        tables::inappropriate_for_plain_text,
+        tables::inappropriate_for_canonical_representation,
+        tables::change_display_properties_or_deprecated,
+        tables::tagging_character,
+        tables::unassigned_code_point,
+    ];
+    let spaced = password.replace(tables::non_ascii_space_character, " ");
+    let mapped = spaced.replace(tables::commonly_mapped_to_nothing, "");
+    let has_one_direction = !mapped.contains(tables::bidi_r_or_al)
+        || !mapped.contains(tables::bidi_l)
+            && mapped.starts_with(tables::bidi_r_or_al)
+            && mapped.ends_with(tables::bidi_r_or_al);
+    let is_allowed =
+        !mapped.is_empty() && has_one_direction && !FORBIDDEN.iter().any(|it| mapped.contains(it));
+    is_allowed.then(|| mapped.nfkc().collect())
+}
+
 impl Verifier {
     pub fn new(password: &str, salt: Vec<u8>) -> Verifier {
         Verifier::derive(password, salt, ITERATIONS)
     }
 
     fn derive(password: &str, salt: Vec<u8>, iterations: NonZeroU32) -> Verifier {
-        let (password, mut salted) =
-            (stringprep::saslprep(password).unwrap_or(password.into()), Key::default());
+        let (password, mut salted) = (prepared(password).unwrap_or_else(|| password.into()), Key::default());
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iterations, &salt, password.as_bytes(), &mut salted);
         let (stored_key, server_key) = (hash(&sign(&salted, "Client Key")), sign(&salted, "Server Key"));
         Verifier { iterations, salt, stored_key, server_key }

@@ -47,7 +47,7 @@ pub struct Context {
     pub services: Rc<Services>,
     pub process_id: i32,
     pub user: String,
-    /// The role that `user` logged in as. Without passwords, a user who is no role is the founder.
+    /// The role that `user` logged in as.
     pub login: Oid,
     pub gave_password: bool,
     pub rights: Rights,
@@ -341,8 +341,6 @@ impl Context {
             ))
         };
         let is_under_way = self.has_snapshot.get() || self.has_savepoint.get();
-        // The value may come from a row, and the client can see it without a query.
-        self.expect_rows();
         if Context::is_identity(name) {
             return self.set_identity(name, value, local, &self.catalog());
         }

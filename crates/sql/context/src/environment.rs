@@ -117,6 +117,10 @@ impl BindContext for Context {
         self.rights.reduction()
     }
 
+    fn require_not_withdrawn(&self, object: Oid) -> Result<()> {
+        Context::require_not_withdrawn(self, object)
+    }
+
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>> {
         self.services.samples.get(layout)
     }

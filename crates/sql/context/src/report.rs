@@ -83,3 +83,16 @@ pub fn about(error: Error, table: &Table, context: &Context) -> Error {
         None => error.with_table(&table.name),
     }
 }
+
+/// Takes such a detail away again, where it has been given by the rights of another role or to another table.
+pub fn without_hidden_values(context: &Context, table: &Table, mut failure: Failure) -> Failure {
+    let with_rows =
+        [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION, code::EXCLUSION_VIOLATION];
+    if let Failure::Sql(error) = &mut failure
+        && with_rows.contains(&error.code.as_str())
+        && !context.may_read_all_of(table.oid)
+    {
+        error.detail = None;
+    }
+    failure
+}

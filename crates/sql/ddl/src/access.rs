@@ -3,19 +3,19 @@
 //! Invariant: no edit of the catalog is published without passing [`Editor::authorize`]. It judges the
 //! difference and not the statement, so no kind of statement can forget to ask.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{
-    Catalog, EVERYONE, FOUNDER, Index, IndexKind, NOBODY, Object, Oid, Privileges, Role, Table, denied,
-    undefined_relation,
+    Catalog, EVERYONE, FOUNDER, Index, IndexKind, NOBODY, Object, Oid, Privileges, Role, Table, Trigger,
+    denied, undefined_relation,
 };
-
+use context::failure::Failure;
 use parser::{Name, Syntax, ast, refuse, required, unpack};
 use types::{Error, Result, code};
 
-use super::drop::{missing, object_name};
+use super::drop::{kind_name, missing, object_name};
 use super::routine::{alter_tag, is_of_kind, is_routine_kind};
-use super::{EDIT_COST, Editor};
+use super::{EDIT_COST, Editor, wrong_kind};
 
 impl Editor<'_> {
     /// The session's role, with the rights that it had when the statement began.
@@ -33,6 +33,24 @@ impl Editor<'_> {
         let (actor, before) = self.actor();
         self.require(Privileges::NONE, oid)?;
         before.get(oid).map_or(Ok(()), |object| before.require_ownership(actor, object))
+    }
+
+    /// To lock a view is to lock what it reads, with the rights by which it would read that.
+    pub(super) fn require_sources_of(&self, object: &Object) -> Result<()> {
+        let ((actor, before), mut unvisited) = (self.actor(), vec![object.oid()]);
+        let mut found = BTreeSet::new();
+        while let Some(next) = unvisited.pop() {
+            let Some(Object::View(view)) = before.get(next).filter(|_| found.insert(next)) else { continue };
+            self.context.require_not_withdrawn(next)?;
+            let reader = if view.security.is_invoker { actor } else { before.owner(next) };
+            for source in governor::paced(view.sources()) {
+                if !matches!(before.get(source.oid), Some(Object::Sequence(_))) {
+                    self.context.require_unnamed_as(&before, reader, Privileges::SELECT, source.oid)?;
+                    unvisited.push(source.oid);
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn require_superuser(&self, action: &str) -> Result<()> {
@@ -125,6 +143,43 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// Checks what partitions have been given to keep them like their parents. As in PostgreSQL, an index or a foreign key
+    /// takes no right to the partition, and nor does what goes because something else was dropped.
+    pub(super) fn authorize_partitions(&self) -> Result<()> {
+        let (actor, before) = self.actor();
+        for new in self.catalog.tables().filter(|table| !table.ancestors.is_empty()) {
+            let Some(Object::Table(old)) = before.get(new.oid) else { continue };
+            let has_cascaded = new.ancestors.iter().chain([&new.oid]).any(|oid| self.cascaded.contains(oid));
+            let keeps_checks = |from: &Table, to: &Table| {
+                let is_kept = |it: &catalog::Check| {
+                    to.own_checks()
+                        .any(|own| (own.oid, &own.name, own.validated) == (it.oid, &it.name, it.validated))
+                };
+                from.own_checks().all(is_kept)
+            };
+            if !keeps_checks(new, old) || !has_cascaded && !keeps_checks(old, new) {
+                before.require_ownership(actor, &Object::Table(old.clone()))?;
+            }
+            let is_known = |it: &Trigger| {
+                let renamed =
+                    |own: &Trigger| Trigger { name: it.name.clone(), enabled: it.enabled, ..own.clone() };
+                old.triggers.iter().any(|own| renamed(own) == *it)
+            };
+            if !new.triggers.iter().all(is_known) {
+                before.require_unnamed_under(&before, actor, Privileges::TRIGGER, new.oid)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the actor may learn what is in a table. An owner can turn its policies off.
+    pub(super) fn may_see_rows_of(&self, table: Oid) -> bool {
+        let (actor, before) = self.actor();
+        let Some(Object::Table(old)) = before.get(table) else { return true };
+        let is_own = |&oid: &Oid| before.acts_as(actor, before.owner(oid));
+        old.ancestors.iter().chain([&table]).any(is_own) || self.context.may_read_all_of(table)
+    }
+
     pub(super) fn edit_role(&mut self, oid: Oid, edit: impl FnOnce(&mut Role)) {
         if let Some(mut role) = self.catalog.role(oid).cloned() {
             governor::work(EDIT_COST + role.owns.len() + role.grants.len() + role.default_grants.len());
@@ -143,6 +198,7 @@ impl Editor<'_> {
             self.edit_role(former, |role| {
                 role.owns.remove(&object);
                 role.grants.remove(&object);
+                role.column_grants.remove(&object);
             });
             self.edit_role(owner, |role| _ = role.owns.insert(object));
         }
@@ -152,9 +208,6 @@ impl Editor<'_> {
     pub(super) fn role_oid(&self, spec: &ast::RoleSpec) -> Result<Oid> {
         match spec.roletype() {
             ast::RoleSpecType::RolespecPublic => Ok(EVERYONE),
-            ast::RoleSpecType::RolespecCstring if spec.rolename == self.context.user => {
-                Ok(self.context.login)
-            }
             ast::RoleSpecType::RolespecCstring => self.role_named(&spec.rolename),
             ast::RoleSpecType::RolespecSessionUser => Ok(self.context.settings().identity.session),
             _ => Ok(self.actor().0),
@@ -171,12 +224,9 @@ impl Editor<'_> {
         governor::paced(specs).map(|spec| self.role_oid(unpack!(spec, RoleSpec)?)).collect()
     }
 
-    /// Without passwords, any name that is no role's logs in as the founder, so it means the founder here too.
     pub(super) fn new_owner(&self, spec: &ast::RoleSpec) -> Result<Oid> {
         let (actor, before) = self.actor();
-        let owner = self
-            .role_oid(spec)
-            .or_else(|error| if self.context.gave_password { Err(error) } else { Ok(FOUNDER) })?;
+        let owner = self.role_oid(spec)?;
         if owner == EVERYONE || !before.may_become(actor, owner) {
             return Err(denied(format!("must be member of role \"{}\"", spec.rolename)));
         }
@@ -252,7 +302,11 @@ impl Editor<'_> {
                     let found = self
                         .find(Name::of(relation))
                         .filter(|object| object.identity().2 == relation.relname);
-                    targets.push(found.ok_or_else(|| missing(kind, Name::of(relation)))?.clone());
+                    targets.push(match (kind, found.ok_or_else(|| missing(kind, Name::of(relation)))?) {
+                        (_, it @ Object::Sequence(_))
+                        | (ObjectTable, it @ (Object::Table(_) | Object::View(_))) => it.clone(),
+                        _ => return Err(wrong_kind(Name::of(relation), &kind_name(kind))),
+                    });
                 }
                 (_, Syntax::ObjectWithArgs(written)) if is_routine_kind(kind) => {
                     targets.push(Object::Routine(self.find_routine(kind, written)?));
@@ -331,5 +385,16 @@ fn takes_a_name(old: &Object, new: &Object, stand_ins: &[Oid]) -> bool {
         (Object::Routine(old), Object::Routine(new)) => old.name != new.name,
         (Object::Type(_) | Object::Publication(_), _) => false,
         _ => old.identity().2 != new.identity().2,
+    }
+}
+
+/// For work on a table that the actor may not read, where an error's text may quote a value.
+pub(super) fn without_values(failure: Failure, table: &Table) -> Failure {
+    match failure {
+        Failure::Sql(error) if !["23", "40", "53", "55", "57"].contains(&&error.code.as_str()[..2]) => {
+            let message = format!("the change fails for a row of table \"{}\"", table.name);
+            Error::new(code::DATA_EXCEPTION, message).into()
+        }
+        other => other,
     }
 }

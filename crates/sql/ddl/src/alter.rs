@@ -119,7 +119,6 @@ impl Editor<'_> {
         let partitions = self.catalog.family(table.oid).into_iter().skip(1).filter(|_| !inherited.is_empty());
         for partition in Vec::from_iter(partitions.cloned()) {
             self.require_idle(&partition, "ALTER TABLE")?;
-            self.cascaded.insert(partition.oid);
             self.change_table(partition.oid, alter, &Vec::from_iter(&inherited), false)?;
         }
         Ok(())

@@ -14,6 +14,7 @@ mod conclusion;
 mod constraint;
 mod database;
 mod defaults;
+mod doubtful_body;
 mod drop;
 mod exclusion;
 mod extension;
@@ -373,9 +374,11 @@ impl<'a> Editor<'a> {
             }
         }
         self.conform_partitions(&before)?;
+        self.authorize_partitions()?;
         self.require_whole_families_published()?;
         self.carry_rows_over(&before)?;
         self.settle_sql(&before)?;
+        self.keep_doubtful_bodies(&before)?;
         self.check_families(&before)?;
         self.keep_temporary_objects_apart(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
@@ -395,9 +398,16 @@ impl<'a> Editor<'a> {
             change_list::note_schema_change(self.context, self.transaction, catalogs, &truncated);
         }
         self.keep_temporary_schema(&before).await?;
+        let closed =
+            Vec::from_iter(self.tasks.iter().map(Task::table).filter(|&it| !self.may_see_rows_of(it)));
         make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {
-            task.run(self.context, self.transaction).await?;
+            let table = task.table();
+            let is_closed = closed.contains(&table);
+            task.run(self.context, self.transaction).await.map_err(|failure| match is_closed {
+                true => access::without_values(failure, before.table(table)),
+                false => failure,
+            })?;
         }
         Ok(())
     }
@@ -647,6 +657,7 @@ impl<'a> Editor<'a> {
             };
             if mode == Mode::AccessShareLock {
                 self.require(Privileges::SELECT, object.oid())?;
+                self.require_sources_of(object)?;
                 if self.context.must_lock_to_keep_tables() {
                     lock_name(LockMode::Share).await?;
                     self.transaction.note_lock_is_asked_for();

@@ -85,7 +85,6 @@ impl Editor<'_> {
                 for member in
                     Vec::from_iter(self.catalog.family(table.oid).into_iter().map(|it| Table::clone(it)))
                 {
-                    self.cascaded.insert(member.oid);
                     self.rename_column(member, &rename.subname, new)?;
                 }
             }

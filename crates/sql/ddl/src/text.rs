@@ -230,6 +230,14 @@ impl Editor<'_> {
         };
         let changed: Vec<_> =
             new.indexes.iter().zip(&is.indexes).filter(has_changed).map(|it| it.0.oid).collect();
+        // Whether a body fails, or gives two rows one key, tells its author whatever she has it ask of them.
+        let has_new_code = || self.catalog.routines().any(|it| before.routine(it.oid) != Some(it));
+        if !changed.is_empty() && !self.may_see_rows_of(new.oid) && has_new_code() {
+            let error = catalog::denied(format!("permission denied for table {}", new.name));
+            return Err(error
+                .with_detail("An index of that table calls the function, and would be computed again for all its rows.")
+                .with_hint("Have the change made by a role that may read the table."));
+        }
         self.refill(new.oid, &changed)
     }
 

@@ -206,7 +206,7 @@ impl Editor<'_> {
                 table.visible().filter(|(_, column)| uses_it(column)).map(|(place, _)| place).collect();
             places.iter().try_for_each(|&place| self.copy_domain_checks(&mut table, place))?;
             if !places.is_empty() {
-                self.catalog.put(table);
+                self.cascade_to(table);
             }
         }
         Ok("ALTER DOMAIN")

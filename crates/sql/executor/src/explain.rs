@@ -98,19 +98,11 @@ pub async fn foresee(
 fn answer(execution: &Execution, options: Options, milliseconds: Option<f64>) -> Vec<String> {
     let (program, profile) =
         (execution.program, execution.profile.as_ref().map(|it| it.take()).unwrap_or_default());
-    let mut printer = Printer { program, profile, options, subplans: Vec::new() };
-    let mut description = Description { plan: printer.plan(&program.plan), others: Vec::new(), milliseconds };
-    program.outputs.iter().for_each(|output| drop(printer.expr(output)));
-    for (number, cte) in
-        program.ctes.iter().enumerate().filter(|(_, cte)| !matches!(cte.plan.node, Node::Unit))
-    {
-        description.others.push((format!("CTE {number}"), printer.plan(&cte.plan)));
-    }
-    let mut shown = 0;
-    while let Some(&(id, plan)) = printer.subplans.get(shown) {
-        description.others.push((format!("SubPlan {id}"), printer.plan(plan)));
-        shown += 1;
-    }
+    let printer =
+        |profile, hides_rows| Printer { program, profile, options, subplans: Vec::new(), hides_rows };
+    let mut rehearsal = printer(Profile::default(), false);
+    rehearsal.describe();
+    let description = Description { milliseconds, ..printer(profile, rehearsal.hides_rows).describe() };
     if options.is_json { vec![description.json()] } else { description.text() }
 }
 
@@ -119,9 +111,40 @@ struct Printer<'a> {
     profile: Profile,
     options: Options,
     subplans: Vec<(usize, &'a Plan)>,
+    /// A policy or a barrier view hides rows. Only what lies above them, in the main plan, may then be counted.
+    hides_rows: bool,
+}
+
+/// Whether hidden rows may come out of it. A policy that is volatile or has a subquery may be tested only further up.
+fn may_give_hidden_rows(plan: &Plan) -> bool {
+    match &plan.node {
+        Node::Scan(scan) => scan.hides_rows,
+        Node::Partitions(_) => plan.inputs.iter().any(may_give_hidden_rows),
+        _ => false,
+    }
 }
 
 impl<'a> Printer<'a> {
+    fn describe(&mut self) -> Description {
+        let program = self.program;
+        let (plan, mut others) = (self.plan(&program.plan), Vec::new());
+        if self.hides_rows {
+            self.profile = Profile::default();
+        }
+        program.outputs.iter().for_each(|output| drop(self.expr(output)));
+        for (number, cte) in
+            program.ctes.iter().enumerate().filter(|(_, cte)| !matches!(cte.plan.node, Node::Unit))
+        {
+            others.push((format!("CTE {number}"), self.plan(&cte.plan)));
+        }
+        let mut shown = 0;
+        while let Some(&(id, plan)) = self.subplans.get(shown) {
+            others.push((format!("SubPlan {id}"), self.plan(plan)));
+            shown += 1;
+        }
+        Description { plan, others, milliseconds: None }
+    }
+
     fn plan(&mut self, plan: &'a Plan) -> Item {
         self.note_subplans(&plan.node);
         if let Node::With { .. } | Node::Project(_) = &plan.node {
@@ -135,16 +158,22 @@ impl<'a> Printer<'a> {
                 self.profile.scans.get(&std::ptr::from_ref(scan)).filter(|_| self.options.analyzes)
         {
             item.actual = Some((measures.read - measures.removed, measures.loops));
-            // These would tell how many hidden rows an index has found.
-            if !scan.hides_rows {
-                item.counts =
-                    vec![("Rows Read", measures.read), ("Rows Removed by Filter", measures.removed)];
-            }
+            item.counts = vec![("Rows Read", measures.read), ("Rows Removed by Filter", measures.removed)];
         }
         if let Some(measures) = self.profile.operators.get(&std::ptr::from_ref(plan)) {
             item.actual = Some((measures.rows, measures.loops));
-            item.counts.push(("Round Trips", measures.round_trips));
+            item.counts.extend((!self.hides_rows).then_some(("Round Trips", measures.round_trips)));
             item.milliseconds = self.options.shows_times.then_some(measures.micros as f64 / 1000.0);
+        }
+        if may_give_hidden_rows(plan) {
+            self.hides_rows = true;
+            (item.actual, item.counts, item.milliseconds) = Default::default();
+        }
+        if matches!(&plan.node, Node::Limit(limit) if limit.is_barrier()) {
+            let profile = std::mem::take(&mut self.profile);
+            item.inputs = vec![self.plan(&plan.inputs[0])];
+            (self.profile, self.hides_rows) = (profile, true);
+            return item;
         }
         let leaves = match &plan.node {
             Node::Partitions(node) => self.profile.leaves.remove(&std::ptr::from_ref(&**node)),

@@ -23,6 +23,7 @@ use std::rc::Rc;
 use catalog::Event;
 use context::failure::{Failure, Outcome};
 use context::pace;
+use context::report::without_hidden_values;
 use futures_util::future::LocalBoxFuture;
 use governor::pinned;
 use planner::expression::{Comparison, Expr, Op};
@@ -60,6 +61,13 @@ impl Execution<'_> {
             Action::Update(update) => pinned(|| self.change_rows(write, Some(update), input)),
             Action::Delete => pinned(|| self.change_rows(write, None, input)),
             Action::Merge(clauses) => Box::pin(self.merge_rows(write, clauses, input)),
+        };
+        // A row may move to a partition that the role can read, from one that it cannot.
+        let run = match write.layout.family.is_some() && !matches!(write.action, Action::Insert { .. }) {
+            true => Box::pin(async move {
+                run.await.map_err(|it| without_hidden_values(self.context, &write.layout.table, it))
+            }),
+            false => run,
         };
         if !self.agenda.has_steps() {
             return run;

@@ -121,17 +121,14 @@ impl CatalogView<'_> {
         found.ok_or_else(|| Error::new(code, format!("{what} \"{name}\" does not exist")))
     }
 
-    /// On a cluster without passwords, a user who is no role is the founder under another name.
     pub(super) fn role_name(&self, oid: Oid) -> Option<String> {
         match self.catalog.get(oid)? {
-            Object::Role(_) if oid == self.context.login => Some(self.context.user.to_owned()),
             Object::Role(role) => Some(role.name.clone()),
             _ => None,
         }
     }
 
     pub(super) fn role_oid(&self, name: &str) -> Option<Oid> {
-        let own = (name == self.context.user).then_some(self.context.login);
-        own.or_else(|| self.catalog.role_named(name).map(|role| role.oid))
+        self.catalog.role_named(name).map(|role| role.oid)
     }
 }

@@ -15,6 +15,18 @@ pub fn print(statement: Syntax) -> Result<String> {
 
 /// Likewise, with `'…'` for each string.
 pub fn print_without_strings(mut statement: Syntax) -> Result<String> {
+    // The deparser leaves out the new members of a role, unless they are all that the statement changes.
+    if let Syntax::AlterRoleStmt(alter) = &mut statement
+        && alter.options.len() > 1
+        && let Some(place) = alter
+            .options
+            .iter()
+            .position(|it| matches!(&it.node, Some(Syntax::DefElem(it)) if it.defname == "rolemembers"))
+    {
+        let members = ast::AlterRoleStmt { options: vec![alter.options.remove(place)], ..alter.clone() };
+        let members = print_without_strings(Syntax::AlterRoleStmt(members))?;
+        return Ok(format!("{}; {members}", print_without_strings(statement)?));
+    }
     walk(&mut statement, &mut |syntax| match syntax {
         Syntax::VariableSetStmt(set)
         | Syntax::AlterRoleSetStmt(ast::AlterRoleSetStmt { setstmt: Some(set), .. })

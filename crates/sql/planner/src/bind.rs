@@ -11,6 +11,7 @@ mod counter;
 mod cte;
 mod declared;
 mod domain;
+mod doubtful_body;
 mod dry_run;
 mod expression;
 mod extension;
@@ -97,6 +98,11 @@ pub trait BindContext: Environment {
     /// Present if a right has been lost since the snapshot: the committed catalog there, and the newest.
     fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
         None
+    }
+
+    /// Fails if a view or a routine has since been changed in a way that may take rights from the session.
+    fn require_not_withdrawn(&self, _object: Oid) -> Result<()> {
+        Ok(())
     }
 
     /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
@@ -253,6 +259,8 @@ fn compile_with(
     context: &dyn BindContext,
 ) -> Result<(Program, Vec<Reference>)> {
     let catalog = context.catalog();
+    let routine = scope.and_then(|scope| scope.routine);
+    let path = routine.map(|it| Binder::new(context, &catalog).path_for_body(it)).transpose()?;
     let compile = |allow_deltas| {
         let mut binder = Binder {
             parameters: parameters.to_vec(),
@@ -260,6 +268,7 @@ fn compile_with(
             is_for_this_moment,
             ..Binder::new(context, &catalog).in_scope(scope)
         };
+        path.iter().for_each(|path| binder.search_path = path.clone());
         let query = binder.statement(statement)?;
         let references = binder.references.clone();
         let has_effects = binder.notifies || binder.takes_advisory_lock;
@@ -530,7 +539,9 @@ impl<'a> Binder<'a> {
     }
 
     fn require_to_name(&self, wanted: Privileges, object: Oid) -> Result<()> {
-        if self.is_noting() {
+        if self.is_lenient() {
+            Ok(())
+        } else if self.is_noting() {
             self.context.require(self.catalog, self.context.role(), wanted, object)
         } else if self.is_in_stored_text() {
             Ok(())

@@ -8,7 +8,7 @@ use crate::support::World;
 use session::{Session, Verifier};
 
 const SETUP: &str = "
-    CREATE USER clerk PASSWORD 'sesame'; CREATE USER manager; CREATE ROLE staff;
+    CREATE USER root SUPERUSER; CREATE USER clerk PASSWORD 'sesame'; CREATE USER manager; CREATE ROLE staff;
     CREATE TABLE wallets (id serial PRIMARY KEY, balance int); INSERT INTO wallets VALUES (100, 5);
     CREATE VIEW total AS SELECT sum(balance) FROM wallets;
     CREATE SCHEMA office AUTHORIZATION manager";
@@ -297,20 +297,20 @@ fn a_session_lasts_no_longer_than_its_right_to_be_who_it_is() {
 #[test]
 fn the_founder_owns_only_what_it_has_made_or_been_given() {
     check("
-        root:    GRANT ledgerline TO clerk                              => GRANT ROLE
+        ledgerline: GRANT ledgerline TO clerk                              => GRANT ROLE
         clerk:   BEGIN; TABLE wallets; COMMENT ON TABLE wallets IS 'x'; ROLLBACK => BEGIN; id:int4 | balance:int4; 100 | 5; COMMENT; ROLLBACK
-        root:    CREATE DATABASE shop                                   => CREATE DATABASE
-        root@shop: CREATE TABLE t (id serial); CREATE TEMP TABLE u ()   => CREATE TABLE; CREATE TABLE
-        root:    CREATE DATABASE copy TEMPLATE shop                     => CREATE DATABASE
-        root@copy: SELECT DISTINCT relowner FROM pg_class UNION SELECT nspowner FROM pg_namespace UNION SELECT datdba FROM pg_database UNION SELECT typowner FROM pg_type => 10
+        ledgerline: CREATE DATABASE shop                                   => CREATE DATABASE
+        ledgerline@shop: CREATE TABLE t (id serial); CREATE TEMP TABLE u ()   => CREATE TABLE; CREATE TABLE
+        ledgerline: CREATE DATABASE copy TEMPLATE shop                     => CREATE DATABASE
+        ledgerline@copy: SELECT DISTINCT relowner FROM pg_class UNION SELECT nspowner FROM pg_namespace UNION SELECT datdba FROM pg_database UNION SELECT typowner FROM pg_type => 10
         clerk:   BEGIN; SELECT count(*) FROM wallets                    => BEGIN; count:int8; 1
-        root:    DROP DATABASE copy WITH (FORCE)                        => DROP DATABASE
-        root:    DROP VIEW total                                        => DROP VIEW
+        ledgerline: DROP DATABASE copy WITH (FORCE)                        => DROP DATABASE
+        ledgerline: DROP VIEW total                                        => DROP VIEW
         clerk:   CREATE TABLE notes ()                                  => CREATE TABLE
-        root:    ALTER TABLE wallets OWNER TO manager                   => ALTER TABLE
+        ledgerline: ALTER TABLE wallets OWNER TO manager                   => ALTER TABLE
         clerk:   TABLE wallets                                          => denied
         manager: CREATE EXTENSION pgcrypto SCHEMA office                => denied
-        root:    CREATE EXTENSION pgcrypto SCHEMA pg_temp               => ERROR 0A000
+        ledgerline: CREATE EXTENSION pgcrypto SCHEMA pg_temp               => ERROR 0A000
     ");
 }
 
@@ -755,5 +755,42 @@ fn a_revoke_during_a_copy_counts_for_the_statement_behind_it() {
         assert_eq!(world.ask(&mut admin, "REVOKE SELECT ON wallets FROM clerk"), "REVOKE");
         assert_eq!(world.ask(&mut clerk, "SELECT balance FROM wallets WHERE id = 100"), "ERROR 42501");
         assert_eq!(world.ask(&mut clerk, "ROLLBACK"), "ROLLBACK");
+    }
+}
+
+#[test]
+fn a_name_that_is_no_role_is_nobody() {
+    check(
+        "
+        clerc:  SELECT 1                                                => FATAL 28000
+        public: SELECT 1                                                => FATAL 28000
+        root:   DROP ROLE clerk                                         => DROP ROLE
+        clerk:  TABLE wallets                                           => FATAL 28000
+        root:   ALTER VIEW total OWNER TO clerk                         => ERROR 42704
+    ",
+    );
+}
+
+#[test]
+fn whatever_takes_a_right_away_reaches_an_open_transaction() {
+    for (change, query) in [
+        ("DROP VIEW total", "TABLE total"),
+        ("CREATE OR REPLACE VIEW total AS SELECT 0::bigint AS sum", "TABLE total"),
+        ("ALTER VIEW total OWNER TO manager", "TABLE total"),
+        ("ALTER FUNCTION peek SECURITY INVOKER", "SELECT peek()"),
+        ("CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false", "SELECT balance FROM wallets"),
+        ("GRANT staff TO clerk", "SELECT balance FROM wallets"),
+    ] {
+        check(&format!("
+            root:  CREATE FUNCTION peek() RETURNS int SECURITY DEFINER RETURN (SELECT balance FROM wallets) => CREATE FUNCTION
+            root:  CREATE FUNCTION is_open() RETURNS bool RETURN true   => CREATE FUNCTION
+            root:  ALTER TABLE wallets ENABLE ROW LEVEL SECURITY; GRANT SELECT ON wallets, total TO clerk => ALTER TABLE; GRANT
+            root:  CREATE POLICY open ON wallets USING (is_open())      => CREATE POLICY
+            root:  CREATE POLICY shut ON wallets AS RESTRICTIVE TO staff USING (false) => CREATE POLICY
+            clerk: BEGIN                                                => BEGIN
+            clerk: {query}                                              => 5
+            root:  DO $$BEGIN {change}; END$$                           => DO
+            clerk: {query}                                              => ERROR 40001
+        "));
     }
 }

@@ -230,7 +230,8 @@ const CHANGE: &str = "UPDATE notes SET body = 'changed' WHERE id = 1";
 fn clerk_at_work() -> (World, Connection, Connection, NodeId) {
     let mut world = World::new();
     let owner = world.set_up(
-        "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE USER clerk; GRANT ALL ON notes TO clerk",
+        "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE SEQUENCE tally CACHE 1000;
+         CREATE USER clerk; GRANT ALL ON notes, tally TO clerk",
     );
     let others = world.cluster.world.running();
     let mut clerk = world.connect_as("clerk");
@@ -240,10 +241,20 @@ fn clerk_at_work() -> (World, Connection, Connection, NodeId) {
     (world, owner, clerk, gateway.expect("the connection has a gateway of its own"))
 }
 
+/// Starts a statement at a `gateway` that is paused, and then lets that go on.
+fn answer_on_waking(world: &mut World, clerk: &mut Connection, gateway: NodeId, text: &str) -> String {
+    clerk.session.pause();
+    let mut asked = std::pin::pin!(clerk.ask(text));
+    let early = world.cluster.block_on(futures_util::future::poll_immediate(&mut asked));
+    assert_eq!(early, None, "{text} was answered without asking");
+    world.cluster.world.pause(gateway, false);
+    world.cluster.block_on(asked)
+}
+
 #[test]
-fn an_ordinary_roles_write_asks_nobody_and_outlives_a_later_revoke() {
+fn an_ordinary_roles_write_outlives_a_later_revoke() {
     let (mut world, mut owner, mut clerk, _) = clerk_at_work();
-    assert_eq!(timed(&mut world, &mut clerk, CHANGE), (Duration::ZERO, "UPDATE 1".into()));
+    assert_eq!(timed(&mut world, &mut clerk, CHANGE).1, "UPDATE 1");
     let (time, answer) = timed(&mut world, &mut owner, "REVOKE ALL ON notes FROM clerk");
     assert!(answer == "REVOKE" && time < Duration::from_millis(200), "{answer} after {time:?}");
     world.cluster.block_on(clerk.wait(900));
@@ -252,20 +263,27 @@ fn an_ordinary_roles_write_asks_nobody_and_outlives_a_later_revoke() {
 }
 
 #[test]
-fn a_gateway_that_slept_through_a_change_commits_only_if_no_right_was_lost() {
-    for (change, end, rows) in [
-        ("REVOKE ALL ON notes FROM clerk", "ERROR 42501", "0"),
-        ("CREATE TABLE other (id int)", "COMMIT", "1"),
+fn a_gateway_that_slept_through_a_change_answers_only_if_no_right_was_lost() {
+    const DRAW: &str = "UPDATE notes SET body = nextval('tally') WHERE id = 1";
+    for (change, answer, drawn, rows) in [
+        ("REVOKE ALL ON notes FROM clerk", "ERROR 42501", "1", "0"),
+        ("CREATE TABLE other (id int)", "UPDATE 1", "2", "1"),
     ] {
-        let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
-        world.are_surveys_lost.set(true);
-        world.cluster.world.pause(gateway, true);
-        assert!(!world.ask(&mut owner, change).contains("ERROR"));
-        world.cluster.block_on(owner.wait(700));
-        assert_eq!(timed(&mut world, &mut clerk, CHANGE).1, "UPDATE 1");
-        world.cluster.world.pause(gateway, false);
-        assert_eq!(timed(&mut world, &mut clerk, "COMMIT").1, end, "{change}");
-        assert_eq!(world.ask(&mut owner, "SELECT count(*) FROM notes"), rows);
+        for write in [CHANGE, DRAW] {
+            let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
+            assert_eq!(world.ask(&mut clerk, "SELECT nextval('tally')"), "1");
+            world.are_surveys_lost.set(true);
+            world.cluster.world.pause(gateway, true);
+            assert!(!world.ask(&mut owner, change).contains("ERROR"));
+            world.cluster.block_on(owner.wait(700));
+            assert_eq!(answer_on_waking(&mut world, &mut clerk, gateway, write), answer, "{change}");
+            timed(&mut world, &mut clerk, "COMMIT");
+            assert_eq!(world.ask(&mut owner, "SELECT count(*) FROM notes"), rows);
+            assert_eq!(
+                world.ask(&mut clerk, "SELECT currval('tally')"),
+                if write == DRAW { drawn } else { "1" }
+            );
+        }
     }
 }
 
@@ -291,25 +309,13 @@ fn a_load_beyond_the_old_keys_takes_a_lookup_for_each_bucket_and_still_meets_dup
 }
 
 #[test]
-fn no_later_statement_can_show_what_a_write_has_read_by_a_lost_right() {
-    for later in ["SELECT 1", "COPY (SELECT 1) TO STDOUT", "DECLARE rows CURSOR FOR SELECT 1"] {
+fn no_write_at_a_sleeping_gateway_reads_by_a_lost_right() {
+    for write in [CHANGE, "UPDATE notes SET body = set_config('own.copy', body, false) WHERE id = 1"] {
         let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
         world.are_surveys_lost.set(true);
         world.cluster.world.pause(gateway, true);
         assert_eq!(world.ask(&mut owner, "REVOKE SELECT ON notes FROM clerk"), "REVOKE");
-        assert_eq!(timed(&mut world, &mut clerk, CHANGE).1, "UPDATE 1");
-        world.cluster.world.pause(gateway, false);
-        world.cluster.block_on(owner.wait(300));
-        assert_eq!(timed(&mut world, &mut clerk, later).1, "ERROR 42501", "{later}");
+        assert_eq!(answer_on_waking(&mut world, &mut clerk, gateway, write), "ERROR 42501");
+        assert_eq!(timed(&mut world, &mut clerk, "SELECT 1").1, "ERROR 25P02");
     }
-    let (mut world, _, mut clerk, _) = clerk_at_work();
-    let (time, answer) = timed(
-        &mut world,
-        &mut clerk,
-        "UPDATE notes SET body = set_config('own.copy', body, false) WHERE id = 1",
-    );
-    assert!(
-        answer == "UPDATE 1" && !time.is_zero(),
-        "a write that sets something gave {answer} without asking"
-    );
 }

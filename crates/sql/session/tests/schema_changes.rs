@@ -176,7 +176,7 @@ const CLASHES: &[[(&str, &str); 2]] = &[
     [("DROP TYPE mood", "ERROR 2BP01"), ("ALTER TABLE t ADD m mood[]", "ERROR 42704")],
     [("DROP SCHEMA empty", "ERROR 2BP01"), ("CREATE TABLE empty.x ()", "ERROR 3F000")],
     [("DROP ROLE unused", "ERROR 2BP01"), ("GRANT SELECT ON t TO unused", "ERROR 42704")],
-    [("DROP ROLE unused", "ERROR 2BP01"), ("CREATE SCHEMA x AUTHORIZATION unused", "CREATE SCHEMA")],
+    [("DROP ROLE unused", "ERROR 2BP01"), ("CREATE SCHEMA x AUTHORIZATION unused", "ERROR 42704")],
     [("DROP ROLE unused", "DROP ROLE"), ("GRANT unused TO alice", "ERROR 42704")],
     [("ALTER TABLE t ADD x int", "ALTER TABLE"), ("ALTER TABLE t ADD y int", "ALTER TABLE")],
     [("GRANT SELECT ON t TO alice", "GRANT"), ("GRANT INSERT ON t TO unused", "GRANT")],

@@ -31,9 +31,7 @@ pub async fn owners(source: &mut Connection) -> Result<Owners> {
 
 /// What follows the statement that adds a foreign key to `table`.
 pub fn change_of_owner(owners: &Owners, table: &str) -> String {
-    // The grant fails if there is no such role, which a cluster without passwords takes for its first superuser.
-    let statements =
-        |owner| format!("; GRANT ALL ON {table} TO {owner}; ALTER TABLE {table} OWNER TO {owner}");
+    let statements = |owner| format!("; ALTER TABLE {table} OWNER TO {owner}");
     owners.get(table).map(statements).unwrap_or_default()
 }
 

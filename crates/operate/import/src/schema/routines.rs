@@ -28,13 +28,10 @@ impl Guarded {
 
     pub fn statements(&self, has_rights: bool) -> String {
         let Guarded { kind, signature, owner, .. } = self;
-        // The grant fails if there is no such role, which a cluster without passwords takes for its first superuser.
-        let change_of_owner =
-            owner.iter().filter(|it| !(has_rights && super::roles::is_predefined(it))).map(|owner| {
-                format!(
-                    "; GRANT ALL ON {kind} {signature} TO {owner}; ALTER {kind} {signature} OWNER TO {owner}"
-                )
-            });
+        let change_of_owner = owner
+            .iter()
+            .filter(|it| !(has_rights && super::roles::is_predefined(it)))
+            .map(|owner| format!("; ALTER {kind} {signature} OWNER TO {owner}"));
         let (verb, preposition) =
             if has_rights && self.is_public { ("GRANT", "TO") } else { ("REVOKE", "FROM") };
         format!("{verb} ALL ON {kind} {signature} {preposition} PUBLIC") + &String::from_iter(change_of_owner)

@@ -4,7 +4,7 @@ use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
 
 use super::{Oid, Sql, Table};
-use crate::{Catalog, Object};
+use crate::Catalog;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowSecurity {
@@ -81,18 +81,6 @@ impl Catalog {
         Some(
             security.policies.iter().filter(|it| it.roles.iter().any(|role| groups.contains(role))).collect(),
         )
-    }
-
-    /// Whether some table or view may show or admit fewer rows in a `later` catalog. That counts as the loss of a right.
-    pub(crate) fn may_hide_rows_in(&self, later: &Catalog) -> bool {
-        let may_hide = |object: &Object| match (object, later.get(object.oid())) {
-            (Object::Table(old), Some(Object::Table(new))) => {
-                new.row_security.is_enabled && old.row_security != new.row_security
-            }
-            (Object::View(old), Some(Object::View(new))) => old.security != new.security,
-            _ => false,
-        };
-        self.objects().any(|object| may_hide(object) && !self.is_temporary(object.identity().1))
     }
 }
 

@@ -170,6 +170,11 @@ impl Role {
         ]
     }
 
+    /// Whether a password lets it in, so many microseconds after 1970.
+    pub fn may_give_password_at(&self, unix_micros: i64) -> bool {
+        self.login && self.valid_until.is_none_or(|end| unix_micros + types::calendar::UNIX_EPOCH <= end)
+    }
+
     /// What its password is checked by, if it has one. `first` is that of the cluster's first password.
     pub fn verifier_given(&self, first: &Verifier) -> Option<Verifier> {
         match &self.verifier {
@@ -179,7 +184,7 @@ impl Role {
     }
 
     /// Whether this role lacks any of its rights in a later `catalog`. Of objects, only those that `count` are looked at.
-    fn loses_rights_in(&self, catalog: &Catalog, count: impl Fn(Oid) -> bool) -> bool {
+    pub(crate) fn loses_rights_in(&self, catalog: &Catalog, count: impl Fn(Oid) -> bool) -> bool {
         let Some(later) = catalog.role(self.oid) else { return true };
         // The founder alone stops listing what is dropped. See [`Catalog::disown_dropped`].
         let is_loss = |object: &Oid| (self.oid != FOUNDER || catalog.exists(*object)) && count(*object);
@@ -232,6 +237,7 @@ impl Privileges {
     pub const DELETE: Privileges = Privileges(1 << 3);
     pub const TRUNCATE: Privileges = Privileges(1 << 4);
     pub const REFERENCES: Privileges = Privileges(1 << 5);
+    pub const TRIGGER: Privileges = Privileges(1 << 6);
     pub const USAGE: Privileges = Privileges(1 << 7);
     pub const CREATE: Privileges = Privileges(1 << 8);
     pub const TEMPORARY: Privileges = Privileges(1 << 9);
@@ -483,32 +489,6 @@ impl Catalog {
         let Some(object) = self.get(oid) else { return Ok(()) };
         let held = roles.privileges(role, oid).contains(wanted);
         held.then_some(()).ok_or_else(|| denied(format!("permission denied for {}", object.description())))
-    }
-
-    /// As [`Self::loses_rights_in`], but only for the rights that `role` has. Those on what is temporary, dropped
-    /// or in another database come and go with other sessions, and are left out.
-    pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
-        let mut groups = self.memberships(role).into_iter().filter_map(|group| self.role(group));
-        !later.is_superuser(role)
-            && groups.any(|group| group.loses_rights_in(later, |oid| self.is_lasting(oid)))
-    }
-
-    /// The same for any role.
-    pub fn loses_lasting_rights_in(&self, later: &Catalog) -> bool {
-        self.roles().any(|role| role.loses_rights_in(later, |oid| self.is_lasting(oid)))
-            || self.may_hide_rows_in(later)
-    }
-
-    fn is_lasting(&self, oid: Oid) -> bool {
-        match self.get(oid) {
-            Some(object) => !self.is_temporary(oid) && !self.is_temporary(object.identity().1),
-            None => oid < crate::oids::FIRST_OID,
-        }
-    }
-
-    /// Whether any role has lost a right between this catalog and `later`.
-    pub fn loses_rights_in(&self, later: &Catalog) -> bool {
-        self.roles().any(|role| role.loses_rights_in(later, |_| true)) || self.may_hide_rows_in(later)
     }
 
     /// What a role's new session in a database is to set. A later value overrides an earlier one.

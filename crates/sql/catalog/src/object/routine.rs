@@ -193,6 +193,13 @@ impl Routine {
         self.standard_body.as_ref().map(|body| &body.statements)
     }
 
+    /// Before cluster version 9, a standard body was stored as if it were in quotes.
+    pub fn may_have_lost_its_standard_body(&self) -> bool {
+        self.language == Language::Sql
+            && self.rules == crate::Rules::OfVersion8
+            && self.standard_body.is_none()
+    }
+
     /// The text to parse, for either kind of body.
     pub fn source(&self) -> &str {
         self.stored_statements().map_or(&self.body, |sql| &sql.text)

@@ -12,7 +12,7 @@ mod deferred;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, denied};
+use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, denied, security_has_changed};
 use protocol::Epoch;
 use transaction::Transaction;
 use types::{Error, Result, code};
@@ -33,6 +33,8 @@ pub struct Rights {
     has_news: Cell<bool>,
     /// How often either of those has happened.
     news_count: Cell<u64>,
+    /// What is being bound has a catalog that is no older than itself, as a client's statement has at READ COMMITTED.
+    pub has_own_catalog: Cell<bool>,
     deferred: RefCell<Option<Deferred>>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
@@ -137,7 +139,7 @@ impl Context {
 
     /// The founder cannot.
     #[inline]
-    fn can_lose_rights(&self) -> bool {
+    pub(crate) fn can_lose_rights(&self) -> bool {
         self.login != FOUNDER || self.role() != FOUNDER
     }
 
@@ -210,10 +212,10 @@ impl Context {
                 "an owner was changed during the transaction",
             ));
         }
-        let name = if owner.oid == self.login { &self.user } else { &owner.name };
+        self.require_not_withdrawn(object)?;
         let identity = Identity { current: owner.oid, is_borrowed: true, ..outer.identity };
         let mut inner = Settings::clone(&outer);
-        inner.assume(identity, outer.session_user(), name, owner.superuser)?;
+        inner.assume(identity, outer.session_user(), &owner.name, owner.superuser)?;
         self.state.borrow_mut().settings = Rc::new(inner);
         Ok(Borrowed { context: self, outer })
     }
@@ -246,11 +248,34 @@ impl Context {
 
     /// As [`Self::require`] for the session's role, and for an object that it has not named.
     pub fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()> {
-        catalog.require_unnamed_under(catalog, self.role(), wanted, object)?;
+        self.require_unnamed_as(catalog, self.role(), wanted, object)
+    }
+
+    pub fn require_unnamed_as(
+        &self,
+        catalog: &Catalog,
+        role: Oid,
+        wanted: Privileges,
+        object: Oid,
+    ) -> Result<()> {
+        catalog.require_unnamed_under(catalog, role, wanted, object)?;
         match &*self.rights.reduced.borrow() {
             Some(Reduction { at_snapshot, newest }) => {
-                at_snapshot.require_unnamed_under(newest, self.role(), wanted, object)
+                at_snapshot.require_unnamed_under(newest, role, wanted, object)
             }
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if a view or a routine has since been changed in a way that may take rights from the session.
+    pub fn require_not_withdrawn(&self, object: Oid) -> Result<()> {
+        let Some(Reduction { at_snapshot, newest }) = &*self.rights.reduced.borrow() else { return Ok(()) };
+        if self.rights.has_own_catalog.get() {
+            return Ok(());
+        }
+        let role = (!self.settings().identity.is_borrowed).then(|| self.role());
+        match at_snapshot.get(object).filter(|_| at_snapshot.is_withdrawn_in(newest, object, role)) {
+            Some(object) => Err(security_has_changed(object.identity().2)),
             None => Ok(()),
         }
     }
@@ -262,11 +287,16 @@ impl Context {
 
     /// Whether the session may read every column of every row, and so be shown any of them in an error.
     pub fn may_read_all_of(&self, table: Oid) -> bool {
-        let has_all_rows = |catalog: &Catalog| match catalog.get(table) {
-            Some(catalog::Object::Table(table)) => catalog.policies_for(self.role(), table).is_none(),
-            _ => true,
+        let catalog = self.catalog();
+        let is_open = |&table: &Oid| {
+            let has_all_rows = |catalog: &Catalog| match catalog.get(table) {
+                Some(catalog::Object::Table(table)) => catalog.policies_for(self.role(), table).is_none(),
+                _ => true,
+            };
+            self.may(Privileges::SELECT, table) && self.is_true(&catalog, has_all_rows)
         };
-        self.may(Privileges::SELECT, table) && self.is_true(&self.catalog(), has_all_rows)
+        is_open(&table)
+            || matches!(catalog.get(table), Some(catalog::Object::Table(it)) if it.ancestors.iter().any(is_open))
     }
 
     /// Whether `test` is true of the roles, both in `catalog` and now.
@@ -305,7 +335,16 @@ impl Context {
         let (user, role) = if name.eq_ignore_ascii_case("role") {
             (None, value.unwrap_or(self.initial_settings.role()))
         } else {
-            (Some(value.unwrap_or(&self.user)), NO_ROLE)
+            // As at a login, a default role that has been lost locks nobody out.
+            let is_kept = |role: &&str| {
+                let role = self.role_to_assume(role, catalog);
+                value.is_none()
+                    && role.is_ok_and(|role| self.is_true(catalog, |it| it.may_become(self.login, role)))
+            };
+            (
+                Some(value.unwrap_or(&self.user)),
+                Some(self.initial_settings.role()).filter(is_kept).unwrap_or(NO_ROLE),
+            )
         };
         let session = user.map_or(Ok(before.identity.session), |user| self.role_to_assume(user, catalog))?;
         if user.is_some() && session != self.login && !self.is_true(catalog, |it| it.is_superuser(self.login))

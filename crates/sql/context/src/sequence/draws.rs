@@ -187,6 +187,12 @@ impl Drawer<'_> {
         }
     }
 
+    /// Whether it may draw in a run that could yet be thrown away. How many numbers such a run draws could tell of
+    /// rows that the role may no longer read.
+    pub fn may_draw_in_vain(self, context: &Context) -> bool {
+        !context.can_lose_rights() || self.may_precede_snapshot(context)
+    }
+
     /// A snapshot that is taken after a number was drawn may show rows with later numbers. So only a transaction that
     /// will read no rows may draw while its snapshot is on its way: one that is a single `INSERT … VALUES`.
     fn may_precede_snapshot(self, context: &Context) -> bool {

@@ -22,11 +22,12 @@ impl Execution<'_> {
         let context = self.context;
         context.check_effect()?;
         // Running a statement again takes no effect back, so none may rest on stale rows or rights.
-        // A number that was drawn in vain is only a gap.
-        if !matches!(effect, Effect::NextValue | Effect::RowId) {
+        let is_only_a_gap =
+            effect == Effect::RowId || effect == Effect::NextValue && self.drawer().may_draw_in_vain(context);
+        if !is_only_a_gap {
             self.transaction.confirm_snapshot().await?;
         }
-        if !matches!(effect, Effect::NextValue | Effect::RowId | Effect::Notify | Effect::TransactionId) {
+        if !matches!(effect, Effect::RowId | Effect::Notify | Effect::TransactionId) {
             context.confirm_rights().await?;
         }
         let tells_nothing_of_others = matches!(
@@ -62,6 +63,10 @@ impl Execution<'_> {
         Ok(result)
     }
 
+    fn drawer(&self) -> context::sequence::Drawer<'_> {
+        context::sequence::Drawer { program: self.program, is_in_routine: self.caller.is_some() }
+    }
+
     async fn take_effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
         let (context, services) = (self.context, &self.context.services);
         Ok(match effect {
@@ -70,9 +75,7 @@ impl Execution<'_> {
             | Effect::LastValue
             | Effect::SetValue
             | Effect::SequenceState => {
-                let drawer =
-                    context::sequence::Drawer { program: self.program, is_in_routine: self.caller.is_some() };
-                context::sequence::call(context, self.transaction, effect, arguments, drawer).await?
+                context::sequence::call(context, self.transaction, effect, arguments, self.drawer()).await?
             }
             Effect::CheckSchema => Box::pin(self.check_schema()).await?,
             Effect::QueueUsage => {

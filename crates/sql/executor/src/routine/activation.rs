@@ -111,7 +111,7 @@ impl<'a> Activation<'a> {
             rules: self.code.routine.rules,
             numbered: self.parameters,
             precedence,
-            stored: self.code.routine.stored_statements(),
+            routine: Some(&self.code.routine),
         }
     }
 

@@ -329,7 +329,7 @@ impl<'a> BodyCheck<'a> {
     fn bind(&mut self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<Program> {
         let program = self.compile(statement, arguments);
         match program.and_then(|mut program| self.dry_run.program(&mut program).map(|()| program)) {
-            Err(error) if !error.is_refusal() && self.activation.scope().stored.is_none() => {
+            Err(error) if !error.is_refusal() && self.activation.code.routine.standard_body.is_none() => {
                 self.try_calls(statement, arguments).and(Err(error))
             }
             outcome => outcome,
@@ -342,7 +342,7 @@ impl<'a> BodyCheck<'a> {
             variables,
             numbered: variables.len(),
             precedence: Precedence::Column,
-            stored: None,
+            routine: None,
         });
         Ok(compile_in(scope, statement, self.activation.caller.context)?.0)
     }

@@ -69,7 +69,7 @@ impl Dynamic {
             rules: catalog::Rules::NEWEST,
             numbered,
             precedence: Precedence::Column,
-            stored: None,
+            routine: None,
         };
         let plan = Planned::new(statement, scope, context)?;
         let parameters = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
@@ -288,6 +288,7 @@ impl<'a> Activation<'a> {
     /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
     async fn review_rights(&self) -> Outcome<()> {
         let Execution { context, transaction, .. } = *self.caller;
+        context.rights.has_own_catalog.set(false);
         if context.has_stale_rights() { rarely(|| context.review_rights(transaction)).await } else { Ok(()) }
     }
 

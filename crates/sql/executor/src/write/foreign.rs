@@ -19,6 +19,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Event, ForeignKey, ReferentialAction, Table, Validity};
 use context::failure::{Failure, Outcome, show};
+use context::report::without_hidden_values;
 use context::{Context, Obligation, PackedKeys, Side, table_locks};
 use planner::bind::Binder;
 use planner::expression::{Comparison, Expr, Op};
@@ -594,18 +595,6 @@ fn parent_keys<'k>(
         Ok(index.key(order.iter().map(|&place| &values[place]), &mut scratch))
     };
     keys.map(in_leaf).collect()
-}
-
-/// An action's error may show a row of `child`, as its owner sees it.
-fn without_hidden_values(context: &Context, child: &Table, mut failure: Failure) -> Failure {
-    if let Failure::Sql(error) = &mut failure
-        && [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION]
-            .contains(&error.code.as_str())
-        && !context.may_read_all_of(child.oid)
-    {
-        error.detail = None;
-    }
-    failure
 }
 
 /// The keys that `changes` take away from parents and that call for an action, each with the key that replaces it.

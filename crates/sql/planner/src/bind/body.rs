@@ -54,13 +54,12 @@ pub fn source_of(routine: &Routine) -> std::borrow::Cow<'_, str> {
 impl<'a> Scope<'a> {
     /// That of the statements of a routine in SQL.
     pub fn of_body(routine: &'a Routine, variables: &'a [Variable]) -> Scope<'a> {
-        let stored = routine.stored_statements();
         Scope {
             variables,
             rules: routine.rules,
             numbered: variables.len(),
             precedence: Precedence::Column,
-            stored,
+            routine: Some(routine),
         }
     }
 }

@@ -81,6 +81,9 @@ impl Binder<'_> {
             .entry(relation)
             .and_modify(|it| *it = *it | wanted)
             .or_insert(wanted);
+        if is_named && self.is_noting() {
+            self.require_nameable(relation)?;
+        }
         let Some(role) = role else { return Ok(true) };
         let Err(refusal) = self.context.require(self.catalog, role, wanted, relation) else {
             return Ok(true);

@@ -177,6 +177,7 @@ impl<'a> Binder<'a> {
         let (plan, relation, columns): (_, _, &[Column]) = match object {
             Object::Table(table) => {
                 self.require_up_to_date(table)?;
+                self.require_not_withdrawn(oid)?;
                 let layout =
                     if has_partitions { self.layout_for_statement(table)? } else { self.layout(table)? };
                 let first = self.slots.len();
@@ -263,13 +264,7 @@ impl<'a> Binder<'a> {
         (self.within, self.cte_names, self.role) = (within, ctes, role);
         self.levels.iter_mut().zip(outer).for_each(|(level, relations)| level.relations = relations);
         let mut query = query?;
-        if let Some([then, now]) = self.context.reduction().filter(|_| role.is_some())
-            && let (Some(Object::View(old)), Some(Object::View(new))) =
-                (then.get(view.oid), now.get(view.oid))
-            && old.security != new.security
-        {
-            return Err(super::policy::security_has_changed(&view.name));
-        }
+        self.require_not_withdrawn(view.oid)?;
         if is_written {
             // No other filter is empty, so this tells where the view's own conditions begin.
             query.plan = query.plan.then(Node::Filter(Vec::new()));

@@ -20,7 +20,7 @@ pub(super) struct Reach {
 
 impl Binder<'_> {
     /// A write that names a column or the row of its target also reads it.
-    fn reads_target(&mut self) -> bool {
+    pub(super) fn reads_target(&mut self) -> bool {
         self.level().relations[0].is_read.as_ref().expect("the target comes first").get()
     }
 

@@ -44,7 +44,9 @@ impl Binder<'_> {
         }
         let body = match &self.conditions {
             Some(conditions) => self.body_for_table(conditions, routine, collation),
-            None => self.body_under(self.context, self.search_path.clone(), routine, collation).or(Ok(None)),
+            None => {
+                self.body_under(self.context, self.path_for_body(routine)?, routine, collation).or(Ok(None))
+            }
         };
         let body = match body {
             Err(error) if error.code == code::INSUFFICIENT_PRIVILEGE => return Err(error),

@@ -39,7 +39,9 @@ impl Binder<'_> {
             clauses.iter_mut().try_for_each(|clause| binder.guard_merge_clause(clause))?;
             let (mut found, secured) =
                 (Plan::scan(layout.clone(), first), binder.secured_target(&layout.table, first));
-            binder.restrict(&mut found, secured, PolicyCommand::Select)?;
+            if binder.reads_target() || clauses.iter().any(|clause| clause.write.is_none()) {
+                binder.restrict(&mut found, secured, PolicyCommand::Select)?;
+            }
             let kind =
                 if clauses.iter().all(|it| it.is_for_matches) { JoinKind::Inner } else { JoinKind::Left };
             let rows = source.join(kind, found, condition);

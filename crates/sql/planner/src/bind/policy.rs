@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Object, Oid, Policy, PolicyCommand, Sql, Table, denied};
+use catalog::{Object, Oid, Policy, PolicyCommand, Sql, Table, denied, security_has_changed};
 use types::{Error, Result, Type, code};
 
 use super::scope::{Home, Relation};
@@ -36,14 +36,6 @@ pub(super) fn assertion(test: Expr, error: Error) -> Expr {
     )
 }
 
-/// For an open transaction, whose own catalog would go on showing what has since been hidden.
-pub(super) fn security_has_changed(name: &str) -> Error {
-    Error::new(
-        code::SERIALIZATION_FAILURE,
-        format!("the security of \"{name}\" was changed during the transaction"),
-    )
-}
-
 impl Binder<'_> {
     /// `None` if the role has all rows.
     pub(super) fn policies<'t>(
@@ -69,6 +61,11 @@ impl Binder<'_> {
             )));
         }
         Ok(policies)
+    }
+
+    /// Due for each view and routine that a statement uses.
+    pub(super) fn require_not_withdrawn(&self, object: Oid) -> Result<()> {
+        self.role.map_or(Ok(()), |_| self.context.require_not_withdrawn(object))
     }
 
     /// A scan of the rows that the role may see.

@@ -103,6 +103,7 @@ impl Binder<'_> {
             }
             None => self.require_nameable(routine.oid)?,
         }
+        self.require_not_withdrawn(routine.oid)?;
         if let Some((place, parameter)) = spread.zip(routine.passed().last()) {
             let elements = arguments.drain(place..).map(|it| self.coerce(it, parameter.ty.element_or_self()));
             let array = Expr::new(Op::Array, elements.collect::<Result<_>>()?, parameter.ty);

@@ -75,8 +75,8 @@ pub struct Scope<'a> {
     /// So many of the first are also called `$1`, `$2` and so on.
     pub numbered: usize,
     pub precedence: Precedence,
-    /// Present if the statement is a part of this stored SQL.
-    pub stored: Option<&'a catalog::Sql>,
+    /// Present if the statement is a part of its body.
+    pub routine: Option<&'a catalog::Routine>,
 }
 
 /// A variable, or one of its fields, by their places.
@@ -158,7 +158,7 @@ impl Scope<'_> {
 
 impl<'a> Binder<'a> {
     pub(super) fn in_scope(mut self, scope: Option<Scope<'a>>) -> Self {
-        if let Some(sql) = scope.and_then(|scope| scope.stored) {
+        if let Some(sql) = scope.and_then(|scope| scope.routine?.stored_statements()) {
             self.enter_body(sql);
         }
         Binder { scope, ..self }

@@ -69,7 +69,7 @@ impl Plan {
 
 impl Limit {
     /// One that limits nothing only keeps conditions above it, but for those that are leakproof.
-    pub(crate) fn is_barrier(&self) -> bool {
+    pub fn is_barrier(&self) -> bool {
         [&self.count, &self.offset].iter().all(|it| it.as_constant() == Some(&Value::Null))
     }
 }

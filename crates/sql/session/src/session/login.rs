@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use catalog::{Catalog, EVERYONE, FOUNDER, Privileges, denied};
+use catalog::{Catalog, EVERYONE, Privileges, denied};
 use context::Context;
 use context::settings::{READ_COMMITTED, Settings};
 use context::survey::CancelKey;
@@ -28,9 +28,8 @@ impl Session {
     ) -> Result<()> {
         let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
-        let role = catalog.role_named(&context.user).filter(|role| role.login);
-        let now = context.services.host.now_micros() + types::calendar::UNIX_EPOCH;
-        let role = role.filter(|role| role.valid_until.is_none_or(|end| now <= end));
+        let now = context.services.host.now_micros();
+        let role = catalog.role_named(&context.user).filter(|role| role.may_give_password_at(now));
         let verifier = role.and_then(|role| role.verifier_given(initial));
         let is_proven = challenge(&verifier.unwrap_or_else(|| initial.decoy(&context.user))).await?;
         context.login = role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid);
@@ -50,7 +49,11 @@ impl Session {
         let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
         if !context.gave_password {
-            context.login = catalog.role_named(&context.user).map_or(FOUNDER, |role| role.oid);
+            let Some(role) = catalog.role_named(&context.user).filter(|role| role.oid != EVERYONE) else {
+                let message = format!("role \"{}\" does not exist", context.user);
+                return Err(Error::new(code::INVALID_AUTHORIZATION_SPECIFICATION, message));
+            };
+            context.login = role.oid;
         }
         if !catalog.role(context.login).is_some_and(|role| role.login) {
             let message = format!("role \"{}\" is not permitted to log in", context.user);

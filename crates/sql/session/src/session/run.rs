@@ -248,9 +248,6 @@ impl Session {
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
         }
-        if program.columns.is_some() {
-            self.context.expect_rows();
-        }
         let may_pass = is_alone && program.without_deltas.is_some() && program.nesting.targets.len() <= 1;
         let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         let mut first_run = self.run_with_deltas.clone().filter(|_| may_pass && is_read_committed);
@@ -399,7 +396,10 @@ impl Session {
         const MOST_TRIES: u32 = 4;
         let is_young =
             || self.has_left_level || ddl::stage::age(&self.context) <= ddl::stage::LONGEST_REPEATED;
-        failure.is_conflict() || failure.is_too_old() && attempt < MOST_TRIES && is_young()
+        let has_old_rights = self.context.rights.are_reduced()
+            && matches!(failure, Failure::Sql(error) if error.code == code::SERIALIZATION_FAILURE);
+        failure.is_conflict()
+            || (failure.is_too_old() || has_old_rights) && attempt < MOST_TRIES && is_young()
     }
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has

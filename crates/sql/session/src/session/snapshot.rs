@@ -127,6 +127,7 @@ impl Session {
         } else if transaction.advance_schema() {
             rarely(|| self.follow_schema(&transaction)).await?;
         }
+        self.context.rights.has_own_catalog.set(transaction.isolation() == Isolation::ReadCommitted);
         if self.context.has_stale_rights() {
             rarely(|| self.context.review_rights(&transaction)).await?;
         }

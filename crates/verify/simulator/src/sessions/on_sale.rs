@@ -121,8 +121,6 @@ pub struct Sale {
 struct Buyer {
     client: Rc<Client>,
     engine: Rc<session::Engine>,
-    /// The surveys of its gateway reach all the others. Otherwise they reach none.
-    reaches_everyone: bool,
     connection: Connection,
     sale: Rc<Sale>,
 }
@@ -184,7 +182,6 @@ impl Sale {
         let buyer = |client| Buyer {
             client: Rc::new(client),
             engine: engine.clone(),
-            reaches_everyone,
             connection: Connection::open(engine.clone()),
             sale: self.clone(),
         };

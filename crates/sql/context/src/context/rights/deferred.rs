@@ -1,11 +1,10 @@
-//! Lets a statement begin without asking whether a right has been revoked, and makes the REVOKE wait instead.
+//! Lets a statement begin before it knows whether a right has been revoked. The question travels beside its reads.
 //!
 //! A commit that takes a right away returns only once every gateway has been told, or its lease on the schema has
 //! run out (see [`Transaction::rely_on_lease`]). So only a gateway that was paused or cut off can overlook it.
 //!
-//! Invariant: until its rights are confirmed, a statement tells its client nothing but how many rows it has written,
-//! and does nothing that a rollback would leave, except to draw numbers. The commit's deadline covers its writes.
-//! Those may hold what it has read, so whatever could show them later confirms its rights too.
+//! Invariant: until its rights are confirmed, a statement tells its client nothing, not even a count, and does nothing
+//! that a rollback would leave.
 
 use std::rc::{Rc, Weak};
 
@@ -20,7 +19,6 @@ use crate::survey::Question;
 /// Present while a statement runs that may be behind, and has not asked for the present.
 pub(super) struct Deferred {
     transaction: Weak<Transaction>,
-    shows_rows: bool,
 }
 
 impl Context {
@@ -34,9 +32,10 @@ impl Context {
             && self.can_lose_rights()
             && transaction.isolation() != Isolation::ReadCommitted
             && transaction.rely_on_lease(self.rights.known_until.get());
-        let deferred =
-            may_defer.then(|| Deferred { transaction: Rc::downgrade(transaction), shows_rows: false });
-        self.rights.deferred.replace(deferred);
+        if may_defer {
+            transaction.begin_confirming_lease();
+        }
+        self.rights.deferred.replace(may_defer.then(|| Deferred { transaction: Rc::downgrade(transaction) }));
     }
 
     #[inline]
@@ -55,28 +54,12 @@ impl Context {
         self.rights.deferred.take();
     }
 
-    /// Says that the statement has a result. The question about its rights then travels beside its reads.
-    #[inline]
-    pub fn expect_rows(&self) {
-        if let Some(deferred) = &mut *self.rights.deferred.borrow_mut() {
-            deferred.shows_rows = true;
-            deferred.transaction.upgrade().inspect(|transaction| transaction.begin_confirming_lease());
-        }
-    }
-
-    /// Whether the statement that has just ended must wait for [`Self::confirm_rights`]. An error or a notice may
-    /// quote a row.
+    /// Whether the statement that has just ended must wait for [`Self::confirm_rights`]. That the cluster does not
+    /// answer tells nothing of any row.
     #[inline]
     pub fn must_confirm_rights(&self, failure: Option<&Failure>) -> bool {
-        let tells_nothing = |deferred: &mut Deferred| {
-            self.notices.borrow().is_empty()
-                && match failure {
-                    None => !deferred.shows_rows,
-                    Some(failure) => failure.is_timeout(),
-                }
-        };
         let deferred = &mut *self.rights.deferred.borrow_mut();
-        deferred.take_if(tells_nothing);
+        deferred.take_if(|_| failure.is_some_and(Failure::is_timeout));
         deferred.is_some()
     }
 

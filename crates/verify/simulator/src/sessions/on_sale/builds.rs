@@ -126,7 +126,6 @@ impl Buyer {
     pub(super) fn rival(&self) -> Buyer {
         let connection = Connection::open(self.engine.clone());
         Buyer {
-            reaches_everyone: self.reaches_everyone,
             client: self.client.clone(),
             engine: self.engine.clone(),
             connection,

@@ -1,5 +1,4 @@
-//! Guests lose their rights in the middle of a transaction. Once the REVOKE has returned, none may be shown a row or
-//! commit a further write. If every gateway was told, no statement may even succeed.
+//! Guests lose their rights in the middle of a transaction. Once the REVOKE has returned, no statement may succeed.
 
 use super::Buyer;
 use crate::sessions::Connection;
@@ -20,8 +19,8 @@ pub struct Guests(RefCell<Vec<Weak<Guest>>>);
 struct Guest {
     number: i64,
     gateway: Database,
-    /// Set once the REVOKE has returned: whether its gateway's surveys reach everybody.
-    revoked: Cell<Option<bool>>,
+    /// The REVOKE has returned.
+    is_revoked: Cell<bool>,
 }
 
 impl Guests {
@@ -52,7 +51,7 @@ impl Buyer {
         }
         let Some(guest) = self.await_laggard().await else { return Ok(()) };
         self.say(&format!("DROP ROLE guest_{}", guest.number)).await?;
-        guest.revoked.set(Some(self.reaches_everyone));
+        guest.is_revoked.set(true);
         Ok(())
     }
 
@@ -69,7 +68,7 @@ impl Buyer {
 
     fn announce_guest(&self, number: i64) -> Rc<Guest> {
         let guest =
-            Rc::new(Guest { number, gateway: self.client.database.clone(), revoked: Cell::new(None) });
+            Rc::new(Guest { number, gateway: self.client.database.clone(), is_revoked: Cell::new(false) });
         self.sale.guests.0.borrow_mut().push(Rc::downgrade(&guest));
         guest
     }
@@ -81,7 +80,7 @@ impl Buyer {
         connection.simple(&format!("SET ROLE guest_{number}")).await?;
         let guest = self.announce_guest(number);
         for _ in 0..self.up_to(80) {
-            let is_revoked = guest.revoked.get().is_some();
+            let is_revoked = guest.is_revoked.get();
             connection.simple(query).await?;
             assert!(!is_revoked, "a revoked right works: guest {number} has read alone");
             self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=50)).await;
@@ -102,7 +101,7 @@ impl Buyer {
         self.say(&write).await?;
         let guest = self.announce_guest(number);
         for _ in 0..self.up_to(100) {
-            if guest.revoked.get().is_some() {
+            if guest.is_revoked.get() {
                 break;
             }
             if self.client.percent(10) {
@@ -110,22 +109,15 @@ impl Buyer {
             }
             self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=100)).await;
         }
-        let Some(was_told) = guest.revoked.get() else { return self.say("COMMIT").await.map(drop) };
+        if !guest.is_revoked.get() {
+            return self.say("COMMIT").await.map(drop);
+        }
         self.client.stage.count("statements_after_a_revoke_total");
         let query = match self.up_to(5) {
             0 => format!("SELECT visits FROM vault WHERE guest = {number}"),
             1 => format!("{write} RETURNING visits"),
             2 => format!("UPDATE vault SET visits = ('secret ' || visits)::int WHERE guest = {number}"),
-            _ => {
-                self.say(&write).await?;
-                assert!(
-                    !was_told,
-                    "a revoked right works: guest {number} wrote at a gateway that had been told"
-                );
-                self.client.stage.count("writes_that_overlooked_a_revoke_total");
-                self.say("COMMIT").await?;
-                panic!("a revoked right works: guest {number} has committed");
-            }
+            _ => write,
         };
         // The error that quotes the row is none of those that a buyer expects.
         let rows = self.say(&query).await?;
