@@ -4,7 +4,6 @@ Promises: D31, D50.
 Cause: an index entry has all of a value's stored bytes, and the comparison ignores weights and prefixes.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

@@ -5,7 +5,6 @@ Promise: D50. D55 ("follows changes of schema") can be read to allow it, but the
 Cause: any new catalog makes `Statement::plan` (crates/sql/session/src/session/statement.rs) bind the text again. Only literals of times are kept.
 Seen in every run. It holds with ON_POSTGRES=1, and before the rename.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Promise: D50.
 Cause: `once_for_each_row` (crates/sql/planner/src/bind/volatile.rs) tells rows apart only by a table's key.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

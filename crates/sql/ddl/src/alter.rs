@@ -470,6 +470,15 @@ impl Editor<'_> {
             self.redraft_around(table, place, ty)?;
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
+        if ty == types::Type::TSQUERY && ty != old.ty {
+            let version = self.context.services.database.cluster_version();
+            for index in 0..table.indexes.len() {
+                table.indexes[index].encoding = match table.indexes[index].best_encoding(table, version) {
+                    unmarked @ catalog::IndexEncoding::UnmarkedQueries => unmarked,
+                    _ => continue,
+                };
+            }
+        }
         let value = binder.assign(value, &table.columns[place])?;
         if !keeps_every_value(&value, place, &old, &table.columns[place]) {
             alteration.recomputed.push(place);

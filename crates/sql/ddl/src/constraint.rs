@@ -131,7 +131,8 @@ impl Editor<'_> {
         // Writers could not judge their rows by an index that is half filled.
         self.online &= index.exclusion.is_none();
         self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
-        table.indexes.push(Index { ready: !self.online, encoding: index.best_encoding(table), ..index });
+        let encoding = index.best_encoding(table, self.context.services.database.cluster_version());
+        table.indexes.push(Index { ready: !self.online, encoding, ..index });
     }
 
     /// A primary key takes the place of the table's first index, and the caller moves the rows.
@@ -253,7 +254,9 @@ impl Editor<'_> {
         };
         if is_primary {
             columns.iter().for_each(|&place| table.columns[place].not_null = true);
-            table.indexes.splice(..table.indexes.len().min(1), [index]);
+            let best = || index.best_encoding(table, self.context.services.database.cluster_version());
+            let encoding = if existing.is_some() { index.encoding } else { best() };
+            table.indexes.splice(..table.indexes.len().min(1), [Index { encoding, ..index }]);
         } else if existing.is_some() {
             table.indexes.push(index);
         } else {
@@ -315,8 +318,14 @@ impl Editor<'_> {
             .indexes
             .iter()
             .find(is_exact)
-            .ok_or_else(|| Error::new(code::INVALID_FOREIGN_KEY, message()))?
-            .oid;
+            .ok_or_else(|| Error::new(code::INVALID_FOREIGN_KEY, message()))?;
+        // A parent would not find the children whose marks differ from its own.
+        let has_query = parent_columns.iter().any(|&place| parent.columns[place].ty == types::Type::TSQUERY);
+        refuse([(
+            has_query && parent_index.encoding == catalog::IndexEncoding::UnmarkedQueries,
+            "a foreign key to a tsquery",
+        )])?;
+        let parent_index = parent_index.oid;
         let action = |letter: &str| match letter {
             "r" => ReferentialAction::Restrict,
             "c" => ReferentialAction::Cascade,

@@ -249,7 +249,10 @@ impl Editor<'_> {
         for index in table.indexes.iter_mut().filter(is_wanted) {
             refuse([(!index.ready, "changing the meaning of an index that is being built")])?;
             index.storage = self.catalog.allocate_oid();
-            index.encoding = index.best_encoding(self.catalog.table(table.oid));
+            index.encoding = index.best_encoding(
+                self.catalog.table(table.oid),
+                self.context.services.database.cluster_version(),
+            );
             self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         }
         if self.tasks.len() > tasks_before {

@@ -309,8 +309,8 @@ impl<'a> Execution<'a> {
             Node::Limit(limit) => Box::pin(self.limit(limit, input())),
             Node::Partitions(node) => Box::pin(self.partitions(node, &plan.inputs)),
             Node::Append(union) => Box::pin(self.append(union, &plan.inputs)),
-            Node::Compare { keep_matches, all, union } => {
-                Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))
+            Node::Compare { keep_matches, all, union, queries } => {
+                Box::pin(self.compare(*keep_matches, *all, union, queries, &plan.inputs))
             }
             Node::Lock(lock) => pinned(|| self.lock(lock, plan)),
             Node::Write(write) => self.write(write, input()),

@@ -141,6 +141,8 @@ fn most_tokens(text: &str) -> usize {
 fn parse_here(text: &str) -> Result<Vec<Syntax>> {
     let edited = version_15::without_later_escapes(text);
     let text = edited.as_deref().unwrap_or(text);
+    let quoted = version_15::with_system_user_quoted(text);
+    let text = quoted.as_deref().unwrap_or(text);
     let parsed = pg_query::parse(text, 0).or_else(|error| {
         let quoted = version_15::with_later_keywords_quoted(text);
         quoted.and_then(|text| pg_query::parse(&text, 0).ok()).ok_or(error)

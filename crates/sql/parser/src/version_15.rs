@@ -28,6 +28,12 @@ pub fn with_later_keywords_quoted(text: &str) -> Option<String> {
     })
 }
 
+/// That word alone is a whole expression in the later grammar, so no syntax error would tell of it.
+pub fn with_system_user_quoted(text: &str) -> Option<String> {
+    let text = Some(text).filter(|text| text.to_ascii_lowercase().contains("system_user"))?;
+    edit_tokens(text, |kind, _| (kind == Token::SystemUser).then(|| r#""system_user""#.into()))
+}
+
 /// In `E'…'`, `\v` is a plain `v`. Each token stays in its place. `None` if there is no such escape.
 pub fn without_later_escapes(text: &str) -> Option<String> {
     with_escape_as(text, "v")

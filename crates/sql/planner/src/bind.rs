@@ -18,6 +18,7 @@ mod extension;
 mod from;
 mod grouping;
 mod guard;
+mod identity;
 mod inline;
 mod key;
 mod letter;
@@ -38,6 +39,7 @@ mod row_type;
 mod scope;
 mod shape;
 mod stored;
+mod text_query;
 mod trigger;
 mod typing;
 mod variable;
@@ -71,7 +73,8 @@ use self::scope::Level;
 use crate::optimize;
 use crate::plan::expression::{Expr, Slot};
 use crate::plan::{
-    Cte, Layout, Nesting, OutputColumn, PinnedSettings, Plan, Program, RowUse, Statistics, TimeLiterals,
+    Cte, Label, Layout, Nesting, OutputColumn, PinnedSettings, Plan, Program, RowUse, Statistics,
+    TimeLiterals,
 };
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
@@ -149,6 +152,9 @@ pub struct Binder<'a> {
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     time_literals: Cell<TimeLiterals>,
+    labels: RefCell<Vec<Label>>,
+    /// These mean what they did, whatever their members are called now.
+    earlier_labels: Vec<Label>,
     /// Present while a part of the text is bound as something that was stored under these would be.
     borrowed_rules: Option<catalog::Rules>,
     /// Literals such as `'now'` are read at once.
@@ -239,23 +245,24 @@ pub struct Output {
 
 /// Binds and optimizes a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL or DO.
 pub fn compile(statement: &Syntax, parameters: &[Type], context: &dyn BindContext) -> Result<Program> {
-    Ok(compile_with(statement, parameters, None, false, context)?.0)
+    Ok(compile_with(statement, parameters, None, None, context)?.0)
 }
 
-/// The same, with `'now'` and its kin read once and for all. The plan must not be shared.
+/// The same, with `'now'` and its kin read once and for all, and `labels` as they were. The plan must not be shared.
 pub fn compile_for_this_moment(
     statement: &Syntax,
     parameters: &[Type],
+    labels: &[Label],
     context: &dyn BindContext,
 ) -> Result<Program> {
-    Ok(compile_with(statement, parameters, None, true, context)?.0)
+    Ok(compile_with(statement, parameters, None, Some(labels), context)?.0)
 }
 
 fn compile_with(
     statement: &Syntax,
     parameters: &[Type],
     scope: Option<Scope>,
-    is_for_this_moment: bool,
+    for_this_moment: Option<&[Label]>,
     context: &dyn BindContext,
 ) -> Result<(Program, Vec<Reference>)> {
     let catalog = context.catalog();
@@ -265,7 +272,8 @@ fn compile_with(
         let mut binder = Binder {
             parameters: parameters.to_vec(),
             allow_deltas,
-            is_for_this_moment,
+            is_for_this_moment: for_this_moment.is_some(),
+            earlier_labels: for_this_moment.unwrap_or_default().to_vec(),
             ..Binder::new(context, &catalog).in_scope(scope)
         };
         path.iter().for_each(|path| binder.search_path = path.clone());
@@ -324,6 +332,8 @@ impl<'a> Binder<'a> {
             row_uses: Vec::new(),
             needs_literals: false,
             time_literals: Cell::default(),
+            labels: RefCell::default(),
+            earlier_labels: Vec::new(),
             borrowed_rules: None,
             is_for_this_moment: false,
             allow_deltas: false,
@@ -425,6 +435,8 @@ impl<'a> Binder<'a> {
             row_uses: self.row_uses,
             needs_literals: self.needs_literals,
             time_literals: self.time_literals.get(),
+            labels: self.labels.take(),
+            domain_inputs: self.domain_inputs.iter().copied().collect(),
             without_deltas: None,
             may_rewrite,
             nesting,

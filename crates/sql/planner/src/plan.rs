@@ -3,6 +3,7 @@
 //! Invariant: every slot is written by one operator. A row is "produced" by leaving its values in
 //! their slots, so a join copies nothing, and a correlated subquery simply reads the outer row.
 
+mod arbiters;
 mod barrier;
 pub mod expression;
 mod family;
@@ -120,7 +121,11 @@ pub struct Program {
     pub row_uses: Vec<(catalog::Oid, RowUse)>,
     /// Literals in place of its parameters might match an index, or take more than one type.
     pub needs_literals: bool,
+    /// The parameters that were given no type, and are read as a domain. They must be given none when it is planned again.
+    pub domain_inputs: Vec<usize>,
     pub time_literals: TimeLiterals,
+    /// Those in the statement's own text, in the order in which they were read.
+    pub labels: Vec<Label>,
     /// The same statement without deltas, for when a counter's value turns out to matter.
     pub without_deltas: Option<Box<Program>>,
     /// It is an UPDATE or a DELETE that could be done by writing its whole table afresh.
@@ -132,6 +137,14 @@ pub struct Program {
     pub lowered: Option<lowered::Lowered>,
     /// Likewise, if it writes or locks.
     pub short_write: Option<Box<short_write::ShortWrite>>,
+}
+
+/// A literal of an enum, or of an array of one, and what it was taken for.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Label {
+    pub ty: Type,
+    pub written: Value,
+    pub meant: Value,
 }
 
 /// Whether a statement has literals whose meaning depends on when and where they are read.
@@ -241,6 +254,8 @@ pub enum Node {
         keep_matches: bool,
         all: bool,
         union: Union,
+        /// The places of the columns that are compared [without their marks](Value::unmarked_query).
+        queries: Vec<usize>,
     },
     Lock(Lock),
     Write(Box<Write>),
@@ -632,6 +647,8 @@ pub struct OnConflict {
     /// Is set to zero for a row that was inserted, and to something else for one that was updated.
     pub xmax: Slot,
     pub update: Option<Update>,
+    /// The WHERE of the conflict's target, if it takes the values of parameters to tell which partial `arbiters` count.
+    pub open_condition: Vec<Expr>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -698,6 +715,8 @@ impl Program {
             row_uses: Vec::new(),
             needs_literals: false,
             time_literals: TimeLiterals::None,
+            labels: Vec::new(),
+            domain_inputs: Vec::new(),
             without_deltas,
             may_rewrite: false,
             nesting: Nesting::default(),

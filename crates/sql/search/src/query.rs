@@ -125,6 +125,15 @@ impl<'a> Node<'a> {
         }
     }
 
+    /// Without weights and prefixes, which no comparison heeds.
+    pub fn unmarked(self) -> Node<'a> {
+        match self {
+            Node::Term(Term { text, .. }) => Node::Term(Term { text, ..Term::default() }),
+            Node::Not(inner) => Node::Not(Box::new(inner.unmarked())),
+            Node::Pair(operator, sides) => Node::Pair(operator, Box::new(sides.map(Node::unmarked))),
+        }
+    }
+
     /// In parentheses if its operator has less than this precedence.
     fn write(&self, precedence: u8, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {

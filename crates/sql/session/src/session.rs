@@ -55,7 +55,7 @@ use self::alarm::Alarm;
 use self::control::Open;
 pub use self::engine::Engine;
 pub use self::exchange::{Exchange, Exchangeable};
-use self::literals::Literals;
+use self::literals::{Labels, Literals, plan_once};
 pub use self::login::Login;
 use self::portal::{HeldCursors, Portal, Progress};
 use self::replay::{History, Replaying};
@@ -122,6 +122,9 @@ pub(crate) struct Prepared {
     columns: Option<Rc<[OutputColumn]>>,
     /// Present if it has literals of dates or times. It is then not shared.
     literals: RefCell<Option<Rc<Literals>>>,
+    labels: RefCell<Option<Rc<Labels>>>,
+    /// See [`Program::domain_inputs`].
+    domain_inputs: Vec<usize>,
     /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
     is_deferred: bool,
     /// For a template: the types that its literals have been read as. A plan that wants others cannot use the values.
@@ -135,8 +138,12 @@ impl Prepared {
         let Some(statement) = self.statement.clone().filter(|_| !is_private) else {
             return Rc::new(self);
         };
-        let is_same =
-            |known: &Rc<Prepared>| known.parameters == self.parameters && known.columns == self.columns;
+        let is_same = |known: &Rc<Prepared>| {
+            known.parameters == self.parameters
+                && known.columns == self.columns
+                && known.labels == self.labels
+                && known.domain_inputs == self.domain_inputs
+        };
         let prepared = statement.prepared.take().upgrade().filter(is_same).unwrap_or_else(|| Rc::new(self));
         statement.prepared.set(Rc::downgrade(&prepared));
         prepared
@@ -144,13 +151,33 @@ impl Prepared {
 
     /// The plan under the session's catalog and settings, but with literals as they were last read.
     fn plan(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
+        let mut parameters = std::borrow::Cow::from(&self.parameters);
+        self.domain_inputs.iter().for_each(|&place| parameters.to_mut()[place] = Type::UNKNOWN);
+        let parameters = &*parameters;
+        let current = self.plan_by_present_labels(statement, parameters, context);
+        let program = current.as_deref().ok();
+        let has_changed = |labels: &Rc<Labels>| !program.is_some_and(|it| labels.are_those_of(it));
+        let Some(labels) = self.labels.borrow().clone().filter(has_changed) else { return current };
+        let kept = labels.plan(program, context, |labels| match self.literals.clone().into_inner() {
+            Some(literals) => literals.plan(statement, parameters, labels, context),
+            None => plan_once(statement, parameters, labels, context).map(Some),
+        });
+        kept.map_or_else(|| current.inspect(|it| _ = self.labels.replace(Labels::of(it, context))), Ok)
+    }
+
+    fn plan_by_present_labels(
+        &self,
+        statement: &Statement,
+        parameters: &[Type],
+        context: &Context,
+    ) -> Result<Rc<Program>> {
         let Some(literals) = self.literals.borrow().clone() else {
-            return statement.plan(&self.parameters, context);
+            return statement.plan(parameters, context);
         };
-        if let Some(program) = literals.plan(statement, &self.parameters, context)? {
+        if let Some(program) = literals.plan(statement, parameters, &[], context)? {
             return Ok(program);
         }
-        let program = statement.plan(&self.parameters, context)?;
+        let program = statement.plan(parameters, context)?;
         self.literals.replace(Literals::of(&program, context));
         Ok(program)
     }
@@ -488,6 +515,8 @@ impl Session {
             parameters,
             columns: None,
             literals: RefCell::default(),
+            labels: RefCell::default(),
+            domain_inputs: Vec::new(),
             is_deferred: false,
             literal_types: Vec::new(),
         };
@@ -499,7 +528,9 @@ impl Session {
                 .statement
                 .as_ref()
                 .and_then(|it| it.current_plan(&prepared.parameters, &self.context))
-                .is_some_and(|program| program.time_literals == TimeLiterals::None);
+                .is_some_and(|it| {
+                    it.time_literals == TimeLiterals::None && (name.is_empty() || it.labels.is_empty())
+                });
         let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.analyze(&prepared).await? };
         if self.prepared.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
@@ -512,6 +543,7 @@ impl Session {
     /// Works out the types of a statement's parameters and of its result, as things now stand.
     async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
         let (mut parameters, mut columns, mut literals) = (prepared.parameters.clone(), None, None);
+        let (mut labels, mut domain_inputs) = (None, Vec::new());
         if let Some(statement) = &prepared.statement {
             if statement.query().is_some() {
                 self.check_may_grow()?;
@@ -520,6 +552,8 @@ impl Session {
                 (parameters, columns) = (program.parameters.clone(), program.columns.clone());
                 literals =
                     prepared.literals.borrow().clone().or_else(|| Literals::of(&program, &self.context));
+                (labels, domain_inputs) =
+                    (Labels::of(&program, &self.context), program.domain_inputs.clone());
             }
             if let Syntax::ExecuteStmt(execute) = &statement.syntax
                 && self.prepared.get(&*execute.name).is_some_and(|other| other.is_deferred)
@@ -533,6 +567,8 @@ impl Session {
             parameters,
             columns,
             literals: RefCell::new(literals),
+            labels: RefCell::new(labels),
+            domain_inputs,
             is_deferred: false,
             literal_types: Vec::new(),
         }

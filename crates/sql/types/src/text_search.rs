@@ -18,6 +18,15 @@ impl Value {
         Ok(Vector::decode(self.bytes())?)
     }
 
+    /// A `tsquery`, or an array of them, without weights and prefixes. Equal ones then have the same bytes.
+    pub fn unmarked_query(&self) -> Result<Value> {
+        match self {
+            Value::Null => Ok(Value::Null),
+            Value::Array(queries) => governor::paced(queries.iter()).map(Value::unmarked_query).collect(),
+            _ => Value::of_query(&Query(self.query()?.0.map(search::Node::unmarked))),
+        }
+    }
+
     pub(crate) fn query(&self) -> Result<Query<'_>> {
         Ok(Query::decode(self.bytes())?)
     }

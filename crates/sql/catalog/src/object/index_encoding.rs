@@ -23,9 +23,16 @@ pub enum IndexEncoding {
     /// As `AscendingKeys`, but with each key in its [declared order](Index::stored_order), and with the
     /// [included columns](Index::stored_columns). Only an index that need not be unique may be striped.
     DeclaredOrder(Spread),
+    /// As `DeclaredOrder` without stripes, but a `tsquery` is stored without its weights and prefixes, as `=` sees it.
+    UnmarkedQueries,
 }
 
 impl IndexEncoding {
+    #[inline]
+    fn follows_declaration(self) -> bool {
+        matches!(self, IndexEncoding::DeclaredOrder(_) | IndexEncoding::UnmarkedQueries)
+    }
+
     /// That of an index which is built now, unless [its columns call for another](Index::best_encoding).
     pub fn for_new(method: IndexMethod) -> IndexEncoding {
         match method {
@@ -40,7 +47,7 @@ impl Index {
     /// The encoding with which it would be built now, as an index of `table`.
     ///
     /// Times are read by ranges. A flag has few values, and so as a rule has a word that comes before a time.
-    pub fn best_encoding(&self, table: &Table) -> IndexEncoding {
+    pub fn best_encoding(&self, table: &Table, version: protocol::ClusterVersion) -> IndexEncoding {
         let type_at = |place: usize| match self.keys.get(place)?.source {
             KeySource::Column(column) => Some(table.columns[column].ty),
             KeySource::Expression(_) => None,
@@ -52,7 +59,12 @@ impl Index {
                 || ty.enumeration_id().is_some()
                 || matches!(ty, Type::TEXT | Type::VARCHAR | Type::INT2) && is_time(1)
         };
-        if let Some(exclusion) = &self.exclusion {
+        let compared = self.exclusion.as_ref().map_or(self.keys.len(), |it| it.equalities());
+        let may_compare_queries = self.kind != IndexKind::Plain
+            && (0..compared).any(|place| type_at(place).is_none_or(|ty| ty == Type::TSQUERY));
+        if may_compare_queries && version >= protocol::ClusterVersion::V9 {
+            IndexEncoding::UnmarkedQueries
+        } else if let Some(exclusion) = &self.exclusion {
             IndexEncoding::DeclaredOrder(match exclusion.equalities() {
                 0 => Spread::StripedFrom(Key::bucket_for(self.name.as_bytes())),
                 _ => Spread::ByFirstColumn,
@@ -79,7 +91,7 @@ impl Index {
     /// How the key at `place` is stored. An index is read as easily backwards, so one whose first key is descending is
     /// stored with every direction reversed.
     pub fn stored_order(&self, place: usize) -> Order {
-        if !matches!(self.encoding, IndexEncoding::DeclaredOrder(_)) {
+        if !self.encoding.follows_declaration() {
             return Order::default();
         }
         let declared = Order::new(self.keys[place].descending, self.keys[place].nulls_first);
@@ -89,8 +101,7 @@ impl Index {
     /// The places of the included columns that each entry holds. A primary key's entries are the rows themselves.
     #[inline]
     pub fn stored_columns(&self) -> &[usize] {
-        let stores_them =
-            matches!(self.encoding, IndexEncoding::DeclaredOrder(_)) && self.kind != IndexKind::PrimaryKey;
+        let stores_them = self.encoding.follows_declaration() && self.kind != IndexKind::PrimaryKey;
         if stores_them { &self.included } else { &[] }
     }
 
@@ -103,7 +114,9 @@ impl Index {
                 self.included.is_empty() && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
             }
             IndexEncoding::NoEntries => false,
-            IndexEncoding::DeclaredOrder(_) | IndexEncoding::Inverted => true,
+            IndexEncoding::DeclaredOrder(_) | IndexEncoding::UnmarkedQueries | IndexEncoding::Inverted => {
+                true
+            }
         }
     }
 }

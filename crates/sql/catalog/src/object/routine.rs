@@ -33,8 +33,6 @@ pub struct Routine {
     /// As in PostgreSQL, the names in it are looked up when it runs, so it depends on nothing that they name.
     /// Empty if there is a `standard_body`.
     pub body: String,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub rules: super::Rules,
     #[serde(with = "StoredVolatility")]
     pub volatility: Volatility,
     /// Any NULL argument gives NULL, or no rows.
@@ -54,6 +52,8 @@ pub struct Routine {
     pub result_domain: Option<Oid>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub standard_body: Option<StandardBody>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rules: super::Rules,
 }
 
 /// A body that was written as `BEGIN ATOMIC` or `RETURN`. Like a view, it is bound when it is made.

@@ -126,6 +126,7 @@ pub fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, row: &[V
             values.push(value);
         }
         let index = IndexLayout {
+            unmarks_queries: false,
             clashes: Vec::new(),
             terms: Vec::new(),
             reads_times: false,

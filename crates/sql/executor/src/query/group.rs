@@ -281,6 +281,12 @@ impl Execution<'_> {
             held.dedup();
         }
         held.sort_by(|left, right| compare_by(&call.order, left, right));
+        // Queries that differ only in their marks have the same sort key.
+        if let (true, 1, [query, _]) = (call.distinct, call.function.arguments.len(), &call.arguments[..])
+            && query.ty.element_or_self() == Type::TSQUERY
+        {
+            held.dedup_by(|later, first| later[1] == first[1]);
+        }
         for arguments in held {
             accumulator.add(&arguments[..call.function.arguments.len()], self.context)?;
         }

@@ -298,6 +298,7 @@ impl Execution<'_> {
         keep_matches: bool,
         all: bool,
         union: &Union,
+        queries: &[usize],
         inputs: &[Plan],
     ) -> Outcome<()> {
         // For each row, how many of the right's are still unmatched, and how many of the left's were seen.
@@ -307,10 +308,14 @@ impl Execution<'_> {
             let mut cursor = self.open(&inputs[side]);
             while cursor.next().await? {
                 self.evaluate_all(&union.branches[side], &mut row).await?;
-                if !counts.contains_key(&row) {
-                    memory.add_row(&row)?;
+                let mut key = row.clone();
+                for &place in queries {
+                    key[place] = row[place].unmarked_query()?;
                 }
-                let (unmatched, seen) = counts.entry(row.clone()).or_default();
+                if !counts.contains_key(&key) {
+                    memory.add_row(&key)?;
+                }
+                let (unmatched, seen) = counts.entry(key).or_default();
                 if side == 1 {
                     *unmatched += 1;
                     continue;

@@ -125,6 +125,10 @@ impl Execution<'_> {
     ) -> Outcome<()> {
         self.try_constants(values, input).await?;
         let Execution { context, transaction, .. } = *self;
+        let is_open = !clause.open_condition.is_empty();
+        let for_parameters =
+            is_open.then(|| clause.settled(write, self.parameters, context).map(Box::new)).transpose()?;
+        let clause = for_parameters.as_deref().unwrap_or(clause);
         let settled = match unsteady::unsettled_indexes(&write.layout).next() {
             Some(_) => Some(Box::pin(unsteady::settle_keys(context, transaction, &write.layout)).await?),
             None => None,

@@ -506,6 +506,9 @@ impl Binder<'_> {
             order.push(sort_key(item, place.unwrap_or(arguments.len()))?);
             arguments.extend(place.is_none().then_some(key));
         }
+        if call.agg_distinct && name == "count" {
+            arguments = arguments.into_iter().map(|argument| self.unmarked(argument)).collect();
+        }
         // PostgreSQL finds the distinct values by sorting them, and some aggregates show that order.
         if let (true, [], Some(first)) = (call.agg_distinct, &order[..], arguments.first())
             && !["count", "min", "max"].contains(&name)

@@ -184,7 +184,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn sort_key_of(&self, value: Expr) -> Result<Expr> {
-        Ok(self.sort_keys(vec![value])?.remove(0))
+        Ok(self.unmarked(self.sort_keys(vec![value])?.remove(0)))
     }
 }
 

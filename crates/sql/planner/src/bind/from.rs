@@ -502,7 +502,7 @@ impl<'a> Binder<'a> {
         if condition.iter().any(Expr::is_volatile) {
             let from = if is_outer(ast::JoinType::JoinLeft) { middle } else { start };
             let to = if is_outer(ast::JoinType::JoinRight) { middle } else { self.level().relations.len() };
-            self.once_for_each_row(&mut condition, &(&left.written() | &right.written()), from..to);
+            self.once_for_each_row(&mut condition, &mut [&mut left, &mut right], from..to);
         }
         if is_outer(ast::JoinType::JoinRight) {
             left = self.mark_presence(left, start..middle);

@@ -149,12 +149,14 @@ impl Binder<'_> {
         }
         let keys = list.identity.into_iter().chain(masked.iter().map(|key| key.0)).collect();
         let joined = list.plan.join(JoinKind::Left, rows, Vec::new());
-        Ok(scope
+        let typed = Vec::from_iter(masked.iter().map(|(slot, key)| (*slot, key.ty)));
+        let rows = scope
             .into_iter()
             .fold(joined, Plan::then)
             .filter(vec![Expr::test(Op::Or, vec![is_present, Expr::slot(list.is_empty, Type::BOOL)])])
-            .project(masked)
-            .then(Node::Aggregate { keys, calls, is_sorted: false })
+            .project(masked);
+        Ok(self
+            .aggregate_by(rows, keys, &typed, calls)?
             .filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
     }
 

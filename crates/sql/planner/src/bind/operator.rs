@@ -222,7 +222,7 @@ impl Binder<'_> {
         if !is_direct {
             self.unify("a comparison", pair.iter_mut().collect())?;
         }
-        Ok(pair)
+        Ok(pair.into_iter().map(|side| self.unmarked(side)).collect())
     }
 
     fn distinct(&mut self, left: &ast::Node, right: &ast::Node) -> Result<Expr> {

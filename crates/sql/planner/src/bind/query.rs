@@ -362,9 +362,12 @@ impl Binder<'_> {
         mut having: Option<Expr>,
     ) -> Result<Plan> {
         let (mut keys, mut key_columns, mut projected) = (Vec::new(), Vec::new(), Vec::new());
+        let mut typed = Vec::new();
         for item in select.group_clause.iter().flat_map(items_of_list) {
             let mut key = self.group_key(item, inputs, selection)?;
-            keys.push(self.key_slot(&mut key, &mut projected)?);
+            let slot = self.key_slot(&mut key, &mut projected)?;
+            keys.push(slot);
+            typed.push((slot, key.ty));
             key_columns.extend(key.as_slot().map(|slot| (slot, key.ty)));
         }
         let (is_strict, cast_columns) = (!self.was_accepted_before(), self.columns_grouped_by_casts());
@@ -415,10 +418,10 @@ impl Binder<'_> {
             }
             keys.extend((!keys.contains(&slot)).then_some(slot));
         }
-        let aggregate =
-            Node::Aggregate { is_sorted: false, keys, calls: std::mem::take(&mut level.aggregates) };
+        let calls = std::mem::take(&mut level.aggregates);
         needed_keys.into_iter().for_each(|key| self.note_anywhere(catalog::Meaning::Key(key)));
-        Ok(plan.project(projected).then(aggregate).filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
+        let groups = self.aggregate_by(plan.project(projected), keys, &typed, calls)?;
+        Ok(groups.filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
     }
 
     pub(super) fn order_and_limit(&mut self, select: &ast::SelectStmt, query: Query) -> Result<Query> {
@@ -441,8 +444,10 @@ impl Binder<'_> {
         let mut slots =
             keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
         let mut sort_keys = Vec::new();
+        collations.resize(keys.len(), None);
         for ((slot, key), collation) in slots.iter_mut().zip(&keys).zip(collations) {
-            *slot = self.key_slot(&mut Expr::slot(*slot, key.ty).sort_key(collation), &mut sort_keys)?;
+            let mut sort_key = self.unmarked(Expr::slot(*slot, key.ty).sort_key(collation));
+            *slot = self.key_slot(&mut sort_key, &mut sort_keys)?;
         }
         for output in &mut outputs {
             if let Some((slot, _)) = projected.iter().find(|computed| computed.1 == output.value) {
@@ -528,11 +533,18 @@ impl Binder<'_> {
         let compares = keep_matches.is_some() || !select.all;
         let (union, outputs) = self.union(construct, &left, &right, compares)?;
         outputs.iter().filter(|_| compares).try_for_each(|output| self.require_one_shape([&output.value]))?;
-        let (slots, inputs) = (union.slots.clone(), vec![left.plan, right.plan]);
+        let (mut slots, inputs) = (union.slots.clone(), vec![left.plan, right.plan]);
+        let typed = Vec::from_iter(slots.iter().zip(&outputs).map(|(&slot, output)| (slot, output.value.ty)));
         let plan = match keep_matches {
-            Some(keep_matches) => Plan::new(Node::Compare { keep_matches, all: select.all, union }, inputs),
+            Some(keep_matches) => {
+                let queries =
+                    (0..typed.len()).filter(|&place| self.ignores_marks_of(typed[place].1)).collect();
+                Plan::new(Node::Compare { keep_matches, all: select.all, union, queries }, inputs)
+            }
             None if select.all => Plan::new(Node::Append(union), inputs),
-            None => Plan::new(Node::Append(union), inputs).then(Node::Distinct(slots)),
+            None => self
+                .unmark_keys(Plan::new(Node::Append(union), inputs), &mut slots, &typed)
+                .then(Node::Distinct(slots)),
         };
         Ok(Query { plan, outputs })
     }

@@ -253,6 +253,7 @@ impl Binder<'_> {
                 let (storage, keys) = (TableId(index.storage), index.keys.iter().map(key).collect());
                 let is_computed = !predicate.is_empty();
                 let layout = IndexLayout {
+                    unmarks_queries: index.encoding == catalog::IndexEncoding::UnmarkedQueries,
                     storage,
                     keys,
                     collations: Vec::new(),
@@ -368,6 +369,7 @@ impl Binder<'_> {
             orders,
             clashes,
             spread: index.spread(),
+            unmarks_queries: index.encoding == catalog::IndexEncoding::UnmarkedQueries,
             storage: TableId(index.storage),
             terms: inverted
                 .map(|(value, key)| types::Terms::for_key(value.ty, key.operator_class.as_deref()))

@@ -226,6 +226,20 @@ impl Binder<'_> {
             (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => {
                 Ok(cast.apply(value.clone(), &super::object_name::ObjectNames(self.for_stored())).ok())
             }
+            (Type::UNKNOWN, _)
+                if cast.to.element_or_self().enumeration_id().is_some() && self.within.is_none() =>
+            {
+                let earlier =
+                    governor::paced(&self.earlier_labels).find(|it| it.ty == cast.to && it.written == *value);
+                let meant = earlier
+                    .map_or_else(|| cast.apply(value.clone(), self.context), |it| Ok(it.meant.clone()))?;
+                self.labels.borrow_mut().push(crate::plan::Label {
+                    ty: cast.to,
+                    written: value.clone(),
+                    meant: meant.clone(),
+                });
+                Ok(Some(meant))
+            }
             (Type::UNKNOWN, Value::Text(text)) => {
                 let value = cast.apply(value.clone(), self.context);
                 let is_relative = || {

@@ -92,7 +92,7 @@ pub fn compile_in(
     statement: &Syntax,
     context: &dyn BindContext,
 ) -> Result<(Program, Vec<Reference>)> {
-    compile_with(statement, &[], Some(scope), false, context)
+    compile_with(statement, &[], Some(scope), None, context)
 }
 
 impl Scope<'_> {

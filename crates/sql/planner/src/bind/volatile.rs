@@ -6,14 +6,14 @@
 
 use std::ops::Range;
 
-use catalog::IndexKind;
 use parser::ast;
 use types::{Result, Type};
 
+use super::identity::identity_in;
 use super::window::PendingWindow;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
-use crate::plan::{AggregateCall, Cte, Node, Plan, Slots, Window};
+use crate::plan::{AggregateCall, Cte, JoinKind, Node, Plan, Slots, Window};
 
 impl Binder<'_> {
     /// `plan` as one piece, which joins do not take apart. It counts as reading the slots `reads`, and gives the slot
@@ -32,7 +32,7 @@ impl Binder<'_> {
 
     /// Joins the set-returning `calls` of a select list to its `rows`. Volatile ones are made again for each.
     pub(super) fn expand_rows(&mut self, rows: Plan, mut calls: Plan) -> Plan {
-        let join = |rows: Plan, calls| rows.join(crate::plan::JoinKind::Inner, calls, Vec::new());
+        let join = |rows: Plan, calls| rows.join(JoinKind::Inner, calls, Vec::new());
         if !calls.is_volatile() {
             return join(rows, calls);
         }
@@ -81,30 +81,66 @@ impl Binder<'_> {
         once
     }
 
-    /// Has each volatile conjunct that reads only one table of a join tested once for a row of that table, however many
-    /// partners the row has. It is still tested after the join, so a row that has none is spared. The join writes the
-    /// `joined` slots, and only the relations in these `places` count.
-    pub(super) fn once_for_each_row(&mut self, conjuncts: &mut [Expr], joined: &Slots, places: Range<usize>) {
+    /// Has each volatile conjunct that reads only one relation of a join tested once for a row of that relation, however
+    /// many partners the row has. It is still tested after the join, so a row that has none is spared. The join is of
+    /// these `sides`, and only the relations in these `places` count.
+    pub(super) fn once_for_each_row(
+        &mut self,
+        conjuncts: &mut [Expr],
+        sides: &mut [&mut Plan],
+        places: Range<usize>,
+    ) {
+        let joined: Slots = sides.iter_mut().flat_map(|side| side.written()).collect();
         for conjunct in
             conjuncts.iter_mut().filter(|it| it.is_volatile() && it.reads(|slot| joined.contains(&slot)))
         {
-            let relations = self.level().relations[places.clone()].iter().filter(|it| it.presence.is_none());
-            let mut tables = relations
-                .flat_map(|it| it.table.iter().chain(it.lockable.iter().flat_map(|it| it.sources())));
-            let only = tables.find(|(layout, first)| {
-                let has_key = layout.family.is_none() || layout.table.indexes[0].kind != IndexKind::RowId;
-                has_key
-                    && !conjunct.reads(|slot| joined.contains(&slot) && !layout.slots(*first).contains(&slot))
-            });
-            let Some((layout, first)) = only.cloned() else { continue };
+            let mut read = Slots::new();
+            conjunct.add_slots_to(&mut read);
+            let Some(identity) = self.identity_of_source(&(&read & &joined), sides, places.clone()) else {
+                continue;
+            };
             *conjunct = self.subquery(SubqueryKind::Scalar, Query::default(), conjunct.clone(), Type::BOOL);
             let run = self.level().is_query.then(|| Expr::slot(self.run_of_level(), Type::UNKNOWN));
-            conjunct.arguments.extend(layout.key_slots(first).map(|slot| Expr::slot(slot, Type::UNKNOWN)));
+            conjunct.arguments.extend(identity.into_iter().map(|slot| Expr::slot(slot, Type::UNKNOWN)));
             conjunct.arguments.push(run.unwrap_or(Expr::null(Type::UNKNOWN)));
             if let Op::Subquery(subquery) = &mut conjunct.op {
                 subquery.keeps_all_answers = true;
             }
         }
+    }
+
+    /// What tells apart the rows of the one relation in these `places` that has all the slots which are `read`.
+    fn identity_of_source(
+        &mut self,
+        read: &Slots,
+        sides: &mut [&mut Plan],
+        places: Range<usize>,
+    ) -> Option<Vec<Slot>> {
+        let mut relations = self.level().relations[places].iter().filter(|it| it.presence.is_none());
+        let of_table = (relations.clone())
+            .flat_map(|it| it.table.iter().chain(it.lockable.iter().flat_map(|it| it.sources())))
+            .filter(|(layout, first)| read.iter().all(|slot| layout.slots(*first).contains(slot)))
+            .find_map(|(layout, first)| identity_in(layout, *first));
+        let has_all = |columns: &[Output]| {
+            let mut shown = Slots::new();
+            columns.iter().for_each(|column| column.value.add_slots_to(&mut shown));
+            read.is_subset(&shown)
+        };
+        if of_table.is_some() || !relations.any(|it| !it.is_join && has_all(&it.columns)) {
+            return of_table;
+        }
+        let joined: Slots = sides.iter_mut().flat_map(|side| side.written()).collect();
+        let side = sides.iter_mut().position(|side| read.is_subset(&side.written()))?;
+        let mut source = &mut *sides[side];
+        while let Node::Join(join) = &source.node
+            && let kind = join.kind
+            && let Some(input) = source.inputs.iter_mut().position(|it| read.is_subset(&it.written()))
+            && (kind == JoinKind::Inner || kind == JoinKind::Left && input == 0)
+        {
+            source = &mut source.inputs[input];
+        }
+        // A LATERAL one has other rows for each of its partners.
+        if source.free(&[]).is_disjoint(&joined) { self.identity_of(source) } else { None }
     }
 
     /// The WHERE of a query or a write that has these `rows`.
@@ -116,7 +152,7 @@ impl Binder<'_> {
         let mut conjuncts = self.condition("WHERE", written)?;
         if matches!(rows.node, Node::Join(_)) {
             let all = 0..self.level().relations.len();
-            self.once_for_each_row(&mut conjuncts, &rows.written(), all);
+            self.once_for_each_row(&mut conjuncts, &mut [rows], all);
         }
         Ok(conjuncts)
     }

@@ -73,7 +73,8 @@ impl Binder<'_> {
             let filter = binder.condition("FILTER", &call.agg_filter)?;
             let filter = (!filter.is_empty()).then(|| Expr::test(Op::And, filter));
             refuse([(filter.is_some() && !matches!(function, WindowFunction::Aggregate(_)), "FILTER here")])?;
-            let mut keys = binder.expressions(&definition.partition_clause)?;
+            let keys = binder.expressions(&definition.partition_clause)?;
+            let mut keys = Vec::from_iter(keys.into_iter().map(|key| binder.unmarked(key)));
             let (partition, mut order) = ((0..keys.len()).collect(), Vec::new());
             for item in &definition.order_clause {
                 let item = unpack!(item, SortBy)?;

@@ -14,7 +14,7 @@ use super::policy::hide_unless;
 use super::resolve::Part;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
-use crate::plan::expression::{Expr, Slot};
+use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::implication::follows;
 use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowChecks, RowUse, Update, Write};
 
@@ -271,8 +271,9 @@ impl<'a> Binder<'a> {
         let updates = clause.action() == ast::OnConflictAction::OnconflictUpdate;
         let unique = (0..layout.indexes.len())
             .filter(|&index| layout.table.indexes[index].kind != catalog::IndexKind::Plain);
+        let mut open_condition = Vec::new();
         let arbiters: Vec<usize> = match &clause.infer {
-            Some(infer) => self.arbiters(infer, layout, first, unique.collect())?,
+            Some(infer) => self.arbiters(infer, layout, first, unique.collect(), &mut open_condition)?,
             None if updates => {
                 return Err(syntax_error(
                     "ON CONFLICT DO UPDATE requires inference specification or constraint name",
@@ -304,6 +305,7 @@ impl<'a> Binder<'a> {
                 excluded,
                 xmax,
                 update: None,
+                open_condition,
             });
         }
         let relation = self.table_relation(layout.clone(), "excluded");
@@ -319,6 +321,7 @@ impl<'a> Binder<'a> {
             excluded,
             xmax,
             update: Some(Update { assignments, condition, ..Update::default() }),
+            open_condition,
         })
     }
 
@@ -328,6 +331,7 @@ impl<'a> Binder<'a> {
         layout: &Layout,
         first: Slot,
         mut unique: Vec<usize>,
+        open_condition: &mut Vec<Expr>,
     ) -> Result<Vec<usize>> {
         let indexes = &layout.table.indexes;
         if !infer.conname.is_empty() {
@@ -369,25 +373,29 @@ impl<'a> Binder<'a> {
             |some: &[Expr], all: &[Expr]| some.iter().all(|one| all.iter().any(|other| other.is_same(one)));
         let shifted = |exprs: &[Expr]| exprs.iter().map(|expr| expr.shifted(first)).collect::<Vec<_>>();
         unique.retain(|&index| {
-            let (own, predicate) =
-                (shifted(&layout.indexes[index].keys), shifted(&layout.indexes[index].predicate));
-            // It then fails the write, and tells the reason.
-            let is_stale = self.catalog.stale_storage.contains(&indexes[index].storage);
+            let own = shifted(&layout.indexes[index].keys);
             indexes[index].ready
                 && indexes[index].kind != catalog::IndexKind::Exclusion
                 && (layout.family.is_none() || self.catalog.is_complete(layout.table.oid, indexes[index].oid))
                 && within(&own, &keys)
                 && within(&keys, &own)
-                && (is_stale || predicate.iter().all(|needed| follows(&condition, needed)))
         });
-        let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+        // It then fails the write, and tells the reason.
+        let is_stale = |&index: &usize| self.catalog.stale_storage.contains(&indexes[index].storage);
+        let counts = |index: &usize| {
+            is_stale(index)
+                || shifted(&layout.indexes[*index].predicate).iter().all(|it| follows(&condition, it))
+        };
+        let has_parameters =
+            condition.iter().any(|it| it.any(&mut |part| matches!(part.op, Op::Parameter(_))));
+        if has_parameters && !unique.iter().all(counts) && !unique.iter().any(is_stale) {
+            (*open_condition, self.needs_literals) = (condition, true);
+        } else {
+            unique.retain(counts);
+        }
         // A body needs the index only when it runs. A dump restores it before any index.
         let is_only_defined = self.role.is_none() && self.level().target.is_some();
-        if unique.is_empty() && !is_only_defined {
-            Err(Error::new(code::INVALID_COLUMN_REFERENCE, message))
-        } else {
-            Ok(unique)
-        }
+        if unique.is_empty() && !is_only_defined { Err(OnConflict::without_arbiter()) } else { Ok(unique) }
     }
 
     /// The new value of each column that is set. The old row's slots start at `first`.

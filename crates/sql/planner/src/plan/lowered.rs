@@ -82,6 +82,8 @@ impl Lowered {
             row_uses: _,
             needs_literals: _,
             time_literals: _,
+            labels: _,
+            domain_inputs: _,
             without_deltas: _,
             may_rewrite: _,
             nesting: _,

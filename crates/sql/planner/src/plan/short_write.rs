@@ -160,10 +160,12 @@ impl Kind {
                             excluded: _,
                             xmax: _,
                             names_no_key: _,
+                            open_condition: _,
                         }),
                     ) if !is_plain(update) => {
                         return None;
                     }
+                    (_, Some(clause)) if !clause.open_condition.is_empty() => return None,
                     (Node::Unit, _) => (vec![Vec::new()], Vec::new()),
                     (Node::Values { rows, slots }, None)
                         if rows.len() <= MOST_INSERTED && never_wait(rows.iter().flatten()) =>

@@ -193,7 +193,9 @@ impl Session {
             true => program.time_literals == TimeLiterals::None,
             false => {
                 let is_same = |told: &Rc<_>| Rc::ptr_eq(told, columns) || told == columns;
-                prepared.parameters == program.parameters && prepared.columns.as_ref().is_some_and(is_same)
+                prepared.parameters == program.parameters
+                    && prepared.columns.as_ref().is_some_and(is_same)
+                    && prepared.labels.borrow().as_ref().is_none_or(|labels| labels.are_those_of(program))
             }
         };
         if !is_as_told || !exchange.fits(&program.parameters, Some(columns)) {
@@ -235,6 +237,8 @@ impl Session {
             parameters: program.parameters.clone(),
             columns: program.columns.clone(),
             literals: Default::default(),
+            labels: super::Labels::of(program, &self.context).into(),
+            domain_inputs: program.domain_inputs.clone(),
             is_deferred: false,
             literal_types: Vec::new(),
         };

@@ -71,6 +71,8 @@ impl Session {
             parameters: types,
             columns: None,
             literals: Default::default(),
+            labels: Default::default(),
+            domain_inputs: Vec::new(),
             is_deferred: false,
             literal_types: program.parameters.clone(),
         };

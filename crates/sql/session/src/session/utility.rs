@@ -425,6 +425,8 @@ impl Session {
             parameters: Vec::new(),
             columns,
             literals: Default::default(),
+            labels: Default::default(),
+            domain_inputs: Vec::new(),
         });
         let progress = Progress::Fetching(rest, completion);
         self.add_portal(&declare.portalname, prepared, Formats::default(), progress, held);

@@ -3,6 +3,8 @@
 //! One twin has random keys and indexes. The other has none, and is asked with every condition
 //! wrapped so that no rewrite can see into it. Both get the same writes, often still uncommitted.
 
+mod alternatives;
+
 use super::{Connection, Rows, engine};
 use crate::dice::Dice;
 use crate::run::Run;
@@ -296,6 +298,7 @@ impl Run {
                 };
                 connection.compare(&statement, is_ordered, stage).await;
             }
+            author.question_alternatives(&mut connection, stage).await;
         });
     }
 }

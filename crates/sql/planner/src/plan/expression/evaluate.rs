@@ -199,6 +199,9 @@ impl<'e> Evaluator<'_, 'e> {
             Op::Broken(error) => return Err(Some(error.clone())),
             Op::Operand => self.operand.clone(),
             Op::Collate(_) => self.value(&arguments[0])?,
+            Op::SortKey(_) if arguments[0].ty.element_or_self() == types::Type::TSQUERY => {
+                self.value(&arguments[0])?.unmarked_query()?
+            }
             Op::SortKey(collation) => collation.sort_key(&self.value(&arguments[0])?)?,
             Op::CollatedExtreme(wanted, collation) => {
                 let present = self.values(arguments)?.into_iter().filter(|value| !value.is_null());

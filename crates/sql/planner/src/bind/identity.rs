@@ -1,0 +1,84 @@
+//! Slots that tell the rows of a plan apart, so that a condition can be [tested once for each](super::volatile).
+//!
+//! Invariant: no two rows have the same values there, and a row has the same ones each time that the plan is run.
+
+use catalog::IndexKind;
+use types::Type;
+
+use super::Binder;
+use crate::plan::expression::{Expr, Slot};
+use crate::plan::{JoinKind, Layout, Node, Plan};
+
+/// The slots of a table's key. `None` if two partitions may use the same.
+pub(super) fn identity_in(layout: &Layout, first: Slot) -> Option<Vec<Slot>> {
+    let has_key = layout.family.is_none() || layout.table.indexes[0].kind != IndexKind::RowId;
+    has_key.then(|| layout.key_slots(first).collect())
+}
+
+fn value_of(slot: Slot) -> Expr {
+    Expr::slot(slot, Type::UNKNOWN)
+}
+
+impl Binder<'_> {
+    /// Has the plan number its rows where they have no key. `None` if they cannot be told apart.
+    pub(super) fn identity_of(&mut self, plan: &mut Plan) -> Option<Vec<Slot>> {
+        governor::work(1);
+        let Plan { node, inputs, .. } = plan;
+        let mut of_inputs = |binder: &mut Self| {
+            inputs.iter_mut().map(|it| binder.identity_of(it)).collect::<Option<Vec<_>>>()
+        };
+        match node {
+            Node::Scan(scan) => identity_in(&scan.layout, scan.first),
+            Node::Aggregate { keys, .. } | Node::Distinct(keys) => Some(keys.clone()),
+            Node::Compare { all: false, union, .. } | Node::Recursive { distinct: true, union, .. } => {
+                Some(union.slots.clone())
+            }
+            Node::Functions { ordinality, .. } => {
+                Some(vec![*ordinality.get_or_insert_with(|| self.new_slot("row"))])
+            }
+            Node::Values { rows, slots } => Some(self.number_lists(rows, slots, &[])),
+            Node::Append(union) => {
+                let within = of_inputs(self)?;
+                Some(self.number_lists(&mut union.branches, &mut union.slots, &within))
+            }
+            // One that is being defined has no outputs yet.
+            Node::CteScan { cte, slots, .. } if !self.ctes[*cte].outputs.is_empty() => {
+                let mut body = std::mem::take(&mut self.ctes[*cte].plan);
+                let within = self.identity_of(&mut body);
+                self.ctes[*cte].plan = body;
+                let known = self.ctes[*cte].outputs.len();
+                self.ctes[*cte].outputs.extend(within?.into_iter().map(value_of));
+                slots.resize_with(self.ctes[*cte].outputs.len(), || self.new_slot("row"));
+                Some(slots[known..].to_vec())
+            }
+            Node::Join(join) if join.kind != JoinKind::Full => Some(of_inputs(self)?.concat()),
+            Node::Unit
+            | Node::With { .. }
+            | Node::Filter(_)
+            | Node::Project(_)
+            | Node::Window(_)
+            | Node::Sort { .. }
+            | Node::Limit(_)
+            | Node::Lock(_) => Some(of_inputs(self)?.concat()),
+            _ => None,
+        }
+    }
+
+    /// Adds to each of the `lists` that fill some `slots` its number, and what tells rows apart `within` it.
+    fn number_lists(
+        &mut self,
+        lists: &mut [Vec<Expr>],
+        slots: &mut Vec<Slot>,
+        within: &[Vec<Slot>],
+    ) -> Vec<Slot> {
+        let known = slots.len();
+        slots
+            .resize_with(known + 1 + within.iter().map(Vec::len).max().unwrap_or(0), || self.new_slot("row"));
+        for (number, list) in governor::paced(lists).enumerate() {
+            list.push(Expr::constant(number as i64, Type::INT8));
+            list.extend(within.get(number).into_iter().flatten().copied().map(value_of));
+            list.resize(slots.len(), Expr::null(Type::UNKNOWN));
+        }
+        slots[known..].to_vec()
+    }
+}
