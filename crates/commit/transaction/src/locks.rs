@@ -226,10 +226,12 @@ impl Transaction {
         }
     }
 
-    /// Whether the transaction has locked `key` against all others.
+    /// Whether the transaction has locked `key` against all others, and its snapshot shows what earlier holders did.
     pub fn holds_exclusively(&self, key: &Key) -> bool {
-        let queue_entries = &self.state().queue_entries;
-        queue_entries.holds(key, QueueMode::Exclusive) && queue_entries.is_lock(key)
+        let crate::state::State { queue_entries, snapshot, statements, .. } = &*self.state();
+        let is_from_later = statements.has_gone_back()
+            && snapshot.is_some_and(|it| queue_entries.is_held_from_after(key, it));
+        queue_entries.holds(key, QueueMode::Exclusive) && queue_entries.is_lock(key) && !is_from_later
     }
 
     /// Says that the client has asked for a lock for its own sake, and so may act on it outside the database.

@@ -23,6 +23,8 @@ pub enum Frame {
         values: Vec<Value>,
         row_count: u64,
     },
+    /// A routine's `CALL` or `DO`, with its parameters. Its names may mean something else by now.
+    Statement(Rc<planner::plan::Program>, Vec<Value>),
     /// A block or a loop, with how many variables there were outside it.
     Scope(usize),
     /// The place of the statement that was running, or of the branch that was taken.

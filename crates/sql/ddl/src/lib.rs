@@ -450,7 +450,10 @@ impl<'a> Editor<'a> {
         }
         for view in views {
             if let Some(table) = Binder::new(self.context, before).table_written_through(view) {
-                self.require_reads_of(before, &table, view.oid);
+                // There, later reads show all that was written through the view, whose lock keeps further writers out.
+                if self.transaction.isolation() != transaction::Isolation::ReadCommitted {
+                    self.require_reads_of(before, &table, view.oid);
+                }
                 self.require_reads_left_behind(before, &table)?;
             }
         }

@@ -36,6 +36,8 @@ pub struct NonTransactionalEffects {
     ahead: VecDeque<NonTransactionalEffect>,
     /// The sequences that have been set.
     set_sequences: BTreeSet<Counter>,
+    /// Those that the present run has set otherwise than any discarded one.
+    set_anew: BTreeSet<Counter>,
     /// The incarnations that these runs have made themselves.
     own_incarnations: BTreeSet<u64>,
     /// See [`Context::note_replay`].
@@ -153,8 +155,12 @@ impl Context {
         self.own_settings.replace(own_settings.clone());
         self.sequence_values.replace(sequence_values.clone());
         self.notices.borrow_mut().truncate(*notices);
-        let NonTransactionalEffects { done, ahead, set_sequences, .. } = &mut *self.effects.borrow_mut();
+        let NonTransactionalEffects { done, ahead, set_sequences, set_anew, .. } =
+            &mut *self.effects.borrow_mut();
         for recorded in done.drain(done.len().min(*effects_done)..).rev() {
+            if let NonTransactionalEffect::Set { counter, .. } = &recorded {
+                set_anew.remove(counter);
+            }
             if !matches!(recorded, NonTransactionalEffect::Draw { counter, .. } if !set_sequences.contains(&counter))
             {
                 ahead.push_front(recorded);
@@ -177,10 +183,12 @@ impl Context {
     /// Fails if a discarded run has set a sequence back, and the one that ends here has not. Its client must hear of that.
     #[inline]
     pub fn check_discarded_runs(&self) -> types::Result<()> {
+        let effects = self.effects.borrow();
         let is_set_back = |effect: &_| {
-            matches!(effect, NonTransactionalEffect::Set { counter: Counter::Shared(_), went_back: true, .. })
+            matches!(effect, NonTransactionalEffect::Set { counter: counter @ Counter::Shared(_), went_back: true, .. }
+                if !effects.set_anew.contains(counter))
         };
-        if !self.effects.borrow().ahead.iter().any(is_set_back) {
+        if !effects.ahead.iter().any(is_set_back) {
             return Ok(());
         }
         let message =
@@ -236,6 +244,7 @@ impl NonTransactionalEffects {
     /// Once a sequence has been set otherwise than before, what the discarded run drew from it is of no use.
     pub fn drop_draws(&mut self, sequence: &Sequence) {
         let of = self.counter(sequence);
+        self.set_anew.insert(of);
         self.ahead.retain(
             |recorded| !matches!(recorded, NonTransactionalEffect::Draw { counter, .. } if *counter == of),
         );

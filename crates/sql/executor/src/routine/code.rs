@@ -34,7 +34,7 @@ pub enum Source {
 }
 
 pub struct Planned {
-    pub program: Program,
+    pub program: Rc<Program>,
     /// What each parameter stands for, and how its variable was declared or shaped at the time.
     pub inputs: Vec<(Reference, Variable)>,
     /// As an expression, it is one that PostgreSQL runs as a query, which sets `ROW_COUNT`.
@@ -96,7 +96,7 @@ impl Planned {
                 });
             }
         }
-        Ok(Planned { program, inputs, is_query, plan_cache_key: PlanCacheKey::of(context) })
+        Ok(Planned { program: program.into(), inputs, is_query, plan_cache_key: PlanCacheKey::of(context) })
     }
 }
 

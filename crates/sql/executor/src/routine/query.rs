@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use context::failure::{Failure, Outcome};
+use context::suspension::Frame;
 use context::{Context, table_locks};
 use governor::pinned;
 use parser::plpgsql::{Precedence, Query, Sql};
@@ -222,8 +223,14 @@ impl<'a> Activation<'a> {
         if !is_planned(&sql.syntax) {
             return self.afresh(|| self.run_utility(&sql.syntax)).await;
         }
-        let plan = self.fresh_plan(sql).await?;
-        self.run_program(&plan.program, &self.parameters_of(&plan), wanted).await
+        let resumed =
+            self.caller.context.suspended.borrow_mut().pop_if(|it| matches!(it, Frame::Statement(..)));
+        let (program, parameters) = match resumed {
+            Some(Frame::Statement(program, parameters)) => (program, parameters),
+            _ => self.fresh_plan(sql).await.map(|plan| (plan.program.clone(), self.parameters_of(&plan)))?,
+        };
+        let answer = self.run_program(&program, &parameters, wanted).await;
+        self.leaving(answer, || Frame::Statement(program, parameters))
     }
 
     /// `EXECUTE`. Its statements see their arguments, and none of the routine's variables.

@@ -23,7 +23,7 @@ use super::{Call, Session, Status};
 #[derive(Clone)]
 pub struct Part {
     /// The plan with which the procedure was called. Its name may mean something else by now.
-    program: Rc<Program>,
+    pub program: Rc<Program>,
     frames: Frames,
     pub mark: Mark,
     level: &'static str,

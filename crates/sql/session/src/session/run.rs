@@ -192,6 +192,9 @@ impl Session {
 
     /// The plan under the catalog that has been loaded.
     pub(super) fn program(&self, call: Call<'_>) -> Outcome<Rc<Program>> {
+        if let Some(part) = self.replaying.as_ref().and_then(|it| it.first_part.as_ref()) {
+            return Ok(part.program.clone());
+        }
         let program = match call.prepared {
             Some(prepared) => prepared.plan(call.statement, &self.context)?,
             None => call.statement.plan(&[], &self.context)?,
