@@ -64,6 +64,7 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
   Images of *all* machines look the same if none holds a later cut than the sequencer's: the cluster then serves that earlier moment, whole.
 - **The journals' images are under a second later than all others.** A journal hears of a cut once a second, and [writes it](bugs/later-journals-were-dropped-in-silence.md). Its entries prove nothing: a sound cluster that loses its power also leaves
   entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. So the cluster serves the earlier moment, whole, as it does if all images are of that moment.
+  To tell the two apart, each commit would have to wait until its journal had synced the cut too. `a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` stays marked.
 - **The only witness is away, and has no data.** Those with data are [waited for](the-roll-call.md). Otherwise the cluster serves the earlier moment, and takes commits, until the witness is heard.
 - **A journal's positions have no digest.** If its leader is put back with its memory and goes on leading, or an election that was lost is repeated beside a router that has missed it, the log may reach the lost position in the same term before any other router's tail arrives.
 - **A sequencer's leader that goes on in its timeline** is told apart only by a router or a leader that still has the digest. A router that has just started has none for older cuts.

@@ -86,6 +86,12 @@ No change of schema hung. A window that follows the distance is the next thing t
 At 30 ms the same build and seed lost all three zones in turn, and **failed** only D6, once: a gap of 1.86 s, where 1.3 are allowed. The other two outages had 1.02 and 1.12 s.
 That gap, and the longest at 70 ms, came 20 s after zone a's return, just after all three journals had begun to take their replicas back together. They should probably take turns too.
 
+### The gap at the loss itself
+
+In the simulator, 6 of 12 seeds of `lost-region` have one gap of over a second. Those that we looked at were at 70 ms, took 1.06 to 1.30 s, and came just as a region was lost.
+We tried elections that allow nothing for the distance, with half the allowance for checkers and routers. That left seven such gaps where there had been six, so the timeouts are not the cause, and they stay.
+It is probably the round trips that follow one another: an election, a new generation, and then a whole commit. `a_lost_region_gives_no_gap_of_a_second.py` is marked for it.
+
 ### The checkout's latency
 
 `bench peak --rate 30 --seconds 15`, on nine machines and that build, with no fault. Every audit was clean.

@@ -41,6 +41,6 @@ pub use dice::Dice;
 pub use mutants::Mutant;
 pub use network::{Disturbance, Effect};
 pub use plan::Settings;
-pub use run::{Scenario, Summary, simulate};
+pub use run::{Scenario, Summary, simulate, simulate_like};
 pub use sessions::contention::Contention;
 pub use trace::Verbosity;

@@ -1,7 +1,7 @@
 //! Runs many seeds on many cores, or tells the story of one.
 
 use clap::Parser;
-use simulator::{Scenario, Summary, Verbosity, simulate};
+use simulator::{Scenario, Summary, Verbosity, simulate_like};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,6 +30,9 @@ struct Arguments {
     verbose: u8,
     #[arg(long, short, value_enum, default_value_t)]
     scenario: Scenario,
+    /// Keep this seed's cluster, settings and workload, and vary only the faults and the timing
+    #[arg(long)]
+    like: Option<u64>,
     /// Show how often each path was taken
     #[arg(long)]
     paths: bool,
@@ -55,7 +58,7 @@ fn main() -> ExitCode {
     let work = || {
         let offsets = std::iter::repeat_with(|| taken.fetch_add(1, Ordering::Relaxed));
         for offset in offsets.take_while(|offset| *offset < arguments.seeds) {
-            let result = simulate_or_give_up(arguments.scenario, first + offset, verbosity);
+            let result = simulate_or_give_up(arguments.like, arguments.scenario, first + offset, verbosity);
             let mut totals = totals.lock().expect("counting does not panic");
             totals.add(first + offset, result);
             if totals.failed >= arguments.failures {
@@ -75,9 +78,14 @@ fn main() -> ExitCode {
 }
 
 /// A node that loops within one turn stops simulated time, so only real time can notice.
-fn simulate_or_give_up(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+fn simulate_or_give_up(
+    model: Option<u64>,
+    scenario: Scenario,
+    seed: u64,
+    verbosity: Verbosity,
+) -> Result<Summary, String> {
     let (sender, receiver) = mpsc::channel();
-    std::thread::spawn(move || sender.send(simulate(scenario, seed, verbosity)));
+    std::thread::spawn(move || sender.send(simulate_like(model.unwrap_or(seed), scenario, seed, verbosity)));
     let limit = if verbosity == Verbosity::Silent { Duration::from_secs(300) } else { Duration::MAX };
     receiver.recv_timeout(limit).unwrap_or_else(|_| Err(format!("endless: still running after {limit:?}")))
 }

@@ -94,11 +94,21 @@ impl std::fmt::Display for Scenario {
 
 /// Returns the broken promise, or the node's own panic, with the simulated time at which it came.
 pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<Summary, String> {
+    simulate_like(seed, scenario, seed, verbosity)
+}
+
+/// As [`simulate`], but with the cluster, the settings and the workload of the seed `model`.
+pub fn simulate_like(
+    model: u64,
+    scenario: Scenario,
+    seed: u64,
+    verbosity: Verbosity,
+) -> Result<Summary, String> {
     let play = move || {
         let trace = Trace::new(verbosity);
         let result = catch_unwind(AssertUnwindSafe(|| {
             // After a panic its parts are in no state to be dropped.
-            let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
+            let mut run = ManuallyDrop::new(Run::new(scenario, model, seed, trace.clone()));
             match scenario {
                 Scenario::Storm
                 | Scenario::OnSale
@@ -160,7 +170,7 @@ pub struct GatewayProcess {
 }
 
 impl Run {
-    fn new(scenario: Scenario, seed: u64, trace: Trace) -> Run {
+    fn new(scenario: Scenario, seed: u64, seed_of_faults: u64, trace: Trace) -> Run {
         let mut dice = Dice::new(seed);
         let (mut plan, mut mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
         match scenario {
@@ -200,6 +210,9 @@ impl Run {
                 mix.stories.push(Story::Truncate);
             }
             _ => {}
+        }
+        if seed_of_faults != seed {
+            dice = Dice::new(seed_of_faults);
         }
         trace.note(format_args!("{plan:?}\n{mix:?}"));
         let mut cluster = Cluster::found(plan, dice.fork(), trace.clone());
