@@ -21,6 +21,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [What the fixes cost](what-the-fixes-cost.md): the on-sale before and after
 - [What the fixes of 0.4 cost](what-the-fixes-of-0.4-cost.md): the on-sale and the four shops, as an ordinary role
 - [Checks, read a second time](checks-read-a-second-time.md): those that had been loosened, and the strictness that was put back
+- [Checking rows against their catalog](checking-rows-against-their-catalog.md): a check in plain SQL, and ORs across indexes in `twins`
 - [Following the runbook](following-the-runbook.md): each procedure beside a sale, and what was left out
 - [A record of 0.4.0](a-record-of-0.4.0.md): six runs under faults, and a verdict for each promise that they could judge
 - [The states of a switch](the-states-of-a-switch.md): how two clusters that share only a store agree on which one goes on

@@ -126,9 +126,9 @@ CREATE TABLE visits (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (day
 --> CREATE TABLE
 INSERT INTO visits VALUES (1, '[1,100)');
 --> INSERT 0 1
-CREATE FUNCTION rebook(int4range) RETURNS int4range LANGUAGE sql AS $$ INSERT INTO visits VALUES (3, $1); DELETE FROM visits WHERE id = 2; SELECT '[200,201)'::int4range $$;
+CREATE FUNCTION rebook(int4range) RETURNS int4range LANGUAGE sql AS $$ INSERT INTO visits VALUES (3, $1); DELETE FROM visits WHERE id % 2 = 0; SELECT '[200,201)'::int4range $$;
 --> CREATE FUNCTION
-INSERT INTO visits SELECT i * 2, CASE i WHEN 1 THEN '[2,3)' ELSE rebook('[50,51)') END FROM generate_series(1, 2) i;
+INSERT INTO visits SELECT i * 2, CASE WHEN i < 80 THEN int4range(i + 1, i + 2) ELSE rebook('[90,91)') END FROM generate_series(1, 80) i;
 --> ERROR 23P01
 INSERT INTO visits SELECT i * 5, CASE i WHEN 1 THEN '[2,3)' ELSE rebook('[150,151)') END FROM generate_series(1, 2) i;
 --> ERROR 23P01
@@ -139,6 +139,18 @@ TABLE visits;
 --> 1 | [1,100)
 --> 3 | [150,151)
 --> 4 | [200,201)
+INSERT INTO visits SELECT i, int4range(i, i + 1) FROM generate_series(1001, 1080) i;
+--> INSERT 0 80
+BEGIN;
+--> BEGIN
+DELETE FROM visits;
+--> DELETE 83
+INSERT INTO visits VALUES (1, '[1000,2000)');
+--> INSERT 0 1
+INSERT INTO visits SELECT i * 2, CASE WHEN i < 1180 THEN int4range(i, i + 1) ELSE rebook('[1900,1901)') END FROM generate_series(1101, 1180) i;
+--> ERROR 23P01
+ROLLBACK;
+--> ROLLBACK
 -- A key that is declared twice is made once.
 CREATE TABLE twice (a int UNIQUE PRIMARY KEY, b int UNIQUE, c int, CONSTRAINT named UNIQUE (a), UNIQUE (b), UNIQUE (b) DEFERRABLE,
     UNIQUE (b, c), UNIQUE (c, b), CONSTRAINT pair UNIQUE (b, c), UNIQUE (b) INCLUDE (c));
