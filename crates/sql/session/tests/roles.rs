@@ -778,15 +778,16 @@ fn whatever_takes_a_right_away_reaches_an_open_transaction() {
         ("CREATE OR REPLACE VIEW total AS SELECT 0::bigint AS sum", "TABLE total"),
         ("ALTER VIEW total OWNER TO manager", "TABLE total"),
         ("ALTER FUNCTION peek SECURITY INVOKER", "SELECT peek()"),
-        ("CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false", "SELECT balance FROM wallets"),
-        ("GRANT staff TO clerk", "SELECT balance FROM wallets"),
+        ("CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false", "TABLE fees"),
+        ("GRANT staff TO clerk", "TABLE fees"),
     ] {
         check(&format!("
             root:  CREATE FUNCTION peek() RETURNS int SECURITY DEFINER RETURN (SELECT balance FROM wallets) => CREATE FUNCTION
             root:  CREATE FUNCTION is_open() RETURNS bool RETURN true   => CREATE FUNCTION
-            root:  ALTER TABLE wallets ENABLE ROW LEVEL SECURITY; GRANT SELECT ON wallets, total TO clerk => ALTER TABLE; GRANT
-            root:  CREATE POLICY open ON wallets USING (is_open())      => CREATE POLICY
-            root:  CREATE POLICY shut ON wallets AS RESTRICTIVE TO staff USING (false) => CREATE POLICY
+            root:  CREATE TABLE fees AS SELECT 5 AS cents               => SELECT 1
+            root:  ALTER TABLE fees ENABLE ROW LEVEL SECURITY; GRANT SELECT ON fees, total TO clerk => ALTER TABLE; GRANT
+            root:  CREATE POLICY open ON fees USING (is_open())         => CREATE POLICY
+            root:  CREATE POLICY shut ON fees AS RESTRICTIVE TO staff USING (false) => CREATE POLICY
             clerk: BEGIN                                                => BEGIN
             clerk: {query}                                              => 5
             root:  DO $$BEGIN {change}; END$$                           => DO

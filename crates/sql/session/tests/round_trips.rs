@@ -310,7 +310,11 @@ fn a_load_beyond_the_old_keys_takes_a_lookup_for_each_bucket_and_still_meets_dup
 
 #[test]
 fn no_write_at_a_sleeping_gateway_reads_by_a_lost_right() {
-    for write in [CHANGE, "UPDATE notes SET body = set_config('own.copy', body, false) WHERE id = 1"] {
+    for write in [
+        CHANGE,
+        "UPDATE notes SET body = set_config('own.copy', body, false) WHERE id = 1",
+        "UPDATE notes SET body = body::int WHERE id = 1",
+    ] {
         let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
         world.are_surveys_lost.set(true);
         world.cluster.world.pause(gateway, true);
