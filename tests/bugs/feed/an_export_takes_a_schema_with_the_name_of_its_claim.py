@@ -4,7 +4,6 @@ Promise D77, and docs/export.md: "An export that fails deletes what it wrote." T
 The file `_claim` is where the schema's folder would be. A name with a dot could not collide, since dots are escaped.
 Clearing that folder fails too, so the clean-up never reaches the claim. Seen every time. With CONTROL=1 the schema is `_claims`.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster(gateways=1) as c, scratch() as folder:

@@ -5,7 +5,6 @@ This describes commit c96dcb13. 0.4.0 has the bug too. `catalogs::compare` exemp
 sees to", but nothing alters a partition that stays. Both objects are listed, by the same command that closes the source.
 Seen every time. With CONTROL=1 the table is no partition, and the cut-over is refused.
 """
-# Expected to fail until its bug is fixed.
 from _import import Import
 from rig import *
 

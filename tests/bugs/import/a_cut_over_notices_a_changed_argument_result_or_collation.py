@@ -5,7 +5,6 @@ This describes commit c96dcb13. 0.4.0 has the bug too, for every change. The def
 `pg_get_function_arguments`, `pg_get_function_result`, `attcollation` and `condeferrable`, so `--accept-schema-changes` still takes
 the operator's word for these. Seen every time. With CONTROL=1 the source has the changes before the import begins.
 """
-# Expected to fail until its bug is fixed.
 from _import import Import
 from rig import *
 

@@ -4,7 +4,6 @@ Promises D374 and D378. This describes commit c96dcb13. It is new: 0.4.0 cuts ov
 definition, so a new one counts as `outdated`, which no flag overrides, and not as `missing`. The target can neither add the check nor
 drop a domain that a column has. Seen every time. With CONTROL=1 the check is the table's.
 """
-# Expected to fail until its bug is fixed.
 from _import import Import
 from rig import *
 

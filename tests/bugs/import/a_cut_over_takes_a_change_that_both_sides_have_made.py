@@ -5,7 +5,6 @@ After such a change PostgreSQL prints the column's checks and indexes, or a view
 not. `catalogs::compare` takes that for a change that the target lacks. The operator must drop those objects, or spell them otherwise.
 Seen every time. With CONTROL=1 the table has no such objects.
 """
-# Expected to fail until its bug is fixed.
 from _import import Import
 from rig import *
 

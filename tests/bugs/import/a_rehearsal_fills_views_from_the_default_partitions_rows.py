@@ -5,7 +5,6 @@ Promise D377. This describes commit c96dcb13. The refusal is new: 0.4.0 cuts ove
 and `rehearse` then fills the views from what is left. One that divides by a count fails with 22012.
 Seen every time. With CONTROL=1 no partition is added.
 """
-# Expected to fail until its bug is fixed.
 from _import import Import
 from rig import *
 

@@ -4,7 +4,6 @@ Promises D78 and D375. This describes commit c96dcb13. 0.4.0 has the bug too. `H
 from the source. `initdb` writes both of these settings into the server's configuration by its locale, and the importer warns only of
 those that a database has. Seen every time. With CONTROL=1 the target's database is given the same settings first.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 SETTINGS = ["datestyle = 'ISO, DMY'", "default_text_search_config = 'simple'"]

@@ -46,7 +46,8 @@ struct Plan {
 /// It is there only if the export is whole.
 const SUMMARY: &str = "export.json";
 /// Of two exports that find the folder empty, the one that writes this goes on. Readers of Parquet skip such a name.
-const CLAIM: &str = "_claim";
+/// No schema's folder has a dot in its name.
+const CLAIM: &str = "_export.claim";
 
 thread_local! {
     /// A catalog cannot leave its thread, so each of an export's threads reads the rows for itself.

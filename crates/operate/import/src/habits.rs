@@ -3,13 +3,35 @@
 use anyhow::{Context, Result};
 use client::{Connection, Url, within};
 
-use crate::sql::{self, literal};
+use crate::sql::{self, identifier, literal};
 use crate::{CONNECT_LIMIT, SETTINGS};
+
+/// These leave alone how the importer's sessions find names, and write and read the values that they copy.
+const LASTING: &str = "VALUES ('TimeZone', current_setting('TimeZone')),
+    ('DateStyle', 'ISO,' || split_part(current_setting('DateStyle'), ',', 2)),
+    ('default_text_search_config', current_setting('default_text_search_config'))";
+
+/// No catalog lists an application's own settings, so their names are taken from where they are set or read.
+const OF_VIEWS: &str = r"SELECT name, value FROM (
+        SELECT unnest('{DateStyle, IntervalStyle, bytea_output, extra_float_digits, lc_monetary, lc_numeric, lc_time,
+            pg_trgm.similarity_threshold, pg_trgm.word_similarity_threshold, pg_trgm.strict_word_similarity_threshold}'::text[])
+        UNION SELECT substring(it FROM '^(\w+\.[\w.]+)=') FROM pg_db_role_setting, unnest(setconfig) it
+        UNION SELECT named[1]
+           FROM (SELECT concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid >= 16384
+                 UNION ALL SELECT pg_get_viewdef(oid) FROM pg_class WHERE relkind IN ('v', 'm') AND oid >= 16384) c (code),
+                regexp_matches(code, 'current_setting\s*\(\s*''(\w+\.[\w.]+)', 'gi') named
+    ) n (name), current_setting(name, true) value
+    WHERE value IS NOT NULL AND name !~* '^ledgerline\.' AND NOT (name ~ '^lc_' AND value ~ '^(C|POSIX)($|\.)')
+      AND EXISTS (SELECT FROM pg_class WHERE relkind = 'm') ORDER BY 1";
+
+/// A name and its value.
+type Setting = [String; 2];
 
 #[derive(Clone, Default)]
 pub struct Habits {
-    time_zone: String,
-    pub search_path: String,
+    lasting: Vec<Setting>,
+    /// A session has these only while it fills materialized views.
+    of_views: Vec<Setting>,
 }
 
 impl Habits {
@@ -18,15 +40,53 @@ impl Habits {
         let url = url.clone().with_keepalives().with_setting(SETTINGS[0].0, SETTINGS[0].1);
         let opened = within(CONNECT_LIMIT, Connection::open(&url)).await;
         let source = &mut opened.with_context(|| format!("connecting to the source at {url}"))?;
-        Ok(Habits {
-            time_zone: sql::value(source, "SHOW TimeZone").await?,
-            search_path: sql::value(source, "SHOW search_path").await?,
+        let mut of_views = vec![["search_path".into(), sql::value(source, "SHOW search_path").await?]];
+        source.run("SET search_path = pg_catalog; SET standard_conforming_strings = on; SET statement_timeout = 0").await?;
+        of_views.extend(sql::rows(source, OF_VIEWS).await?);
+        Ok(Habits { lasting: sql::rows(source, LASTING).await?, of_views })
+    }
+
+    /// Gives a new session those of the lasting ones that the target takes.
+    pub async fn adopt(&self, target: &mut Connection) -> Result<()> {
+        for setting in &self.lasting {
+            _ = sql::unless_passing(within(CONNECT_LIMIT, target.run(&set(setting))).await)?;
+        }
+        Ok(())
+    }
+
+    /// For each setting of views, the statement that makes it and the one that undoes it.
+    pub fn for_views(&self) -> impl Iterator<Item = [String; 2]> {
+        self.of_views.iter().map(|setting @ [name, _]| {
+            let undoing = match SETTINGS.iter().find(|it| it.0 == name) {
+                Some((_, own)) => set(&[name.clone(), (*own).into()]),
+                None => format!("RESET {}", identifier(name)),
+            };
+            [set(setting), undoing]
         })
     }
 
-    /// The inner error says that the target lacks the zone, and the session stays in UTC.
-    pub async fn set_time_zone(&self, target: &mut Connection) -> Result<Result<(), client::Error>> {
-        let statement = format!("SET TimeZone = {}", literal(&self.time_zone));
-        sql::unless_passing(within(CONNECT_LIMIT, target.run(&statement)).await)
+    /// A sentence for each that the target refuses. It leaves the target's transaction as it was.
+    pub async fn remarks(&self, target: &mut Connection) -> Result<Vec<String>> {
+        let mut remarks = Vec::new();
+        for (subject, settings) in [
+            ("Checks, indexes and materialized views", &self.lasting),
+            ("Materialized views", &self.of_views),
+        ] {
+            for setting @ [name, _] in settings {
+                if let Err(error) = sql::try_out(target, &set(setting)).await? {
+                    let manner = if name == "TimeZone" {
+                        "in UTC".into()
+                    } else {
+                        format!("without the source's {name}")
+                    };
+                    remarks.push(format!("{subject} are computed {manner}, after this: {error}"));
+                }
+            }
+        }
+        Ok(remarks)
     }
+}
+
+fn set([name, value]: &Setting) -> String {
+    format!("SELECT pg_catalog.set_config({}, {}, false)", literal(name), literal(value))
 }

@@ -179,8 +179,8 @@ impl Arguments {
         for url in self.to.iter().cycle().skip(turn % self.to.len()).take(self.to.len()) {
             let opening = async {
                 let mut target = within(CONNECT_LIMIT, Connection::open(&with_settings(url))).await?;
-                // The check reports a zone that the target lacks.
-                self.habits.set_time_zone(&mut target).await.map(|_| target)
+                // The check reports a setting that the target lacks.
+                self.habits.adopt(&mut target).await.map(|_| target)
             };
             outcome = opening.await.with_context(|| format!("connecting to the target at {url}"));
             if outcome.is_ok() {

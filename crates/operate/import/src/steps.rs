@@ -256,11 +256,7 @@ impl<'a> Import<'a> {
         }
         let Mending { done, remarks: mut unlike, .. } = mending;
         unlike.extend(done.iter().map(|statement| format!("To match the source: {statement}")));
-        if let Err(error) = arguments.habits.set_time_zone(target).await? {
-            unlike.push(format!(
-                "Checks, indexes and materialized views are computed in UTC, after this: {error}"
-            ));
-        }
+        unlike.extend(arguments.habits.remarks(target).await?);
         refused.extend(leave_out_failing_refreshes(arguments, source, target, &mut statements).await?);
         let (mut carried, mut skipped) = (Vec::new(), Vec::new());
         for table in &tables {

@@ -142,10 +142,33 @@ impl Rearrangement {
         self.make(target).await
     }
 
-    /// In one commit that leaves `table` with the rows that it has. Those of `emptied` are put in anew.
-    async fn make_around_rows(&self, target: &mut Connection, table: &str, emptied: &[String]) -> Result<()> {
+    /// As [`Self::try_out`], for the one table that it was made for. Also returns whether that has kept all its rows.
+    pub async fn rehearse(&self, target: &mut Connection, table: &str) -> Result<(Vec<String>, bool)> {
+        if self.is_empty() {
+            return Ok((Vec::new(), true));
+        }
+        for emptied in [&[], &self.defaults[..]] {
+            target.run("SAVEPOINT moving").await?;
+            match self.make_around_rows(target, table, emptied).await {
+                Ok(remarks) => {
+                    target.run("RELEASE moving").await?;
+                    return Ok((remarks, true));
+                }
+                Err(error) if crate::is_passing(&error) => return Err(error),
+                Err(_) => target.run("ROLLBACK TO moving; RELEASE moving").await?,
+            };
+        }
+        Ok((self.try_out(target).await?, false))
+    }
+
+    /// Within a transaction. It leaves `table` with the rows that it has. Those of `emptied` are put in anew.
+    async fn make_around_rows(
+        &self,
+        target: &mut Connection,
+        table: &str,
+        emptied: &[String],
+    ) -> Result<Vec<String>> {
         const ASIDE: &str = "ledgerline_import.moved_rows";
-        begin(target).await?;
         target::drop_early_objects(target).await?;
         let columns = sql::list(target::Columns::of(target, table).await?.stored());
         target.run(&format!("CREATE TABLE {ASIDE} AS SELECT {columns} FROM {table} WITH NO DATA")).await?;
@@ -162,9 +185,8 @@ impl Rearrangement {
         target
             .run(&format!("INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT * FROM {ASIDE}"))
             .await?;
-        target.run(&format!("DROP TABLE {ASIDE}; COMMIT")).await?;
-        remarks.iter().for_each(|remark| eprintln!("{remark}"));
-        Ok(())
+        target.run(&format!("DROP TABLE {ASIDE}")).await?;
+        Ok(remarks)
     }
 }
 
@@ -248,7 +270,14 @@ pub async fn rearrange(
         return Ok(Outcome::Unchanged);
     }
     for emptied in [&[], &change.defaults[..]] {
-        match change.make_around_rows(target, &table.name, emptied).await {
+        let commit = async {
+            begin(target).await?;
+            let remarks = change.make_around_rows(target, &table.name, emptied).await?;
+            target.run("COMMIT").await?;
+            remarks.iter().for_each(|remark| eprintln!("{remark}"));
+            anyhow::Ok(())
+        };
+        match commit.await {
             Ok(()) => return Ok(Outcome::Rearranged),
             Err(error) if crate::is_passing(&error) => return Err(error),
             Err(_) => target.roll_back().await?,

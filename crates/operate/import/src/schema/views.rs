@@ -4,7 +4,7 @@ use anyhow::Result;
 use client::Connection;
 
 use crate::Arguments;
-use crate::sql::{self, literal, qualified};
+use crate::sql::{self, qualified};
 
 /// The view's name follows.
 pub const REFRESH: &str = "REFRESH MATERIALIZED VIEW ";
@@ -17,6 +17,15 @@ pub enum Filling {
     Trial,
     /// Each in a commit of its own.
     Final,
+}
+
+impl Filling {
+    async fn run(self, target: &mut Connection, statement: &str) -> Result<Result<(), client::Error>> {
+        match self {
+            Filling::Trial => sql::attempt(target, statement).await,
+            Filling::Final => sql::outcome(target, statement).await,
+        }
+    }
 }
 
 /// Returns those that failed. A view that reads another, even through a function, is put off until that one is filled.
@@ -35,22 +44,23 @@ pub async fn fill(
     let bypassing = "SELECT schemaname, matviewname FROM pg_matviews JOIN pg_roles ON rolname = matviewowner
                       WHERE rolbypassrls AND NOT rolsuper";
     let bypassing = sql::rows(source, bypassing).await?;
-    let set_path = |path| format!("SELECT pg_catalog.set_config('search_path', {}, false)", literal(path));
     if filling == Filling::Trial {
         target.run("SAVEPOINT filling").await?;
     }
-    target.run(&set_path(&arguments.habits.search_path)).await?;
+    let mut undoings = vec!["SET row_security = off".to_owned()];
+    for [setting, undoing] in arguments.habits.for_views() {
+        // The check reports a setting that the target refuses.
+        if filling.run(target, &setting).await?.is_ok() {
+            undoings.push(undoing);
+        }
+    }
     while !refreshes.is_empty() {
         let count = refreshes.len();
         for refresh in std::mem::take(&mut refreshes) {
             let bypasses =
                 bypassing.iter().any(|[schema, name]| refresh[REFRESH.len()..] == qualified(schema, name));
             target.run(&format!("SET row_security = {}", !bypasses)).await?;
-            let outcome = match filling {
-                Filling::Trial => sql::attempt(target, &refresh).await?,
-                Filling::Final => sql::outcome(target, &refresh).await?,
-            };
-            match outcome {
+            match filling.run(target, &refresh).await? {
                 Err(error) if error.code() == NOT_READY && refreshes.len() + 1 < count => {
                     refreshes.push(refresh)
                 }
@@ -61,7 +71,7 @@ pub async fn fill(
     }
     let ending = match filling {
         Filling::Trial => "ROLLBACK TO filling; RELEASE filling",
-        Filling::Final => "SET search_path = pg_catalog; SET row_security = off",
+        Filling::Final => &undoings.join("; "),
     };
     target.run(ending).await?;
     Ok(failures)

@@ -70,10 +70,14 @@ impl Import<'_> {
         let (arguments, state) = (self.arguments, State::reload(&mut self.target).await?);
         let tables = source::tables(&mut self.source).await?;
         schema::begin(&mut self.target).await?;
-        let rearrangement =
-            Rearrangement::of(&mut self.source, &mut self.target, &arguments.from, &state.carried(&tables))
-                .await?;
-        let mut remarks = rearrangement.try_out(&mut self.target).await?;
+        let (mut remarks, mut lacking_rows) = (Vec::new(), Vec::from_iter(state.set_aside()));
+        for table in state.carried(&tables) {
+            let change =
+                Rearrangement::of(&mut self.source, &mut self.target, &arguments.from, &[table]).await?;
+            let (left_out, has_rows) = change.rehearse(&mut self.target, &table.name).await?;
+            remarks.extend(left_out);
+            lacking_rows.extend((!has_rows).then_some(&table.name));
+        }
         remarks.extend(self.complete_schema(&state).await?.remarks);
         let Import { source, target, .. } = self;
         remarks
@@ -84,7 +88,7 @@ impl Import<'_> {
             "the source has changes that the target lacks:{}\nMake them there too, or drop those objects",
             lines(&[outdated, missing].concat())
         );
-        target::keep_readers_from(target, state.set_aside()).await?;
+        target::keep_readers_from(target, lacking_rows).await?;
         let mut refreshes = state::statements(target, false).await?;
         refreshes.retain(|statement| statement.starts_with(views::REFRESH));
         let mut failures = views::fill(arguments, source, target, refreshes, Filling::Trial).await?;

@@ -234,3 +234,30 @@ fn an_import_fails_closed() {
     psql(target, "SET ROLE clerk; TABLE shown").fails_with("42501");
     assert_eq!(query(target, "SELECT rolcanlogin FROM pg_roles WHERE rolname = 'clerk'"), "f");
 }
+
+#[test]
+fn a_cut_over_tells_a_changed_check_from_a_reprinted_one() {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let (source, target) = (&postgres.url, &cluster.urls[0]);
+    query(source, "CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a > 0), b numeric CHECK (b::int > 0))");
+    query(source, "ALTER TABLE t ADD CONSTRAINT reprinted CHECK (a < 9)");
+    let mut importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(target, IS_FOLLOWING);
+    let repeat = |change| {
+        retrying(psql(target, "SET default_transaction_read_only = off").args(["-c", change])).unwrap()
+    };
+    let widening = "ALTER TABLE t ALTER a TYPE numeric";
+    repeat(widening);
+    query(source, widening);
+    for change in [
+        "ALTER TABLE t DROP CONSTRAINT t_a_check, ADD CONSTRAINT t_a_check CHECK (a > 5)",
+        "ALTER TABLE t DROP CONSTRAINT t_b_check, ADD CONSTRAINT t_b_check CHECK (b > 0)",
+    ] {
+        query(source, change);
+        import(&postgres, &cluster, "--cut-over --accept-schema-changes").fails_with("an old definition");
+        repeat(change);
+    }
+    import(&postgres, &cluster, "--cut-over --accept-schema-changes").succeeds();
+    assert!(importer.0.wait().unwrap().success());
+}
