@@ -392,7 +392,10 @@ impl Subscriber {
     }
 
     fn report(&mut self, serving: Option<NodeId>, context: &mut Context) -> Time {
-        if context.now < self.next_report {
+        // One long turn tends to follow another. A checker that skipped this one would be silent for two.
+        let is_pressed = matches!(self.reporting, Reporting::Checker { .. })
+            && context.last_turn >= protocol::timing::JITTER;
+        if context.now < self.next_report && !is_pressed {
             return self.next_report;
         }
         let config = &self.routers.config;

@@ -87,8 +87,24 @@ fn so_is_its_reply_to_a_refresh() {
 
 #[test]
 fn a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind() {
+    send_a_crowd(None);
+}
+
+#[test]
+#[ignore = "a known issue, which tests/bugs/checkouts/a_crowd_does_not_cost_a_slow_checker_its_keys.py runs"]
+fn a_crowd_waits_whenever_it_comes() {
+    for millis in (1..150).step_by(6).chain([233, 1000, 3000]) {
+        send_a_crowd(Some(Duration::from_millis(millis)));
+    }
+}
+
+fn send_a_crowd(delay: Option<Duration>) {
     let mut cluster = Cluster::start();
     let database = cluster.add_gateway();
+    if let Some(delay) = delay {
+        println!("after {delay:?}");
+        cluster.block_on(cluster.clock().sleep(delay));
+    }
     cluster.world.checker_message_cost = Duration::from_millis(1);
     let buy = async |number: u16| {
         let keys = [Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes())];

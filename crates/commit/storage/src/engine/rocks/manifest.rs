@@ -19,7 +19,7 @@ const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 /// The checksum covers the kind and the payload, but not the length.
 const KIND_OFFSET: usize = 6;
-/// Has the manifest's name, a length that is synced, and a checksum of the bytes just before that.
+/// Has the manifest's name, a length that is synced, a checksum of the bytes just before that, and one of the note itself.
 const END_FILE: &str = "SYNCED";
 const END_BYTES: u64 = 4096;
 
@@ -57,7 +57,8 @@ pub fn note_end(directory: &Path) -> Result<()> {
     manifest.sync_data()?;
     let draft = directory.join(END_FILE).with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(format!("{name} {length} {}", crc32c::crc32c(&end)).as_bytes())?;
+    let note = format!("{name} {length} {}", crc32c::crc32c(&end));
+    file.write_all(format!("{note} {}", crc32c::crc32c(note.as_bytes())).as_bytes())?;
     file.sync_data()?;
     fs::rename(draft, directory.join(END_FILE))?;
     Ok(File::open(directory)?.sync_all()?)
@@ -66,6 +67,9 @@ pub fn note_end(directory: &Path) -> Result<()> {
 fn has_lost_its_end(directory: &Path, name: &str, manifest: &[u8]) -> bool {
     let noted = || {
         let note = fs::read_to_string(directory.join(END_FILE)).ok()?;
+        let (note, own_checksum) = note.rsplit_once(' ')?;
+        // A damaged note says nothing against the manifest.
+        let note = (own_checksum.parse() == Ok(crc32c::crc32c(note.as_bytes()))).then_some(note)?;
         let (length, checksum) = note.strip_prefix(name)?.strip_prefix(' ')?.split_once(' ')?;
         Some((length.parse::<usize>().ok()?, checksum.parse().ok()?))
     };
