@@ -20,6 +20,8 @@ At first, 4 of 2,900 reads at PostgreSQL's READ COMMITTED failed beside a view t
 
 Failing every transaction that calls any replaced function would have been simpler, but most replacements decide no rights.
 
+The mutant for a policy's function survived at first, because the test's table also had a view. The policy now has a table of its own.
+
 ## Tests
 
 `tests/bugs/access/a_function_that_is_no_longer_a_definers_gives_no_more_rows.py`, `tests/bugs/access/whatever_takes_a_right_away_stops_an_open_transactions_reads.py`, and `whatever_takes_a_right_away_reaches_an_open_transaction` in `crates/sql/session/tests/roles.rs`.
