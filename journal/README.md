@@ -24,6 +24,10 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Checking rows against their catalog](checking-rows-against-their-catalog.md): a check in plain SQL, and ORs across indexes in `twins`
 - [Following the runbook](following-the-runbook.md): each procedure beside a sale, and what was left out
 - [A record of 0.4.0](a-record-of-0.4.0.md): six runs under faults, and a verdict for each promise that they could judge
+- [A record after the first fixes](a-record-after-the-first-fixes.md): eleven runs under faults, and the leads that testers had no time for
+- [Failed runs after 0.4.0](failed-runs-after-0.4.0.md): each run of the suite that failed, and why
+- [What differs in the regression scripts](what-differs-in-the-regression-scripts.md): 154 statements, sorted by cause
+- [Fencing an old primary](fencing-an-old-primary.md): why one that cannot reach its backup cannot know of a promotion
 - [The states of a switch](the-states-of-a-switch.md): how two clusters that share only a store agree on which one goes on
 - [Where the leads ended](where-the-leads-ended.md): what was seen on 95cb781 and had no reproduction, and four caveats
 

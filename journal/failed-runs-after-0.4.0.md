@@ -21,3 +21,10 @@
 
 - `transactions/a_session_that_is_told_57p01_has_committed_nothing.py` once spun for good: psycopg reported a lost connection, and did not call it closed. Its loop now ends on either, as the tester who traced it proposed.
 - `scripts/upgrade-drill` from 0.4.0 to 0d2dae44 failed once with 24,320 timeouts and no loss, on four cores that a build shared. Four later runs passed. Starvation was not proved.
+
+## 8deaf0bf
+
+72 of 74 parts passed.
+
+- `no_released_type_has_changed_without_a_new_version`: a routine's new field was not its last.
+- `a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind`: [a real bug](bugs/a-busy-checker-skipped-its-report.md).

@@ -5,7 +5,6 @@ Cause: `Lookout::of` (crates/operate/backup/src/lookout.rs) takes the place from
 A `--follow` at the new place does not record that, and the lookout's failures are not logged. 0.4.0 has no lookout, so it has the bug too.
 Seen 3 of 3 times. With CONTROL=1 the commands are restarted in the same way, and the backup stays where it is.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _standby import pair
 from rig import *

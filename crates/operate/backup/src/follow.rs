@@ -283,7 +283,9 @@ impl Follower<'_> {
         let store = self.stream.open().await?;
         ensure!(store.heir(self.beginning).await? != Some(Heir::Nobody), STOPPED);
         store.ensure_unbroken(self.beginning, released..stored).await?;
-        let advance = async || self.database.advance_slot(self.slot, stored, Bytes::new()).await;
+        // The lookouts go by this, since a backup may have been moved.
+        let place = Bytes::from(self.stream.archive.to_string());
+        let advance = async || self.database.advance_slot(self.slot, stored, place.clone()).await;
         ensure!(persist(self.database, advance).await?, STOPPED);
         Ok(())
     }

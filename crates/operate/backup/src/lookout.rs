@@ -20,9 +20,10 @@ pub struct Lookout {
 }
 
 impl Lookout {
-    /// `None` unless `slot` is that of a backup which this process may look at.
-    pub fn of(slot: &str) -> Option<Lookout> {
-        let archive = Archive::at(location_in(slot)?);
+    /// `None` unless `slot` is that of a backup which this process may look at. The slot's `state` says where that was last followed.
+    pub fn of(slot: &str, state: &[u8]) -> Option<Lookout> {
+        let followed_at = std::str::from_utf8(state).ok().filter(|place| !place.is_empty());
+        let archive = Archive::at(followed_at.unwrap_or(location_in(slot)?));
         let may_look = archive.is_local() || std::env::var_os(KEY_VARIABLE).is_some();
         may_look.then(|| Lookout { archive, slot: slot.to_owned() })
     }

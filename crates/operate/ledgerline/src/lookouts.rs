@@ -11,17 +11,17 @@ use std::sync::Arc;
 use tokio::sync::watch;
 
 pub async fn keep(site: &Site, access: &Access, monitor: &Monitor) -> Infallible {
-    let mut posted = BTreeMap::<String, watch::Sender<Arc<Topology>>>::new();
+    let mut posted = BTreeMap::<(String, Vec<u8>), watch::Sender<Arc<Topology>>>::new();
     loop {
         let topology = monitor.topology();
         let is_on_duty = topology.standing != Standing::Sealed
             && topology.nodes.values().any(|node| node.role == Role::Sequencer && site.runs(&node.machine));
-        posted.retain(|slot, news| {
-            is_on_duty && topology.slots.contains_key(slot) && news.send(topology.clone()).is_ok()
-        });
-        for slot in topology.slots.keys().filter(|_| is_on_duty) {
-            if !posted.contains_key(slot)
-                && let Some(lookout) = Lookout::of(slot)
+        let slots = topology.slots.iter().filter(|_| is_on_duty);
+        let wanted = Vec::from_iter(slots.map(|(name, slot)| (name.clone(), slot.state.to_vec())));
+        posted.retain(|slot, news| wanted.contains(slot) && news.send(topology.clone()).is_ok());
+        for slot in wanted {
+            if !posted.contains_key(&slot)
+                && let Some(lookout) = Lookout::of(&slot.0, &slot.1)
             {
                 let ((news, latest), access) = (watch::channel(topology.clone()), access.clone());
                 let cluster = move || {
@@ -30,7 +30,7 @@ pub async fn keep(site: &Site, access: &Access, monitor: &Monitor) -> Infallible
                 };
                 // A volume that hangs must not hold up the supervisor.
                 std::thread::spawn(move || lookout.keep(cluster));
-                posted.insert(slot.clone(), news);
+                posted.insert(slot, news);
             }
         }
         tokio::time::sleep(timing::RENEWAL_INTERVAL).await;
