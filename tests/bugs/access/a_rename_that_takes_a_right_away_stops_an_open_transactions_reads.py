@@ -5,7 +5,6 @@ Promises: D82, D175. docs/sql/roles.md: "Whatever else takes a right away counts
 Cause: `differs` (crates/sql/catalog/src/revocation.rs) compares neither names nor schemas, although a body in quotes goes by names.
 Seen 3 of 3 on ab955256. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from _roles import log_in
 from rig import Session, expect_all, server
 

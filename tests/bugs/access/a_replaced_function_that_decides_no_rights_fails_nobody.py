@@ -5,7 +5,6 @@ Promise: docs/sql/roles.md lists which changes fail an open transaction.
 Cause: `may_use` (crates/sql/catalog/src/revocation.rs) looks for a substring, and not for a word.
 Seen 3 of 3 on ab955256. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from _roles import log_in
 from rig import Session, expect, server
 

@@ -7,7 +7,6 @@ Promise: D82.
 Cause: `pg_authid` (crates/sql/introspection/src/roles.rs) asks only who the current role is when rows are made. The binder takes the table for public.
 Seen 3 of 3 on ab955256. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from _roles import log_in
 from rig import Session, expect_all, server
 

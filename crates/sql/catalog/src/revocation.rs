@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use types::{Error, code};
 
-use crate::{Catalog, Meaning, Object, Oid, Routine, Sql};
+use crate::{Catalog, Meaning, Object, Oid, Privileges, Routine, Sql};
 
 /// For an open transaction, whose own catalog would go on showing what has since been hidden.
 pub fn security_has_changed(name: &str) -> Error {
@@ -38,8 +38,11 @@ impl Catalog {
     /// the change gains nothing. Without a role, it is being used for somebody else.
     pub fn is_withdrawn_in(&self, later: &Catalog, oid: Oid, role: Option<Oid>) -> bool {
         let owner = || if later.exists(oid) { later.owner(oid) } else { self.owner(oid) };
-        self.get(oid).is_some_and(|object| self.is_redefined_in(later, object) && self.decides_rights(object))
-            && role.is_none_or(|role| !later.acts_as(role, owner()))
+        let is_withdrawn = |object| {
+            self.is_redefined_in(later, object) && self.decides_rights(object)
+                || self.loses_deciding_name_in(later, std::iter::once(object))
+        };
+        self.get(oid).is_some_and(is_withdrawn) && role.is_none_or(|role| !later.acts_as(role, owner()))
     }
 
     fn is_lasting(&self, oid: Oid) -> bool {
@@ -63,7 +66,41 @@ impl Catalog {
             // A new owner is the old one's loss already.
             (_, new) => differs(object, new) && self.decides_rights(object),
         };
-        self.roles().any(has_joined) || self.objects().any(|it| self.is_lasting(it.oid()) && may_hide(it))
+        let lasting = || self.objects().filter(|it| self.is_lasting(it.oid()));
+        self.roles().any(has_joined)
+            || lasting().any(|it| may_hide(it) || self.is_shut_away_in(later, it))
+            || self.loses_deciding_name_in(later, lasting())
+    }
+
+    /// Where an object of an earlier catalog is here, if it has been moved.
+    pub(crate) fn new_schema_of(&self, object: &Object) -> Option<Oid> {
+        Some(self.get(object.oid())?.identity().1).filter(|&schema| schema != object.identity().1)
+    }
+
+    /// Whether `object` moves to a schema in which some role can no longer name it.
+    fn is_shut_away_in(&self, later: &Catalog, object: &Object) -> bool {
+        later.new_schema_of(object).is_some_and(|schema| {
+            self.roles().any(|role| {
+                self.privileges(role.oid, object.identity().1).contains(Privileges::USAGE)
+                    && !later.privileges(role.oid, schema).contains(Privileges::USAGE)
+            })
+        })
+    }
+
+    /// Whether one of `objects` loses a name by which a routine that decides rights may look for it.
+    /// Only a body in quotes goes by names.
+    fn loses_deciding_name_in<'a>(&self, later: &Catalog, objects: impl Iterator<Item = &'a Object>) -> bool {
+        let is_renamed = |old: &&Object| {
+            matches!(old, Object::Table(_) | Object::View(_) | Object::Routine(_))
+                && later.get(old.oid()).is_some_and(|new| {
+                    name_of(old) != name_of(new)
+                        || self.get(old.identity().1).map(name_of) != later.get(new.identity().1).map(name_of)
+                })
+        };
+        let renamed = Vec::from_iter(objects.filter(is_renamed));
+        let misses_one = |user: &Object| matches!(user, Object::Routine(it) if it.standard_body.is_none() && mentions_any(it, &renamed));
+        !renamed.is_empty()
+            && governor::paced(self.objects()).any(|user| misses_one(user) && self.decides_rights(user))
     }
 
     fn is_redefined_in(&self, later: &Catalog, object: &Object) -> bool {
@@ -132,11 +169,27 @@ fn may_use(user: &Object, used: &Object) -> bool {
         Object::Table(table) => table.row_security.policies.iter().flat_map(|it| it.sql()).any(names_it),
         Object::View(view) => names_it(&view.query),
         Object::Routine(routine) => {
-            let name = if let Object::Routine(used) = used { &used.name } else { used.identity().2 };
-            governor::work(routine.body.len() / 64);
-            user.sql().iter().any(|(_, sql)| names_it(sql))
-                || routine.body.to_lowercase().contains(&name.to_lowercase())
+            user.sql().iter().any(|(_, sql)| names_it(sql)) || mentions_any(routine, &[used])
         }
         _ => false,
     }
+}
+
+fn name_of(object: &Object) -> &str {
+    if let Object::Routine(routine) = object { &routine.name } else { object.identity().2 }
+}
+
+/// Whether the body has the name of one of `objects` as a whole word. Its strings count, since it may execute them.
+fn mentions_any(routine: &Routine, objects: &[&Object]) -> bool {
+    let body = routine.body.to_lowercase();
+    let is_of_word = |it: char| it.is_alphanumeric() || it == '_';
+    objects.iter().any(|object| {
+        governor::work(body.len() / 64);
+        body.match_indices(&name_of(object).to_lowercase()).any(|(start, name)| {
+            let (before, after) = (&body[..start], &body[start + name.len()..]);
+            // An escape such as `\n` may stand for a space.
+            !after.starts_with(is_of_word)
+                && (!before.ends_with(is_of_word) || before.trim_end_matches(is_of_word).ends_with('\\'))
+        })
+    })
 }

@@ -13,6 +13,9 @@ pub const INFORMATION_SCHEMA: Oid = 13_000;
 pub const SYSTEM_SCHEMAS: [(Oid, &str); 2] =
     [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")];
 
+/// The one system table that is not for everybody to read, since it has the verifiers of passwords.
+pub const PG_AUTHID: Oid = 1260;
+
 #[derive(Debug)]
 pub struct SystemTable {
     pub oid: Oid,

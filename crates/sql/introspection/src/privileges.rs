@@ -98,8 +98,8 @@ impl CatalogView<'_> {
             let message = format!("\"{}\" is not a sequence", relation.identity().2);
             return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
         }
-        let mut also_held =
-            if let Relation::System(_) = relation { Privileges::SELECT } else { Privileges::NONE };
+        let is_public = matches!(relation, Relation::System(_)) && oid != catalog::system::PG_AUTHID;
+        let mut also_held = if is_public { Privileges::SELECT } else { Privileges::NONE };
         if let [_, column, _] = question {
             let Some(place) = place_of(relation, column)? else { return Ok(None) };
             also_held = also_held | self.catalog.column_privileges(role, oid, Some(place));

@@ -772,6 +772,49 @@ fn a_name_that_is_no_role_is_nobody() {
 }
 
 #[test]
+fn a_view_of_verifiers_needs_its_owners_right() {
+    check(
+        "
+        root:  CREATE VIEW secrets AS SELECT count(*) > 0 AS has FROM pg_authid => CREATE VIEW
+        root:  SELECT has FROM secrets                                  => t
+        root:  ALTER VIEW secrets OWNER TO clerk                        => ALTER VIEW
+        root:  SELECT has FROM secrets                                  => ERROR 42501
+        root:  SELECT has_table_privilege('pg_authid', 'SELECT')        => t
+        clerk: SELECT has_table_privilege('pg_authid', 'SELECT')        => f
+        clerk: SELECT has_column_privilege('pg_authid', 'rolpassword', 'SELECT') => f
+    ",
+    );
+}
+
+#[test]
+fn a_change_of_names_stops_only_those_who_lose_by_it() {
+    for (change, query, answer) in [
+        ("ALTER FUNCTION fee RENAME TO old_fee", "SELECT peek()", "ERROR 40001"),
+        ("ALTER TABLE fees RENAME TO old_fees", "SELECT peek()", "ERROR 40001"),
+        ("ALTER TABLE fees SET SCHEMA lobby", "SELECT peek()", "ERROR 40001"),
+        ("ALTER VIEW total SET SCHEMA cellar", "TABLE total", "ERROR 42501"),
+        ("ALTER VIEW total SET SCHEMA lobby", "TABLE total", "5"),
+        ("ALTER VIEW total RENAME TO old_total", "TABLE total", "5"),
+        ("ALTER TABLE wallets SET SCHEMA cellar", "TABLE total", "5"),
+        ("CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN 6", "SELECT rate()", "5"),
+    ] {
+        check(&format!("
+            root:  CREATE SCHEMA cellar; CREATE SCHEMA lobby            => CREATE SCHEMA; CREATE SCHEMA
+            root:  GRANT USAGE ON SCHEMA lobby TO PUBLIC; GRANT SELECT ON total TO clerk => GRANT; GRANT
+            root:  CREATE TABLE fees AS SELECT 5 AS cents               => SELECT 1
+            root:  CREATE FUNCTION rate() RETURNS int RETURN 5          => CREATE FUNCTION
+            root:  CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'TABLE fees' => CREATE FUNCTION
+            root:  CREATE FUNCTION peek() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT fee() FROM generate_series(1, 1)' => CREATE FUNCTION
+            clerk: BEGIN                                                => BEGIN
+            clerk: TABLE total                                          => 5
+            clerk: {query}                                              => 5
+            root:  DO $$BEGIN {change}; END$$                           => DO
+            clerk: {query}                                              => {answer}
+        "));
+    }
+}
+
+#[test]
 fn whatever_takes_a_right_away_reaches_an_open_transaction() {
     for (change, query) in [
         ("DROP VIEW total", "TABLE total"),

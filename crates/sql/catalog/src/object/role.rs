@@ -470,11 +470,19 @@ impl Catalog {
 
     /// As [`Self::require`] for an object of this catalog, but by the roles of another.
     pub fn require_under(&self, roles: &Catalog, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
+        if oid == crate::system::PG_AUTHID && wanted != Privileges::NONE && !roles.is_superuser(role) {
+            return Err(denied("permission denied for table pg_authid"));
+        }
         let Some(object) = self.get(oid) else { return Ok(()) };
         if self.is_temporary(oid) {
             return self.require_under(roles, role, Privileges::TEMPORARY, self.database);
         }
         self.require_under(roles, role, Privileges::USAGE, object.identity().1)?;
+        if !std::ptr::eq(self, roles)
+            && let Some(schema) = roles.new_schema_of(object)
+        {
+            roles.require(role, Privileges::USAGE, schema)?;
+        }
         self.require_unnamed_under(roles, role, wanted, oid)
     }
 

@@ -144,6 +144,7 @@ impl<'a> Binder<'a> {
     ) -> Result<(Plan, Relation, &'a [Column])> {
         let relation = |columns| Relation { name: name.name.into(), columns, ..Relation::default() };
         let Some(object) = self.catalog.get(oid) else {
+            self.require(Privileges::SELECT, oid)?;
             let table = system::TABLES.iter().find(|table| table.oid == oid);
             let (table, first) = (table.ok_or_else(|| undefined_relation(name))?, self.slots.len());
             let column = |&(name, ty): &(&str, Type)| Output {
