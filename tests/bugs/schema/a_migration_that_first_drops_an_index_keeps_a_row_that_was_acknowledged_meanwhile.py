@@ -6,7 +6,6 @@ Cause: `require_reads_left_behind` (crates/sql/ddl/src/lib.rs) asks only for rea
 `keeps_all_of` lets DROP INDEX pass. So the read of the dropped index is never required.
 Seen 3 of 3 on ab955256. Control: it holds with CONTROL=1, which leaves the DROP INDEX out.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, cluster, expect

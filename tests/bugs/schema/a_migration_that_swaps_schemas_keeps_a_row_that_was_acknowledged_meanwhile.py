@@ -6,7 +6,6 @@ Promise: D118. No fault.
 Cause: only a table that is itself redefined has its reads required (`require_reads_of` in crates/sql/ddl/src/lib.rs).
 Seen 3 of 3 on ab955256. Control: it holds with CONTROL=1, which moves the tables and leaves the schemas their names.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, cluster, expect

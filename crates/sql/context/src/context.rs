@@ -139,6 +139,8 @@ pub struct Staged {
     pub own_storage: Vec<Oid>,
     /// Likewise the incarnations of sequences.
     pub own_incarnations: BTreeSet<u64>,
+    /// The storage that it has taken from tables, each after its table. Its earlier statements may have read there.
+    pub former_storage: BTreeSet<(Oid, Oid)>,
     /// The objects that it has created.
     pub own_objects: BTreeSet<Oid>,
     /// The labels that it has added, each by its enum and its rank.
@@ -161,6 +163,7 @@ impl Vacant for Staged {
     const VACANT: &'static Staged = &Staged {
         audited: Vec::new(),
         own_storage: Vec::new(),
+        former_storage: BTreeSet::new(),
         own_incarnations: BTreeSet::new(),
         own_objects: BTreeSet::new(),
         new_labels: Vec::new(),

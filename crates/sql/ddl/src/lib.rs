@@ -193,7 +193,7 @@ pub async fn run(
         Syntax::TruncateStmt(truncate) => {
             return Ok((Box::pin(editor.truncate_with_triggers(truncate)).await?, Vec::new()));
         }
-        Syntax::RenameStmt(rename) => editor.rename(rename)?,
+        Syntax::RenameStmt(rename) => editor.rename(rename, is_alone)?,
         Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
         Syntax::CreateSeqStmt(create) => editor.create_sequence(create)?,
         Syntax::AlterSeqStmt(alter) => editor.alter_sequence(alter)?,
@@ -443,9 +443,13 @@ impl<'a> Editor<'a> {
             .filter(is_table)
             .for_each(|&oid| self.require_reads_of(before, before.table(oid), oid));
         for &oid in difference.redefined.iter().filter(is_table) {
-            if !matches!(self.catalog.get(oid), Some(Object::Table(new)) if keeps_all_of(before.table(oid), new))
-            {
-                self.require_reads_left_behind(before, before.table(oid))?;
+            let old = before.table(oid);
+            let is_schema_renamed = || before.schema_name(old.schema) != self.catalog.schema_name(old.schema);
+            match self.catalog.get(oid) {
+                Some(Object::Table(new)) if keeps_all_of(old, new) && !is_schema_renamed() => {
+                    self.note_former_storage(old, new);
+                }
+                _ => self.require_reads_left_behind(before, old)?,
             }
         }
         for view in views {
@@ -476,14 +480,23 @@ impl<'a> Editor<'a> {
 
     /// The same for what was read at earlier snapshots, under READ COMMITTED.
     fn require_reads_left_behind(&self, before: &Catalog, table: &Table) -> Outcome<()> {
-        let own_storage = &self.context.state.borrow().staged.own_storage;
+        let staged = &self.context.state.borrow().staged;
+        let own_storage = &staged.own_storage;
         for member in governor::paced(before.family(table.oid)).filter(|it| !before.is_temporary(it.schema)) {
-            let storages = member.indexes.iter().map(|index| index.storage);
+            let former = staged.former_storage.range((member.oid, 0)..=(member.oid, Oid::MAX)).map(|it| it.1);
+            let storages = member.indexes.iter().map(|index| index.storage).chain(former);
             let of_others = Vec::from_iter(storages.filter(|it| !own_storage.contains(it)).map(TableId));
             let ancestors = member.ancestors.iter().copied().map(TableId);
             self.transaction.require_reads_left_behind(TableId(member.oid), ancestors, &of_others)?;
         }
         Ok(())
+    }
+
+    /// Lets a later change of the table require what was read by an index that this one drops or rebuilds.
+    fn note_former_storage(&self, old: &Table, new: &Table) {
+        let kept: HashSet<Oid> = new.indexes.iter().map(|index| index.storage).collect();
+        let gone = old.indexes.iter().map(|index| index.storage).filter(|it| !kept.contains(it));
+        self.context.state.borrow_mut().staged.former_storage.extend(gone.map(|it| (old.oid, it)));
     }
 
     fn find(&self, name: Name) -> Option<&Object> {

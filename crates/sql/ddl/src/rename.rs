@@ -51,7 +51,7 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn rename(&mut self, rename: &ast::RenameStmt) -> Result<&'static str> {
+    pub(super) fn rename(&mut self, rename: &ast::RenameStmt, is_alone: bool) -> Result<&'static str> {
         let (kind, new) = (rename.rename_type(), &rename.newname);
         if kind == ast::ObjectType::ObjectTrigger {
             return self.rename_trigger(rename);
@@ -102,10 +102,22 @@ impl Editor<'_> {
                     self.require(Privileges::CREATE, table.schema)?;
                     self.rename_part(index.oid, Table::clone(table), new)?;
                 }
-                object => self.relocate(object.oid(), object.identity().1, new)?,
+                object => {
+                    self.relocate(object.oid(), object.identity().1, new)?;
+                    if matches!(object, Object::Schema(_)) && !is_alone {
+                        self.redefine_relations_in(object.oid());
+                    }
+                }
             },
         }
         Ok(tag(kind))
+    }
+
+    /// A schema's new name is a new name for all in it, and may be how a migration turns to a copy of the rows.
+    /// A statement that stands alone has copied nothing, and so need not disturb their writers.
+    fn redefine_relations_in(&mut self, schema: Oid) {
+        let relations = self.catalog.objects().filter(|it| matches!(it, Object::Table(_) | Object::View(_)));
+        self.elsewhere.redefined.extend(relations.filter(|it| it.identity().1 == schema).map(Object::oid));
     }
 
     pub(super) fn set_schema(&mut self, alter: &ast::AlterObjectSchemaStmt) -> Result<&'static str> {

@@ -404,6 +404,11 @@ fn a_migration_that_turns_to_a_copy_loses_no_row() {
     for (read, change) in [
         ("TABLE t", "DROP TABLE t CASCADE"),
         ("TABLE t", "TRUNCATE t CASCADE"),
+        (
+            "SELECT id FROM t WHERE code = 'c'",
+            "ALTER TABLE t DROP CONSTRAINT t_code_key; DROP TABLE t CASCADE",
+        ),
+        ("SELECT id FROM t WHERE code = 'c'", "REINDEX INDEX t_code_key; TRUNCATE t CASCADE"),
         ("TABLE t", "ALTER TABLE t RENAME TO old"),
         ("TABLE t", "ALTER TABLE t ADD m int; ALTER TABLE t DROP n"),
         ("TABLE t", "SAVEPOINT s; DROP TABLE t CASCADE; ROLLBACK TO s; DROP TABLE t CASCADE"),
@@ -436,6 +441,42 @@ fn a_migration_that_turns_to_a_copy_loses_no_partition() {
             a {change}; COMMIT                      => ERROR 40001"
         ));
     }
+}
+
+#[test]
+fn a_migration_that_swaps_schemas_loses_no_row() {
+    let schemas =
+        "CREATE SCHEMA live; CREATE TABLE live.t (n int); CREATE SCHEMA next; CREATE TABLE next.t (n int)";
+    let copy = "INSERT INTO next.t TABLE live.t";
+    let swap = "ALTER SCHEMA live RENAME TO retired; ALTER SCHEMA next RENAME TO live";
+    let locking = format!("{SETUP}; {schemas}");
+    let story = format!(
+        "
+        a BEGIN; {copy}
+        b INSERT INTO live.t VALUES (1)
+        a {swap}; COMMIT                    => ERROR 40001"
+    );
+    tell_at("READ COMMITTED", &locking, &story);
+    tell_at("REPEATABLE READ", schemas, &story);
+    let story = format!(
+        "
+        b BEGIN; INSERT INTO live.t VALUES (1)
+        a {copy}; {swap}
+        b COMMIT                            => ERROR 40001"
+    );
+    tell_at("REPEATABLE READ", schemas, &story);
+    let story = format!(
+        "
+        b BEGIN; INSERT INTO live.t VALUES (1)
+        a {swap}; INSERT INTO live.t TABLE retired.t    => …
+        b COMMIT
+        a …
+        a TABLE live.t                                  => 1
+        b BEGIN; INSERT INTO live.t VALUES (2)
+        a ALTER SCHEMA live RENAME TO alone
+        b COMMIT"
+    );
+    tell_at("READ COMMITTED", &locking, &story);
 }
 
 #[test]
