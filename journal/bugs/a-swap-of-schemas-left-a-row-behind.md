@@ -14,6 +14,8 @@ A transaction copied a table to another schema and swapped the schemas' names. A
 
 Within a transaction, the rename redefines each table and view of the schema, and requires the reads of earlier snapshots, as a rename of each would. A rename that stands alone has copied nothing, and still disturbs no writer.
 
+With only that, renaming a schema of 1,500 tables took 87 s under PostgreSQL's READ COMMITTED, since the statement was run again after each table's lock. A change now takes all of its locks and is then run again once, which took 1.7 s. Both were single runs on a busy machine.
+
 Cost: such a transaction fails the open writers of the schema's tables with 40001. Under PostgreSQL's READ COMMITTED it waits for their locks instead. PostgreSQL does neither. Its commit grows with the number of tables, as that of `DROP SCHEMA … CASCADE` does.
 
 ## Test

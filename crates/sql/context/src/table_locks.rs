@@ -135,15 +135,44 @@ pub async fn lock(
     mode: Mode,
     wait: Wait,
 ) -> Outcome<()> {
+    lock_all(context, transaction, &[table], mode, wait).await
+}
+
+/// The same for one table after another, with a single rerun for all.
+pub async fn lock_all(
+    context: &Context,
+    transaction: &Transaction,
+    tables: &[Oid],
+    mode: Mode,
+    wait: Wait,
+) -> Outcome<()> {
+    let mut is_behind = false;
+    for &table in tables {
+        is_behind |= take_lock(context, transaction, table, mode, wait).await?;
+    }
+    if is_behind {
+        return Err(transaction.catch_up_with_sharers().await.into());
+    }
+    Ok(())
+}
+
+/// Returns whether the snapshot may lack what earlier holders did.
+async fn take_lock(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+    mode: Mode,
+    wait: Wait,
+) -> Outcome<bool> {
     // Nobody else can know of it. And a routine that creates it would, when run again, have another to lock.
     if context.state.borrow().staged.own_objects.contains(&table) {
-        return Ok(());
+        return Ok(false);
     }
     let one = |users| vec![key(table, users, own_stripe(context))];
     let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
     let upkeep = || vec![key(table, Users::Maintainers, 0)];
     let (keys, how) = match mode {
-        Mode::NoLock | Mode::AccessShareLock => return Ok(()),
+        Mode::NoLock | Mode::AccessShareLock => return Ok(false),
         Mode::RowShareLock => (one(Users::RowLockers), LockMode::Share),
         Mode::RowExclusiveLock => (one(Users::Writers), LockMode::Share),
         Mode::ShareUpdateExclusiveLock => (upkeep(), LockMode::Update),
@@ -155,10 +184,7 @@ pub async fn lock(
         }
     };
     transaction.lock(&keys, how, wait).await?;
-    if transaction.may_have_missed_sharers(&keys) {
-        return Err(transaction.catch_up_with_sharers().await.into());
-    }
-    Ok(())
+    Ok(transaction.may_have_missed_sharers(&keys))
 }
 
 /// Must come between the grant of a lock that the client has asked for, and the answer.

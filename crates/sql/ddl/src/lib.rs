@@ -425,13 +425,11 @@ impl<'a> Editor<'a> {
             Some(Object::View(view)) if !before.is_temporary(view.schema) => Some(view),
             _ => None,
         }));
-        for view in views.iter().filter(|_| self.context.locks_keys()) {
-            table_locks::lock(self.context, self.transaction, view.oid, Mode::AccessExclusiveLock, wait)
-                .await?;
-        }
-        for &table in difference.redefined.iter().filter(is_table).filter(is_locked) {
-            table_locks::lock(self.context, self.transaction, table, Mode::AccessExclusiveLock, wait).await?;
-        }
+        let locked_views = views.iter().filter(|_| self.context.locks_keys()).map(|view| view.oid);
+        let locked_tables = difference.redefined.iter().filter(is_table).filter(is_locked).copied();
+        let locked = Vec::from_iter(locked_views.chain(locked_tables));
+        table_locks::lock_all(self.context, self.transaction, &locked, Mode::AccessExclusiveLock, wait)
+            .await?;
         let is_own = |oid: Oid| {
             self.catalog.exists(oid) && !before.exists(oid)
                 || self.context.state.borrow().staged.own_objects.contains(&oid)
