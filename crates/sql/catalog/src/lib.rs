@@ -29,6 +29,7 @@ use protocol::TableId;
 use types::{Collation, Error, Result, code};
 
 pub use self::text_search::{SearchConfiguration, SearchObject};
+pub use self::weight::Footprint;
 pub use object::*;
 pub use oids::*;
 pub use operator_class::OperatorClass;
@@ -65,8 +66,8 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// The weights of the objects that have not changed since they were loaded.
     known_weights: BTreeMap<Oid, usize>,
-    /// The objects of other databases, with their weights.
-    elsewhere: Rc<BTreeMap<Oid, usize>>,
+    /// The objects of other databases.
+    elsewhere: weight::Elsewhere,
     /// The roles that those objects [name](Object::named_roles).
     roles_named_elsewhere: Rc<BTreeSet<Oid>>,
     /// See [`Self::add_implied_owners`].
@@ -165,7 +166,7 @@ impl Catalog {
 
     /// In this database or any other.
     pub fn exists(&self, oid: Oid) -> bool {
-        self.objects.contains_key(&oid) || self.elsewhere.contains_key(&oid)
+        self.objects.contains_key(&oid) || self.elsewhere.weight(oid).is_some()
     }
 
     /// Whether an object of any database [names](Object::named_roles) this role.
@@ -418,7 +419,7 @@ impl Catalog {
             _ => catalog.exists(it.identity().1),
         });
         own.into_iter().for_each(|object| catalog.put(object));
-        catalog.elsewhere = Rc::new(others.iter().map(|it| (it.oid(), it.weight_bytes())).collect());
+        catalog.elsewhere.weights = Rc::new(others.iter().map(|it| (it.oid(), it.weight_bytes())).collect());
         catalog.roles_named_elsewhere = Rc::new(others.iter().flat_map(Object::named_roles).collect());
         rights.into_iter().for_each(|(object, rights)| catalog.add_rights(object, rights));
         let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
@@ -428,9 +429,12 @@ impl Catalog {
 
     /// Tells of more objects of other databases: their weights, and the roles that they name.
     pub fn add_elsewhere(&mut self, mut weights: BTreeMap<Oid, usize>, mut roles: BTreeSet<Oid>) {
-        weights.extend(&*self.elsewhere);
+        weights.append(&mut self.known_weights.clone());
+        weights.extend(&*self.elsewhere.weights);
+        let here = self.objects.keys().copied().collect();
+        self.elsewhere = weight::Elsewhere { weights: Rc::new(weights), here };
         roles.extend(&*self.roles_named_elsewhere);
-        (self.elsewhere, self.roles_named_elsewhere) = (Rc::new(weights), Rc::new(roles));
+        self.roles_named_elsewhere = Rc::new(roles);
     }
 
     /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].

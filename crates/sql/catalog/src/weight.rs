@@ -1,6 +1,7 @@
 //! About how much memory the catalog takes, and for whose sake.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use protocol::codec;
 
@@ -10,6 +11,32 @@ use crate::{Catalog, Column, Object, Oid, Role};
 const OBJECT_BYTES: usize = 512;
 /// What one role's privileges on one object or column take.
 const GRANT_BYTES: usize = 32;
+/// What an oid takes in a map of weights, or in a set.
+const OID_BYTES: usize = 16;
+/// What a role or a database takes in the maps of each database's catalog.
+const ENTRY_BYTES: usize = 128;
+
+/// The objects of other databases, in a form whose bulk is the same for all databases.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Elsewhere {
+    pub weights: Rc<BTreeMap<Oid, usize>>,
+    /// Those among `weights` that do not count, in order.
+    pub here: Rc<[Oid]>,
+}
+
+impl Elsewhere {
+    pub fn weight(&self, oid: Oid) -> Option<usize> {
+        self.weights.get(&oid).copied().filter(|_| self.here.binary_search(&oid).is_err())
+    }
+}
+
+/// About how much memory a catalog takes.
+#[derive(Clone, Copy)]
+pub struct Footprint {
+    pub database_bytes: usize,
+    /// What the catalogs of one version [have in common](Catalog::share_cluster_with).
+    pub cluster_bytes: usize,
+}
 
 impl Object {
     pub fn weight_bytes(&self) -> usize {
@@ -48,12 +75,44 @@ impl Catalog {
         let weight = |oid: &Oid| {
             let own =
                 self.known_weights.get(oid).copied().or_else(|| self.get(*oid).map(Object::weight_bytes));
-            Some(own.or_else(|| self.elsewhere.get(oid).copied())? + granted.get(oid).unwrap_or(&0))
+            Some(own.or_else(|| self.elsewhere.weight(*oid))? + granted.get(oid).unwrap_or(&0))
         };
         let of_role = |role: &Role| {
             (role.oid, role.owns.iter().chain([&role.oid]).chain(&role.administers).filter_map(weight).sum())
         };
         self.roles().filter(|role| !role.superuser).map(of_role).collect()
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let mut database_bytes = self.known_weights.len() * OID_BYTES;
+        let mut cluster_bytes = (self.elsewhere.weights.len() + self.unstored_owners.len()) * OID_BYTES;
+        for (oid, object) in &self.objects {
+            let weight = self.known_weights.get(oid).copied().unwrap_or_else(|| object.weight_bytes());
+            if object.is_shared() {
+                cluster_bytes += weight;
+                database_bytes += ENTRY_BYTES;
+            } else {
+                database_bytes += weight;
+            }
+        }
+        for role in self.roles() {
+            cluster_bytes += role.owns.len() * OID_BYTES + role.grants.len() * GRANT_BYTES;
+        }
+        Footprint { database_bytes, cluster_bytes }
+    }
+
+    /// Uses the roles, the databases and the list of all objects of `other`, where they are the same as its own.
+    pub fn share_cluster_with(&mut self, other: &Catalog) {
+        fn share<T: Clone + PartialEq>(own: &mut T, other: &T) {
+            if own == other {
+                own.clone_from(other);
+            }
+        }
+        share(&mut self.elsewhere.weights, &other.elsewhere.weights);
+        share(&mut self.unstored_owners, &other.unstored_owners);
+        for (oid, object) in self.objects.iter_mut().filter(|(_, object)| object.is_shared()) {
+            other.get(*oid).into_iter().for_each(|other| share(object, other));
+        }
     }
 
     /// Uses the objects of `other` in place of its own, where they are the same. Returns the weight of the rest.

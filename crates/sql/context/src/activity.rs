@@ -20,6 +20,7 @@ pub use self::stop::stop;
 use crate::client::Canceller;
 use crate::context::Context;
 use crate::failure::Outcome;
+use crate::services::Services;
 use crate::survey::{
     Answer, CancelKey, Costs, Question, Runner, SessionReport, SlotUse, StatementReport, Status, Survey,
 };
@@ -108,6 +109,15 @@ impl Listed {
 }
 
 impl Sessions {
+    /// Takes from the sessions at rest each catalog that the thread no longer caches. A transaction loads its own.
+    #[cold]
+    pub fn drop_old_catalogs(&self, services: &Services) {
+        let (cached, blank) = (services.cached_catalogs(), Rc::default());
+        for listed in self.listed.borrow().values() {
+            listed.context.drop_catalog_unless(|catalog| cached.contains(&catalog), &blank);
+        }
+    }
+
     /// Shows a session to others, once no DROP DATABASE that has already counted the sessions can still commit.
     pub async fn admit(
         self: &Rc<Sessions>,

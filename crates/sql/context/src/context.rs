@@ -110,7 +110,8 @@ pub struct Context {
 /// What a rollback puts back.
 #[derive(Clone)]
 pub struct Revocable {
-    /// The transaction's, or between transactions the last that the session saw.
+    /// The transaction's, or between transactions the last that the session saw. That of a new cluster stands in
+    /// if it has seen none, or has [let go](Context::drop_catalog_unless) of it.
     pub catalog: Rc<Catalog>,
     pub settings: Rc<Settings>,
     /// The settings without those of SET LOCAL.
@@ -279,6 +280,24 @@ impl Context {
     #[inline]
     pub fn catalog(&self) -> Rc<Catalog> {
         self.state.borrow().catalog.clone()
+    }
+
+    /// If the session is at rest, replaces its catalog by `blank`, unless that or its original `is_cached`.
+    pub(crate) fn drop_catalog_unless(
+        &self,
+        is_cached: impl Fn(*const Catalog) -> bool,
+        blank: &Rc<Catalog>,
+    ) {
+        if !self.activity.is_at_rest.get() {
+            return;
+        }
+        let Ok(mut state) = self.state.try_borrow_mut() else { return };
+        let copy = state.temporary.as_ref().and_then(|temporary| temporary.keep_copy_if(&is_cached));
+        if !is_cached(Rc::as_ptr(&state.catalog))
+            && copy.is_none_or(|copy| !Rc::ptr_eq(&copy, &state.catalog))
+        {
+            state.catalog = blank.clone();
+        }
     }
 
     #[inline]

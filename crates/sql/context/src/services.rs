@@ -69,6 +69,8 @@ pub struct Services {
     /// A buffer to borrow by taking it, and to put back.
     pub scratch: Cell<Vec<u8>>,
     catalogs: RefCell<catalogs::Catalogs>,
+    /// Those have changed since [`crate::activity::Sessions::drop_old_catalogs`] last ran.
+    pub has_new_catalog: Cell<bool>,
     known_rows: RefCell<catalog_store::Memory>,
     loading: catalog_loads::CatalogLoads,
     /// Those that the last session to log in started with.
@@ -100,6 +102,7 @@ impl Services {
             has_lock_holders: Signal::default(),
             scratch: Cell::default(),
             catalogs: RefCell::default(),
+            has_new_catalog: Cell::new(false),
             known_rows: RefCell::default(),
             loading: Default::default(),
             last_settings: RefCell::default(),
@@ -154,6 +157,10 @@ impl Services {
             |catalog: &Rc<Catalog>| crate::failure::describe(key, catalog, &types::Fixed::default());
         let (table, key) = self.catalogs.borrow().newest_first().find_map(describe)?;
         Some(format!("{} {}", table.name, key.unwrap_or_default()))
+    }
+
+    pub(crate) fn cached_catalogs(&self) -> protocol::HashSet<*const Catalog> {
+        self.catalogs.borrow().newest_first().map(Rc::as_ptr).collect()
     }
 
     /// A pool's sessions share theirs, which therefore stay in the processor's cache.
@@ -214,7 +221,8 @@ impl Services {
         let catalog = catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?;
         let counted = time_left.saturating_sub(transaction.count_wait(Duration::ZERO));
         transaction.count_wait((self.database.now() - turn_came).saturating_sub(counted));
-        Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes() / 2))
+        self.has_new_catalog.set(true);
+        Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes()))
     }
 
     /// How much of the catalog one role may have. A thread needs several times that while it loads a new version.

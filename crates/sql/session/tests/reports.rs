@@ -128,3 +128,14 @@ fn spilling_changes_no_answer() {
         assert!(answer("1MB", "1GB") == Ok(expected), "another answer: {query}");
     }
 }
+
+#[test]
+fn grouping_sets_of_many_rows_need_little_memory() {
+    let (mut world, mut connection) = shop();
+    let query = "SELECT show, fan % 3, grouping(show, fan % 3), count(*), sum(price), max(note)
+        FROM orders, generate_series(1, 4) GROUP BY CUBE (show, fan % 3) ORDER BY 3, 1, 2";
+    let expected = world.ask(&mut connection, query);
+    assert!(expected.contains("24000"), "{expected}");
+    world.ask(&mut connection, "SET statement_memory_limit = '4MB'");
+    assert_eq!(world.ask(&mut connection, query), expected);
+}

@@ -26,6 +26,8 @@ pub struct Activity {
     pub(crate) query: RefCell<Option<Rc<str>>>,
     /// While it waits for the client's next exchange: in which state, and since when.
     pub(crate) idle: Cell<Option<(Status, i64)>>,
+    /// It waits for its client with no transaction and no cursor, so its catalog may be taken from it.
+    pub is_at_rest: Cell<bool>,
     pub(crate) progress: Cell<Option<Progress>>,
     /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
     pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,

@@ -41,6 +41,13 @@ impl TemporarySchema {
         TemporarySchema { oid, name, _lease: lease, on_commit, entries, copy }
     }
 
+    /// Returns the session's copy of the catalog if its original `is_cached`, and otherwise drops it.
+    pub(super) fn keep_copy_if(&self, is_cached: impl Fn(*const Catalog) -> bool) -> Option<Rc<Catalog>> {
+        let mut copy = self.copy.borrow_mut();
+        copy.take_if(|(source, _)| !is_cached(source.as_ptr()));
+        copy.as_ref().map(|it| it.1.clone())
+    }
+
     fn copy_of(&self, shared: &Rc<Catalog>) -> Option<Rc<Catalog>> {
         let copy = self.copy.borrow();
         copy.as_ref().filter(|(source, _)| source.as_ptr() == Rc::as_ptr(shared)).map(|it| it.1.clone())
@@ -97,7 +104,10 @@ impl Context {
     pub fn discard_temporary_schema(&self) {
         let state = &mut *self.state.borrow_mut();
         if let Some(temporary) = state.temporary.take() {
-            state.discarded_schemas.retain(|name| state.catalog.named(0, name).is_some());
+            // A blank catalog cannot tell which are gone.
+            if state.catalog.temporary_schema.is_some() {
+                state.discarded_schemas.retain(|name| state.catalog.named(0, name).is_some());
+            }
             state.discarded_schemas.push(temporary.name.clone());
             self.temporary_schema_number.take();
             state.catalog = Rc::new(with_temporary_schema(&state.catalog, None));

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use context::failure::Outcome;
 use context::pace;
 use planner::expression::Expr;
-use planner::plan::{Join, JoinKind, JoinMethod, Plan};
+use planner::plan::{Join, JoinKind, JoinMethod, Node, Plan};
 use protocol::HashMap;
 use smallvec::SmallVec;
 use types::Value;
@@ -29,6 +29,13 @@ struct SortedInputs<'a> {
 
 fn has_null(key: &[Value]) -> bool {
     key.iter().any(Value::is_null)
+}
+
+/// Whether it pairs every right row with every row of a list in the statement, as for grouping sets.
+fn multiplies_by_list(join: &Join, left: &Plan) -> bool {
+    matches!(join.kind, JoinKind::Inner | JoinKind::Left)
+        && join.condition.is_empty()
+        && matches!(left.node, Node::Values { .. })
 }
 
 impl Execution<'_> {
@@ -59,6 +66,9 @@ impl Execution<'_> {
                 let sorted =
                     Box::pin(self.sort_inputs(keys, has_left.then_some(left), rows, right, inputs)).await?;
                 return Box::pin(self.merge_join(join, sorted, keeps_order, inputs)).await;
+            } else if rows.is_full() && !keeps_order && multiplies_by_list(join, &inputs[0]) {
+                drop((table, memory));
+                return Box::pin(self.pair_with_list(left, rows, right, &inputs[0])).await;
             }
         }
         if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) {
@@ -82,6 +92,36 @@ impl Execution<'_> {
             has_left = left.next().await?;
         }
         self.emit_unpaired(join, &candidates, &inputs[0]).await;
+        Ok(())
+    }
+
+    /// Holds the `left` rows in place of the right. It is at its first, and `right` has so far given those in `kept`.
+    async fn pair_with_list(
+        &self,
+        mut left: Cursor<'_>,
+        kept: Spool<'_>,
+        mut right: Cursor<'_>,
+        list: &Plan,
+    ) -> Outcome<()> {
+        let mut list = self.spool(&list.live);
+        list.push()?;
+        while left.next().await? {
+            list.push()?;
+        }
+        let emit_pairs = async || {
+            for place in 0..list.len() {
+                pace(1);
+                self.emit_row(list.slots, list.row(place)).await;
+            }
+        };
+        for place in 0..kept.len() {
+            kept.restore(place);
+            emit_pairs().await;
+        }
+        drop(kept);
+        while right.next().await? {
+            emit_pairs().await;
+        }
         Ok(())
     }
 

@@ -42,6 +42,7 @@ impl Session {
     pub(super) fn begin(&mut self) -> &mut Open {
         if self.open.is_none() {
             self.concluding = None;
+            self.context.activity.is_at_rest.set(false);
             self.begin_characteristics();
             let context = &self.context;
             self.running_time_before.set(self.governor.running_time());

@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use context::failure::Outcome;
+use context::failure::{Failure, Outcome};
 use context::services::Services;
+use futures_util::future::{Either, select};
 use governor::{Governor, Limits, Pause, Stop, WorkingSet};
 use protocol::{Epoch, HashMap, rarely};
 use transaction::Transaction;
@@ -51,6 +52,8 @@ pub(super) fn new_governor(services: &Rc<Services>, canceller: &Canceller) -> Rc
 
 /// About what it takes to listen on one.
 const CHANNEL_BYTES: usize = 384;
+/// Without it, sessions whose timeout is shorter than a load of the catalog would each begin one, and none would finish.
+const CATALOG_GRACE: Duration = Duration::from_millis(900);
 
 impl Session {
     /// Execution is always governed. Run all of the session's calls under this, and parsing and planning are too.
@@ -82,6 +85,7 @@ impl Session {
     /// For each message that asks for work. A cancel that came before it is forgotten.
     pub(super) fn begin_request(&self) {
         self.canceller.0.lower();
+        self.context.activity.is_at_rest.set(false);
         self.begin_limits();
     }
 
@@ -148,6 +152,39 @@ impl Session {
             (Poll::Pending, Some(at)) => self.alarm.poll(at, &self.context.services, task),
             (cancelled, _) => cancelled,
         }
+    }
+
+    /// Gives up a `wait` that comes before a statement's work, if the client cancels it or its time runs out.
+    pub(super) async fn unless_stopped<T, E>(&self, wait: impl Future<Output = Result<T, E>>) -> Outcome<T>
+    where
+        Failure: From<E>,
+    {
+        self.race(pin!(wait), pin!(poll_fn(|task| self.poll_stop(task)))).await
+    }
+
+    /// The same for a `load` of the catalog, which gets [`CATALOG_GRACE`] more.
+    pub(super) async fn unless_long_stopped<T>(&self, load: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let stop = async {
+            poll_fn(|task| self.poll_stop(task)).await;
+            rarely(|| self.context.services.database.sleep(CATALOG_GRACE)).await;
+        };
+        self.race(pin!(load), pin!(stop)).await
+    }
+
+    async fn race<T, E>(
+        &self,
+        wait: Pin<&mut impl Future<Output = Result<T, E>>>,
+        stop: Pin<&mut impl Future<Output = ()>>,
+    ) -> Outcome<T>
+    where
+        Failure: From<E>,
+    {
+        let stop = match select(wait, stop).await {
+            Either::Left((done, _)) => return Ok(done?),
+            Either::Right(_) if self.canceller.0.is_raised() => Stop::Cancelled,
+            Either::Right(_) => Stop::TimedOut,
+        };
+        Err(Failure::Sql(types::stopped(stop)))
     }
 
     /// As [`Self::commit_within_limits`], in the way of a load.

@@ -91,9 +91,8 @@ impl Session {
     /// The catalog of the present, whatever the session's transaction sees.
     pub(super) async fn fresh_catalog(&self) -> Result<Rc<Catalog>> {
         let (context, engine) = (&self.context, &self.context.services);
-        let catalog =
-            engine.aside(async |transaction| engine.catalog(transaction, context.database).await).await;
-        catalog.map_err(|failure| failure.into_error(context))
+        let load = engine.aside(async |transaction| engine.catalog(transaction, context.database).await);
+        Box::pin(self.unless_long_stopped(load)).await.map_err(|failure| failure.into_error(context))
     }
 }
 

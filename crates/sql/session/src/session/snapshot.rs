@@ -30,6 +30,15 @@ const AT_ONCE: Duration = Duration::from_millis(250);
 impl Session {
     /// Must be called whenever the client's next message has yet to arrive, before waiting for it.
     pub fn pause(&mut self) {
+        self.pause_transaction();
+        let is_at_rest = self.open.is_none() && self.portals.is_empty() && self.history.is_none();
+        self.context.activity.is_at_rest.set(is_at_rest);
+        if self.context.services.has_new_catalog.take() {
+            self.engine.sessions.drop_old_catalogs(&self.context.services);
+        }
+    }
+
+    fn pause_transaction(&mut self) {
         let is_unused = self.is_between_transactions() && self.portals.iter().all(|portal| portal.committed);
         let Some(open) = &mut self.open else { return };
         open.has_paused = true;
@@ -64,7 +73,7 @@ impl Session {
             .is_some_and(|it| it.writes && !it.nesting.calls_volatile && !table_locks::are_due(context, &it))
         {
             count_preparation(self.preparation.take(), &open.transaction, context);
-            open.transaction.begin_tentatively().await?;
+            self.unless_stopped(open.transaction.begin_tentatively()).await?;
         }
         Ok(open.transaction.is_tentative())
     }
@@ -103,8 +112,8 @@ impl Session {
         if context.has_unconfirmed_writes(&transaction) {
             // The two questions travel together.
             transaction.begin_confirming_lease();
-            rarely(|| context.review_rights(&transaction)).await?;
-            rarely(|| context.confirm_lease(&transaction)).await?;
+            rarely(|| self.unless_long_stopped(context.review_rights(&transaction))).await?;
+            rarely(|| self.unless_long_stopped(context.confirm_lease(&transaction))).await?;
         }
         if !context.has_snapshot.get() {
             transaction.set_isolation(context.isolation_level());
@@ -129,7 +138,7 @@ impl Session {
         }
         self.context.rights.has_own_catalog.set(transaction.isolation() == Isolation::ReadCommitted);
         if self.context.has_stale_rights() {
-            rarely(|| self.context.review_rights(&transaction)).await?;
+            rarely(|| self.unless_long_stopped(self.context.review_rights(&transaction))).await?;
         }
         self.context.require_standing()?;
         Ok(transaction)
@@ -171,7 +180,7 @@ impl Session {
         self.run_started_portals_ahead().await?;
         let transaction = self.begin().transaction.clone();
         self.context.rights.note_locks_of(&transaction);
-        transaction.renew_snapshot().await?;
+        self.unless_stopped(transaction.renew_snapshot()).await?;
         self.begin().is_snapshot_spent = false;
         self.context.rights.note_look();
         Ok(())
@@ -179,14 +188,15 @@ impl Session {
 
     /// Replaces the catalog, once a refresh has moved the snapshot past a change of schema.
     async fn follow_schema(&mut self, transaction: &Transaction) -> Outcome<()> {
-        let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
+        let (context, open) = (&self.context, self.open.as_ref().expect("a transaction has been opened"));
         let (mut catalog, version) = (None, transaction.schema_version().await?);
         let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
-        let committed = transaction.delegate(transaction.without_own_writes(), load).await?;
+        let committed =
+            self.unless_long_stopped(transaction.delegate(transaction.without_own_writes(), load)).await?;
         bulk::load::check_fit(transaction, &open.before.catalog, &committed).await?;
         if context.catalog().is_private {
             let began = context.services.database.now();
-            let mut own = catalog_store::load(transaction, context.database).await?;
+            let mut own = self.unless_stopped(catalog_store::load(transaction, context.database)).await?;
             transaction.count_wait(context.services.database.now() - began);
             own.is_private = true;
             catalog = Some(Rc::new(own));
@@ -194,7 +204,7 @@ impl Session {
         let catalog = context.own_view(catalog.unwrap_or_else(|| committed.clone()))?;
         context.state.borrow_mut().catalog = catalog;
         // Rights are from now on compared with these.
-        open.before.catalog = committed.clone();
+        self.open.iter_mut().for_each(|open| open.before.catalog = committed.clone());
         context.rights.start_at(version, committed);
         Ok(())
     }
@@ -205,18 +215,21 @@ impl Session {
             let transaction = self.begin().transaction.clone();
             rarely(|| self.interruptible(async { Ok(transaction.snapshot().await?) })).await?;
         }
-        let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
+        let (context, open) = (&self.context, self.open.as_ref().expect("a transaction has been opened"));
         if !open.transaction.has_snapshot() {
             count_preparation(self.preparation.take(), &open.transaction, context);
+            self.unless_stopped(open.transaction.working_snapshot()).await?;
         } else {
             if open.transaction.has_locks() {
                 // It has locked tables, and so could not be dropped with its provisional snapshot.
-                rarely(|| open.transaction.renew_first_snapshot()).await?;
+                rarely(|| self.unless_stopped(open.transaction.renew_first_snapshot())).await?;
             }
             open.transaction.advance_schema();
         }
-        let catalog =
-            context.own_view(context.services.catalog(&open.transaction, context.database).await?)?;
+        let shared =
+            self.unless_long_stopped(context.services.catalog(&open.transaction, context.database)).await?;
+        let catalog = context.own_view(shared)?;
+        let open = self.open.as_mut().expect("a transaction has been opened");
         let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
         saved
             .chain([&mut open.before, &mut *context.state.borrow_mut()])
