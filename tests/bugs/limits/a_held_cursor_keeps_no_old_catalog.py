@@ -1,0 +1,33 @@
+"""S4: Each idle connection with a `WITH HOLD` cursor keeps the whole catalog as it was at its last statement. Beside many partitions and changes of schema, a few hundred take a gateway past its memory limit.
+
+Promise: D60 (no client takes a gateway past its memory limit).
+
+Cause: `Session::pause` (crates/sql/session/src/session/snapshot.rs) does not count such a session as at rest, since its rows may need
+the catalog to be sent. `Session::kept_bytes` does not count the catalog.
+
+Control: an_idle_connection_keeps_no_old_catalog.py is the same without the cursors.
+"""
+# Expected to fail until its bug is fixed.
+# Slow set: takes long.
+from rig import *
+from _partitions import partitioned
+from _roles import log_in
+from _watch import megabytes
+
+LIMIT, CONNECTIONS = 512, 350
+EMPTY = "DELETE FROM staging" if os.environ.get("CONTROL") else "TRUNCATE staging"
+
+with cluster(gateways=1, gateway_threads=1, gateway_memory=LIMIT) as c:
+    admin, gateway, idle = Session(c.url), c.pids("gateway")[0], []
+    admin.must(*partitioned("sales", 20, 50), "INSERT INTO sales VALUES (5, 7)", "CREATE TABLE staging (k int)",
+               "CREATE USER shop", "CREATE USER reports", "GRANT SELECT ON sales TO shop")
+    before = megabytes(gateway)
+    for _ in range(CONNECTIONS):
+        idle.append(log_in(c.url, "shop"))
+        idle[-1].must("DECLARE held CURSOR WITH HOLD FOR SELECT 1")
+        expect(idle[-1]("SELECT amount FROM sales WHERE day = 5"), 7)
+        admin.must("INSERT INTO staging VALUES (1)", EMPTY)
+    peak = megabytes(gateway, "VmHWM")
+    print(f"{CONNECTIONS} idle connections took the gateway from {before} to {peak} MB")
+    expect_all((f"a peak of {peak} MB is within {LIMIT}", peak <= LIMIT, True),
+               ("another role's statement of 5 MB", log_in(c.url, "reports")("SELECT length(repeat(md5(random()::text), 160000))"), 5_120_000))
