@@ -28,3 +28,7 @@
 
 - `no_released_type_has_changed_without_a_new_version`: a routine's new field was not its last.
 - `a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind`: [a real bug](bugs/a-busy-checker-skipped-its-report.md).
+
+## e304e7df
+
+73 of 74 parts passed. The failure was that of the crowd again, whose fix came later.

@@ -1,0 +1,14 @@
+# What the fixes after 0.4.0 cost
+
+Each run is `peak` for 20 s on a fresh cluster, with 1,024 clients of an ordinary role and no gateway cache, on an otherwise idle machine of 32 cores. The two builds took turns. Only runs of one comparison shared a machine.
+
+| build | commits a second, by run | µs of processor for a commit, by run |
+|---|---|---|
+| 088d0b04 | 17,023; 16,798; 16,894 | 1,019; 1,022; 1,015 |
+| e406c6f3 | 16,394; 16,566; 16,636 | 1,071; 1,055; 1,062 |
+| 088d0b04 again | 18,243; 17,724; 18,027 | 946; 985; 962 |
+| 432bf1dd, which adds the fixes of rights | 17,613; 17,590; 17,493 | 1,005; 1,006; 1,002 |
+
+By the medians, 432bf1dd has 2.4% fewer commits, and each takes 4.5% more processor time. No single fix was timed. The compiler's profile is still that of 0.4.0, which may be a part of the cost.
+
+An ordinary role's checkout takes 6.6 round trips in place of 4.4, by one run of each, since a write's count now waits for its rights. That hardly shows on one machine, and will between regions.
