@@ -32,3 +32,7 @@
 ## e304e7df
 
 73 of 74 parts passed. The failure was that of the crowd again, whose fix came later.
+
+## d07f1711
+
+Nothing failed: the suite from a clean clone, `make demo`, `scripts/upgrade-drill` from 0.4.0, 400 fresh seeds from 2496403303, and the 31 slow reproductions among the worst bugs and in `backup`. The rest of the slow set and the whole list of mutants were not run.
