@@ -70,3 +70,5 @@ The other 271 were not judged.
 - The first case of the consensus tests in `duplicates.rs` is weaker since b19b8eb2: its replica now rejoins, and only keeps a copy. The tests of rights that 61f5da0f replaced no longer exercise the commit's own guard of its lease.
 - Reading a table and then dropping its view gets 40001 beside the table's writers, where 0.4.0 commits.
 - A cut-over may refuse a view with aliases if both sides rename one column and add another.
+- After the upgrade from format 7, a body in quotes that names a user's `hashtext` or `cidr` gets the new built-in one.
+- `ATTACH` takes a table that lacks its parent's `NOT VALID` check. `DROP NOT NULL` on a parent gets 42P16 if a partition has its own primary key.

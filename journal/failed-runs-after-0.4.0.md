@@ -36,3 +36,7 @@
 ## d07f1711
 
 Nothing failed: the suite from a clean clone, `make demo`, `scripts/upgrade-drill` from 0.4.0, 400 fresh seeds from 2496403303, and the 31 slow reproductions among the worst bugs and in `backup`. The rest of the slow set and the whole list of mutants were not run.
+
+## c44fdc89
+
+73 of 74 parts passed. `backup/a_promotion_that_cannot_succeed_leaves_the_primary_open.py` could not tell. It deletes the first path that is new since its standby was killed. That kill came before the first segment, so the path was the segments' folder, which it cannot unlink. The test was wrong, and now takes the first new file.
