@@ -9,7 +9,7 @@ Found by the tester of storage, a model, on 0.4.0.
 **Fix.** Each flush syncs the manifest, and notes its name, its length and a checksum of its end in `rows/SYNCED`. A store whose manifest lacks that end is set aside whole, as is one that has table files and no `CURRENT`.
 To call every end of zeros damage would let one loss of power set all three replicas aside.
 
-If all replicas are set aside, their files are kept and their rows are not served. That still needs a backup.
+If all replicas were set aside, their files were kept and their rows were not served. [A spare](three-damaged-manifests-needed-a-backup.md) has since mended that.
 
 **Tests.** `tests/bugs/storage/a_manifest_with_a_zeroed_end_costs_no_table_file.py`, and `a_synced_end_that_is_lost_costs_no_table_file`, with a mutant.
 

@@ -3,7 +3,6 @@
 Promise: D138. Likely cause: engine/rocks/manifest.rs takes an unreadable note for none. It takes two damaged files on each replica.
 With CONTROL=1 only the manifest is damaged. 0.4.0 was not run: it has no note, and its journal says that the manifest's damage alone does this.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import struct
 

@@ -218,6 +218,10 @@ pub trait Engine: Sized + 'static {
     fn set_aside(&mut self) -> Result<()>;
     fn has_set_aside(&self) -> bool;
     fn discard_set_aside(&mut self);
+
+    /// Whether it keeps files that it found when it was opened, and that may have rows which it has forgotten.
+    fn has_unlisted_files(&self) -> bool;
+    fn discard_unlisted_files(&mut self);
 }
 
 /// Rows that are written outside the engine, on any thread.

@@ -250,6 +250,10 @@ impl<E: Engine> Storage<E> {
             match self.quarantine.tick(&self.store, &self.flusher.durable, &mut self.subscriber, context) {
                 Step::WaitUntil(time) => return Ok(time),
                 Step::Release(files) => files,
+                Step::ReleaseUnlisted => {
+                    self.store.engine.discard_unlisted_files();
+                    return Ok(Time::NEVER);
+                }
             };
         tracing::warn!("deleting damaged files, now that a sound copy of their rows is durable");
         self.store.engine.discard_set_aside();

@@ -88,6 +88,8 @@ pub enum Step {
     WaitUntil(Time),
     /// These files can go, and so can the stores that were set aside.
     Release(Vec<KeyRange>),
+    /// The store has all that its unlisted files could have.
+    ReleaseUnlisted,
 }
 
 impl Quarantine {
@@ -111,6 +113,10 @@ impl Quarantine {
     }
 
     pub fn admit(&mut self, file: KeyRange, complaint: Complaint) {
+        if !self.has_files() {
+            // Its `present` may be older than this file.
+            self.search = None;
+        }
         self.last_complaint = Some(complaint);
         if !self.files.contains(&file) {
             self.files.push(file);
@@ -157,7 +163,8 @@ impl Quarantine {
         subscriber: &mut Subscriber,
         context: &mut Context,
     ) -> Step {
-        if !self.has_files() && !store.engine.has_set_aside() {
+        let is_damaged = self.has_files() || store.engine.has_set_aside();
+        if !is_damaged && !store.engine.has_unlisted_files() {
             return Step::WaitUntil(Time::NEVER);
         }
         let begin = || Search { ticket: subscriber.request_snapshot(), ..Search::default() };
@@ -165,6 +172,15 @@ impl Quarantine {
         let Some(present) = search.present.filter(|present| *present <= store.applied()) else {
             return Step::WaitUntil(Time::NEVER);
         };
+        let copied = if durable.epoch >= present { durable.logged.clone() } else { KeySet::default() };
+        if !is_damaged {
+            // Most crashes leave such files, so no peer is put to work for them.
+            if !store.assigned().without(&copied).is_empty() {
+                return Step::WaitUntil(Time::NEVER);
+            }
+            self.search = None;
+            return Step::ReleaseUnlisted;
+        }
         if let Some(asked) = search.asked.take_if(|asked| asked.until <= now) {
             search.take_answer(asked, subscriber, now, now + self.flush_timeout);
         }
@@ -176,7 +192,6 @@ impl Quarantine {
         let mut needed = store.keys_lost_with(&self.files);
         if store.engine.has_set_aside() {
             // The new store is itself another copy of what it has made durable.
-            let copied = if durable.epoch >= present { durable.logged.clone() } else { KeySet::default() };
             needed = needed.union(&store.assigned().without(&copied));
         }
         let unread = search.read.values().fold(needed.clone(), |unread, read| unread.without(read));

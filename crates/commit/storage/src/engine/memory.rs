@@ -39,6 +39,7 @@ struct Platter {
     is_compaction_due: bool,
     has_corrupt_saved: bool,
     has_set_aside: bool,
+    has_unlisted_files: bool,
     space: Option<Space>,
     /// Nothing writes to these, so copies of the disk can share them.
     saved: BTreeMap<Epoch, Disk>,
@@ -117,6 +118,14 @@ impl Disk {
     /// What the engine is to say of its disk, whatever it holds.
     pub fn set_space(&self, space: Space) {
         self.lock().space = Some(space);
+    }
+
+    pub fn add_unlisted_files(&self) {
+        self.lock().has_unlisted_files = true;
+    }
+
+    pub fn has_unlisted_files(&self) -> bool {
+        self.lock().has_unlisted_files
     }
 
     fn newest(&self) -> MemorySnapshot {
@@ -358,6 +367,14 @@ impl Engine for Memory {
 
     fn has_set_aside(&self) -> bool {
         self.disk.lock().has_set_aside
+    }
+
+    fn has_unlisted_files(&self) -> bool {
+        self.disk.has_unlisted_files()
+    }
+
+    fn discard_unlisted_files(&mut self) {
+        self.disk.lock().has_unlisted_files = false;
     }
 
     fn discard_set_aside(&mut self) {

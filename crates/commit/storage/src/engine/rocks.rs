@@ -13,6 +13,7 @@ mod manifest;
 mod pool;
 mod saved;
 mod scratch;
+mod unlisted;
 mod waits;
 
 use super::{
@@ -102,7 +103,8 @@ pub struct Rocks {
     /// Compaction is off while the store has a file that is known to be damaged.
     has_damaged_file: bool,
     has_set_aside: bool,
-    /// It was too damaged to open.
+    has_unlisted_files: bool,
+    /// It could not be opened as it was.
     pub was_damaged: bool,
 }
 
@@ -115,6 +117,7 @@ impl Rocks {
         _ = std::fs::remove_dir_all(rocks.incoming_directory());
         _ = std::fs::remove_dir_all(rocks.erased_directory());
         rocks.has_set_aside = !rocks.stores_set_aside().is_empty();
+        rocks.has_unlisted_files = rocks.unlisted_directory().exists();
         // The file that names the manifest has no checksum, so damage there shows only as a file that is missing.
         let is_damage = |error: &Error| match error {
             Error::Failed(reason) => {
@@ -169,6 +172,7 @@ impl Rocks {
             files_begun: 0,
             has_damaged_file: false,
             has_set_aside: false,
+            has_unlisted_files: false,
             was_damaged: false,
         }
     }
@@ -201,14 +205,20 @@ impl Rocks {
     fn open_with(&mut self, options: &Options) -> Result<()> {
         self.compaction = Compaction::default();
         self.compaction.deleted.load(&self.directory);
+        self.was_damaged |= manifest::mend(&self.directory)?;
         manifest::check(&self.directory)?;
+        self.rescue_unlisted_files()?;
+        let families = self.stored_families(options);
+        self.database = Some(Arc::new(DB::open_cf_with_opts(options, &self.directory, families)?));
+        manifest::note_end(&self.directory)
+    }
+
+    fn stored_families(&self, options: &Options) -> Vec<(&'static str, Options)> {
         // Whatever keeps them from being listed, opening will tell of it.
         let names = DB::list_cf(options, &self.directory).unwrap_or_default();
         let long =
             names.iter().any(|name| name == long::FAMILY).then(|| (long::FAMILY, long::options(options)));
-        let families = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())].into_iter().chain(long);
-        self.database = Some(Arc::new(DB::open_cf_with_opts(options, &self.directory, families)?));
-        Ok(())
+        [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())].into_iter().chain(long).collect()
     }
 
     fn families(&self) -> impl Iterator<Item = Family<'_>> {
@@ -265,9 +275,7 @@ impl Rocks {
             // Until something is known of the page cache, its reads are taken to need the disk.
             self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);
         }
-        let disk = || rustix::fs::statvfs(&self.directory);
-        let is_disk_short =
-            || disk().is_ok_and(|it| it.f_bavail * it.f_frsize < 2 * reserve_bytes(stored_bytes));
+        let is_disk_short = || has_less_free(&self.directory, 2 * reserve_bytes(stored_bytes));
         if let Some(Settings { level_zero_files, long_level_zero_files, rewrite_delay }) =
             self.compaction.review(stored_bytes, stored_bytes < self.memory_bytes / 4, is_disk_short)
         {
@@ -315,6 +323,10 @@ impl Drop for Rocks {
     fn drop(&mut self) {
         self.await_threads();
     }
+}
+
+fn has_less_free(directory: &Path, bytes: u64) -> bool {
+    rustix::fs::statvfs(directory).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < bytes)
 }
 
 fn families(database: &DB) -> impl Iterator<Item = Family<'_>> {
@@ -603,6 +615,20 @@ impl Engine for Rocks {
         // Freeing gigabytes can take seconds. What this fails to remove is found again at the next start.
         let stores = self.stores_set_aside();
         std::thread::spawn(move || stores.iter().try_for_each(std::fs::remove_dir_all));
+    }
+
+    fn has_unlisted_files(&self) -> bool {
+        self.has_unlisted_files
+    }
+
+    fn discard_unlisted_files(&mut self) {
+        self.has_unlisted_files = false;
+        // Only these, since the store may be opened again before they have gone.
+        let directory = self.unlisted_directory();
+        let files = Vec::from_iter(unlisted::table_files(&directory).map(|file| file.path()));
+        std::thread::spawn(move || {
+            files.iter().try_for_each(std::fs::remove_file).and(std::fs::remove_dir(directory))
+        });
     }
 }
 

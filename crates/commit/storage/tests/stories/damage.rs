@@ -231,6 +231,19 @@ fn a_store_that_cannot_be_opened_is_kept_until_its_rows_are_durable_elsewhere() 
     assert_has_every_row(&mut world, 0);
 }
 
+#[test]
+fn unlisted_files_are_kept_until_the_store_has_caught_up_and_flushed() {
+    let ((mut world, directories), disk) = (flushed(), storage::memory::Disk::default());
+    disk.add_unlisted_files();
+    world.start(0, disk.open());
+    world.run_millis(5000);
+    assert!(disk.has_unlisted_files());
+    (1..3).for_each(|number| world.start(number, open(&directories[number as usize])));
+    run_until_repaired(&mut world);
+    world.run_until_flushed(0);
+    assert!(!disk.has_unlisted_files());
+}
+
 /// By itself, RocksDB takes the first of these for a torn end and deletes the table, and never returns from the second.
 #[test]
 fn a_damaged_header_in_the_manifest_costs_no_table_file() {
@@ -245,6 +258,7 @@ fn a_damaged_header_in_the_manifest_costs_no_table_file() {
         let next = |start: &usize| Some(start + length(start)).filter(|next| *next < bytes.len());
         let names_a_table = std::iter::successors(Some(0), next).max_by_key(length).unwrap();
         bytes[names_a_table + offset] ^= mask;
+        std::fs::write(rows.join("SPARE"), &bytes).unwrap();
         std::fs::write(&path, bytes).unwrap();
 
         world.start(0, open(&directories[0]));

@@ -694,6 +694,8 @@ mod on_rocksdb {
             restart(&mut world, directory.path());
             world.run_until_flushed(0);
             world.stop(0);
+            // Without the note, which 0.4.0 does not write, the manifest's spare is of no use.
+            std::fs::remove_file(directory.path().join("rows/SYNCED")).unwrap();
             let files =
                 std::fs::read_dir(directory.path().join("rows")).unwrap().map(|file| file.unwrap().path());
             for path in files.filter(|path| path.to_string_lossy().contains(name)) {

@@ -1,12 +1,13 @@
-//! Finds the damage in a store's manifest that RocksDB does not report.
+//! Finds the damage in a store's manifest that RocksDB does not report, and mends what it can.
 //!
 //! The manifest is a log of changes to the list of table files. RocksDB takes a record whose length is damaged for one
 //! that a crash has torn. It opens the store as it was before that record, and deletes all later table files, which
 //! may be the last copy of their rows. So the records are checked before RocksDB reads them.
 //!
 //! An end that is missing, or reads as zeros, looks just like a torn one. So each flush notes in another file how far the
-//! manifest has been synced.
+//! manifest has been synced, and keeps a spare copy up to there. No other replica has this manifest, and without it no table file can be used.
 
+use super::{saved, unlisted};
 use crate::engine::{Error, Result};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -21,7 +22,34 @@ const HEADER_BYTES: usize = 7;
 const KIND_OFFSET: usize = 6;
 /// Has the manifest's name, a length that is synced, a checksum of the bytes just before that, and one of the note itself.
 const END_FILE: &str = "SYNCED";
-const END_BYTES: u64 = 4096;
+const END_BYTES: usize = 4096;
+/// A copy of the manifest, up to the noted end.
+const SPARE_FILE: &str = "SPARE";
+const NAME_FILE: &str = "CURRENT";
+
+struct Note {
+    name: String,
+    length: usize,
+    checksum: u32,
+}
+
+impl Note {
+    fn read(directory: &Path) -> Option<Note> {
+        let note = fs::read_to_string(directory.join(END_FILE)).ok()?;
+        let (note, own_checksum) = note.rsplit_once(' ')?;
+        // A damaged note says nothing against the manifest.
+        let note = (own_checksum.parse() == Ok(crc32c::crc32c(note.as_bytes()))).then_some(note)?;
+        let (name, rest) = note.split_once(' ')?;
+        let (length, checksum) = rest.split_once(' ')?;
+        Some(Note { name: name.into(), length: length.parse().ok()?, checksum: checksum.parse().ok()? })
+    }
+
+    /// Whether the manifest has the noted end.
+    fn fits(&self, manifest: &[u8]) -> bool {
+        manifest.get(self.length.saturating_sub(END_BYTES)..self.length).map(crc32c::crc32c)
+            == Some(self.checksum)
+    }
+}
 
 /// Fails as corrupt if the manifest of the store in `directory` is damaged. RocksDB itself reports one that is missing.
 pub fn check(directory: &Path) -> Result<()> {
@@ -42,7 +70,48 @@ pub fn check(directory: &Path) -> Result<()> {
     }
 }
 
-/// Notes that no crash can take away what the manifest has now.
+/// Whether a sound note shows that the manifest has all that was flushed.
+pub fn is_known_whole(directory: &Path) -> bool {
+    Note::read(directory).is_some_and(|note| {
+        current_name(directory).is_ok_and(|name| name == note.name)
+            && fs::read(directory.join(&note.name)).is_ok_and(|manifest| note.fits(&manifest))
+    })
+}
+
+/// Puts back from the spare what the manifest has lost, and its name if that is lost. Returns whether there was any need.
+///
+/// Records after the noted end cannot be put back. RocksDB then misses the files that they deleted, if any.
+pub fn mend(directory: &Path) -> Result<bool> {
+    let Some(note) = Note::read(directory) else { return Ok(false) };
+    let path = directory.join(&note.name);
+    let is_named = current_name(directory).is_ok_and(|name| name == note.name);
+    let manifests =
+        saved::entries(directory).filter(|it| it.file_name().to_string_lossy().starts_with("MANIFEST-"));
+    if !is_named && !manifests.map(|it| it.path()).eq([path.clone()]) {
+        // The note may be of an earlier manifest.
+        return Ok(false);
+    }
+    let name = format!("{}\n", note.name);
+    let lacks_name = read_if_any(&directory.join(NAME_FILE))? != name.as_bytes();
+    if lacks_name {
+        replace(directory, NAME_FILE, name.as_bytes())?;
+    }
+    let manifest = read_if_any(&path)?;
+    let mut spare = fs::read(directory.join(SPARE_FILE)).unwrap_or_default();
+    spare.truncate(note.length);
+    let has_spare = note.fits(&spare);
+    spare.extend(manifest.get(note.length..).unwrap_or_default());
+    let needs_spare = (is_damaged(&manifest) || !note.fits(&manifest)) && has_spare && !is_damaged(&spare);
+    if needs_spare {
+        replace(directory, &note.name, &spare)?;
+    }
+    if lacks_name || needs_spare {
+        tracing::error!(path = %path.display(), "a damaged manifest has been mended from its spare");
+    }
+    Ok(lacks_name || needs_spare)
+}
+
+/// Notes that no crash can take away what the manifest has now, and adds that to the spare.
 pub fn note_end(directory: &Path) -> Result<()> {
     let name = current_name(directory)?;
     let manifest = match File::open(directory.join(&name)) {
@@ -50,40 +119,47 @@ pub fn note_end(directory: &Path) -> Result<()> {
         Err(_) if current_name(directory)? != name => return note_end(directory),
         opened => opened?,
     };
-    let length = manifest.metadata()?.len();
-    let mut end = vec![0; length.min(END_BYTES) as usize];
-    manifest.read_exact_at(&mut end, length.saturating_sub(END_BYTES))?;
+    let length = manifest.metadata()?.len() as usize;
+    let spare = File::options().write(true).create(true).truncate(false).open(directory.join(SPARE_FILE))?;
+    let noted = Note::read(directory).filter(|note| note.name == name).map_or(0, |note| note.length);
+    let copied = noted.min(spare.metadata()?.len() as usize).min(length);
+    let read_from = |start: usize| {
+        let mut bytes = vec![0; length - start];
+        manifest.read_exact_at(&mut bytes, start as u64).map(|()| bytes)
+    };
+    spare.write_all_at(&read_from(copied)?, copied as u64)?;
+    spare.set_len(length as u64)?;
+    spare.sync_data()?;
     // A compaction may be in the middle of a record.
     manifest.sync_data()?;
+    let note = format!("{name} {length} {}", crc32c::crc32c(&read_from(length.saturating_sub(END_BYTES))?));
+    replace(directory, END_FILE, format!("{note} {}", crc32c::crc32c(note.as_bytes())).as_bytes())
+}
+
+fn replace(directory: &Path, name: &str, contents: &[u8]) -> Result<()> {
     let draft = directory.join(END_FILE).with_extension("new");
     let mut file = File::create(&draft)?;
-    let note = format!("{name} {length} {}", crc32c::crc32c(&end));
-    file.write_all(format!("{note} {}", crc32c::crc32c(note.as_bytes())).as_bytes())?;
+    file.write_all(contents)?;
     file.sync_data()?;
-    fs::rename(draft, directory.join(END_FILE))?;
+    fs::rename(draft, directory.join(name))?;
     Ok(File::open(directory)?.sync_all()?)
 }
 
+fn read_if_any(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(Vec::new()) } else { Err(error) })
+}
+
 fn has_lost_its_end(directory: &Path, name: &str, manifest: &[u8]) -> bool {
-    let noted = || {
-        let note = fs::read_to_string(directory.join(END_FILE)).ok()?;
-        let (note, own_checksum) = note.rsplit_once(' ')?;
-        // A damaged note says nothing against the manifest.
-        let note = (own_checksum.parse() == Ok(crc32c::crc32c(note.as_bytes()))).then_some(note)?;
-        let (length, checksum) = note.strip_prefix(name)?.strip_prefix(' ')?.split_once(' ')?;
-        Some((length.parse::<usize>().ok()?, checksum.parse().ok()?))
-    };
-    noted().is_some_and(|(length, checksum)| {
-        manifest.get(length.saturating_sub(END_BYTES as usize)..length).map(crc32c::crc32c) != Some(checksum)
-    })
+    Note::read(directory).is_some_and(|note| note.name == name && !note.fits(manifest))
 }
 
 fn current_name(directory: &Path) -> io::Result<String> {
-    Ok(fs::read_to_string(directory.join("CURRENT"))?.trim_end().into())
+    Ok(fs::read_to_string(directory.join(NAME_FILE))?.trim_end().into())
 }
 
 fn has_table_files(directory: &Path) -> bool {
-    super::saved::entries(directory).any(|file| file.path().extension().is_some_and(|it| it == "sst"))
+    unlisted::table_files(directory).next().is_some()
 }
 
 /// A crash leaves only the beginning of the last record, or zeros in its place. Anything else is damage.
@@ -152,28 +228,66 @@ mod tests {
         }
     }
 
+    /// It is given the store's directory, its manifest, and that one's length before the only flush.
+    type Harm = fn(&Path, &mut Vec<u8>, usize);
+    const LOST_ENDS: [Harm; 2] =
+        [|_, bytes, before| bytes[before..].fill(0), |_, bytes, before| bytes.truncate(before)];
+    const LOST_NAME: Harm = |rows, _, _| fs::remove_file(rows.join(NAME_FILE)).unwrap();
+
+    /// Flushes one row, does the harm, puts the `stale` files back as they were before the flush, and opens the store again.
+    fn open_after(harm: Harm, stale: &[&str]) -> (Rocks, tempfile::TempDir) {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut rocks, rows) =
+            (Rocks::open(directory.path(), 32 << 20).unwrap(), directory.path().join("rows"));
+        let path = rows.join(current_name(&rows).unwrap());
+        let before = fs::read(&path).unwrap().len();
+        let stale =
+            Vec::from_iter(stale.iter().map(|name| (rows.join(name), fs::read(rows.join(name)).unwrap())));
+        rocks.batch_writer().write(&[], [(&b"key"[..], Some(&b"value"[..]))].into_iter()).unwrap();
+        drop(rocks);
+        let mut bytes = fs::read(&path).unwrap();
+        harm(&rows, &mut bytes, before);
+        fs::write(&path, bytes).unwrap();
+        stale.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        (Rocks::open(directory.path(), 32 << 20).unwrap(), directory)
+    }
+
     #[test]
     fn a_synced_end_that_is_lost_costs_no_table_file() {
-        type Harm = fn(&Path, &mut Vec<u8>, usize);
-        let harms: [(Harm, bool); 4] = [
-            (|_, bytes, before| bytes[before..].fill(0), true),
-            (|_, bytes, before| bytes.truncate(before), true),
-            (|rows, _, _| fs::remove_file(rows.join("CURRENT")).unwrap(), true),
-            (|_, bytes, _| bytes.extend([0; 100]), false),
+        let torn: Harm = |_, bytes, _| bytes.extend([0; 100]);
+        for (harm, is_damage) in
+            [(LOST_ENDS[0], true), (LOST_ENDS[1], true), (LOST_NAME, true), (torn, false)]
+        {
+            let (rocks, directory) = open_after(harm, &[SPARE_FILE]);
+            assert_eq!(rocks.was_damaged, is_damage);
+            let has_row = rocks.database().get(b"key").unwrap().is_some();
+            assert!(has_row || is_damage && has_table_files(&directory.path().join("rows.damaged-1")));
+        }
+    }
+
+    #[test]
+    fn a_damaged_manifest_is_mended_from_its_spare() {
+        let others: [Harm; 4] = [
+            LOST_NAME,
+            |rows, _, _| fs::write(rows.join(NAME_FILE), b"MANIFEST-\xff").unwrap(),
+            |_, bytes, _| bytes[10] ^= 1,
+            |_, bytes, _| bytes.clear(),
         ];
-        for (harm, is_damage) in harms {
-            let directory = tempfile::tempdir().unwrap();
-            let (mut rocks, rows) =
-                (Rocks::open(directory.path(), 32 << 20).unwrap(), directory.path().join("rows"));
-            let path = rows.join(current_name(&rows).unwrap());
-            let before = fs::read(&path).unwrap().len();
-            rocks.batch_writer().write(&[], [(&b"key"[..], Some(&b"value"[..]))].into_iter()).unwrap();
+        for harm in LOST_ENDS.into_iter().chain(others) {
+            let (rocks, _directory) = open_after(harm, &[]);
+            assert!(rocks.was_damaged && !rocks.has_set_aside());
+            assert_eq!(rocks.database().get(b"key").unwrap().unwrap(), b"value");
+        }
+    }
+
+    #[test]
+    fn an_end_that_is_lost_unnoticed_costs_no_table_file() {
+        for harm in LOST_ENDS {
+            let (mut rocks, directory) = open_after(harm, &[END_FILE, SPARE_FILE]);
+            rocks.erase().unwrap();
             drop(rocks);
-            let mut bytes = fs::read(&path).unwrap();
-            harm(&rows, &mut bytes, before);
-            fs::write(&path, bytes).unwrap();
-            assert_eq!(Rocks::open(directory.path(), 32 << 20).unwrap().was_damaged, is_damage);
-            assert!(has_table_files(&if is_damage { rows.with_extension("damaged-1") } else { rows }));
+            assert!(Rocks::open(directory.path(), 32 << 20).unwrap().has_unlisted_files());
+            assert!(has_table_files(&directory.path().join("rows.unlisted")));
         }
     }
 
