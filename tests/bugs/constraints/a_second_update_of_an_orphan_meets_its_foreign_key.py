@@ -4,7 +4,6 @@ Promise: D50 (probably lead L5).
 Cause (a guess): an unchanged key is never checked. PostgreSQL checks it if the old row was written by the same transaction.
 Seen in every run. It holds with ON_POSTGRES=1, and for the first update.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -5,7 +5,6 @@ Promises: D31, D50.
 Cause: `best_encoding` and `IndexLayout::encode` look for the type `tsquery` itself, while `ignores_marks_of` also takes its arrays.
 Seen 3 of 3 on ab955256. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

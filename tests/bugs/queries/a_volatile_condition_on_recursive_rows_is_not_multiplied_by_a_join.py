@@ -4,7 +4,6 @@ Promise: D50.
 Cause: `identity_of` (crates/sql/planner/src/bind/identity.rs) cannot tell such rows apart.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

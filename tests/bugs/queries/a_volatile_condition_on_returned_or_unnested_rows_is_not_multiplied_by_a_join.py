@@ -5,7 +5,6 @@ Promise: D50.
 Cause: `identity_of` (crates/sql/planner/src/bind/identity.rs) cannot tell such rows apart.
 Seen 3 of 3 on ab955256. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 QUERIES = ["WITH w AS (UPDATE wallets SET id = id RETURNING id) SELECT count(*) FROM w, tickets WHERE charge(w.id)",

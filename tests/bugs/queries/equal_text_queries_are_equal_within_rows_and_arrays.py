@@ -4,7 +4,6 @@ Promise: D50.
 Cause: rows and arrays are compared by the bytes of their values. `bind/text_query.rs` covers only queries that stand alone, and the grouping of arrays.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

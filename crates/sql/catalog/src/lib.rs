@@ -249,6 +249,15 @@ impl Catalog {
         keys.filter(move |(_, key)| key.parent == parent || ancestors.contains(&key.parent))
     }
 
+    /// Whether this type is `tsquery`, or has that among its elements or fields at any depth.
+    pub fn holds_text_query(&self, ty: types::Type) -> bool {
+        let composite = ty.element_or_self().composite_id().and_then(|oid| self.get(oid)?.fields());
+        match composite {
+            Some(fields) => governor::paced(fields).any(|field| self.holds_text_query(field.ty)),
+            None => ty.element_or_self() == types::Type::TSQUERY,
+        }
+    }
+
     /// What has this name in a schema, or for an index, its table. Schemas themselves are in schema zero.
     pub fn named(&self, schema: Oid, name: &str) -> Option<&Object> {
         if schema == 0 && name == TEMPORARY_SCHEMA {

@@ -182,7 +182,12 @@ impl Editor<'_> {
                 }
                 // A validation that is under way has passed some rows by their old values.
                 if key.validity != Validity::NotValid && alteration.recomputed.iter().any(joins) {
-                    self.tasks.push(Task::Validate { table: child.oid, constraint: key.oid, is_new: false });
+                    self.tasks.push(Task::Validate {
+                        table: child.oid,
+                        constraint: key.oid,
+                        is_new: false,
+                        former_parent: None,
+                    });
                 }
             }
         }
@@ -250,7 +255,12 @@ impl Editor<'_> {
                 {
                     key.validity = Validity::Validating(self.catalog.allocate_oid());
                 }
-                self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
+                self.tasks.push(Task::Validate {
+                    table: table.oid,
+                    constraint,
+                    is_new: false,
+                    former_parent: None,
+                });
             }
             AtReplicaIdentity => {
                 let identity = unpack!(definition()?, ReplicaIdentityStmt)?.identity_type.as_str();
@@ -470,7 +480,7 @@ impl Editor<'_> {
             self.redraft_around(table, place, ty)?;
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
-        if ty == types::Type::TSQUERY && ty != old.ty {
+        if ty.may_hold_text_query() && ty != old.ty {
             let version = self.context.services.database.cluster_version();
             for index in 0..table.indexes.len() {
                 table.indexes[index].encoding = match table.indexes[index].best_encoding(table, version) {

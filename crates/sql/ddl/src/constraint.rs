@@ -195,6 +195,7 @@ impl Editor<'_> {
             table: table.oid,
             constraint: oid,
             is_new: true,
+            former_parent: None,
         }));
         Ok(())
     }
@@ -320,7 +321,8 @@ impl Editor<'_> {
             .find(is_exact)
             .ok_or_else(|| Error::new(code::INVALID_FOREIGN_KEY, message()))?;
         // A parent would not find the children whose marks differ from its own.
-        let has_query = parent_columns.iter().any(|&place| parent.columns[place].ty == types::Type::TSQUERY);
+        let has_query =
+            parent_columns.iter().any(|&place| self.catalog.holds_text_query(parent.columns[place].ty));
         refuse([(
             has_query && parent_index.encoding == catalog::IndexEncoding::UnmarkedQueries,
             "a foreign key to a tsquery",

@@ -57,6 +57,8 @@ pub enum Task {
         constraint: Oid,
         /// If it fails, the constraint goes.
         is_new: bool,
+        /// For a key that is not valid and whose parent loses partitions: that table as it was. Old orphans do not count.
+        former_parent: Option<Rc<Layout>>,
     },
     NotNull {
         table: Oid,
@@ -157,7 +159,7 @@ impl Task {
     /// That of a lease on the part that the statement has added to `before`, or on the validation that it has begun.
     pub(super) fn lease_purpose(&self, before: &Catalog, after: &Catalog) -> Option<Purpose> {
         let (database, mut oid) = (after.database, self.part()?);
-        if let Task::Validate { is_new: false, table, constraint } = *self {
+        if let Task::Validate { is_new: false, table, constraint, .. } = *self {
             let spell = |catalog: &Catalog| match catalog
                 .table(table)
                 .foreign_keys
@@ -218,10 +220,11 @@ impl Task {
                 stage_index(context, transaction, &layout, index, self.reader(&layout, Reading::Untracked))
                     .await
             }
-            Task::Validate { constraint, .. }
+            Task::Validate { constraint, ref former_parent, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
             {
-                validate_keys(context, transaction, &layout, vec![Validation::new(key, false)]).await
+                let validation = Validation::new(key, false).sparing_orphans_of(former_parent.clone());
+                validate_keys(context, transaction, &layout, vec![validation]).await
             }
             _ => {
                 let mut reader = self.reader(&layout, Reading::Untracked);

@@ -231,7 +231,9 @@ impl Editor<'_> {
             let oid: Oid = known.map_or_else(|| self.catalog.allocate_oid(), |check| check.oid);
             self.tasks.extend(known.is_none().then_some(match name.is_empty() {
                 true => Task::NotNull { table: table.oid, column: place, stand_in: None },
-                false => Task::Validate { table: table.oid, constraint: oid, is_new: true },
+                false => {
+                    Task::Validate { table: table.oid, constraint: oid, is_new: true, former_parent: None }
+                }
             }));
             let copied = Some(DomainConstraint { column: place, is_not_null: name.is_empty() });
             add_check(

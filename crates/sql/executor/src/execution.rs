@@ -285,8 +285,8 @@ impl<'a> Execution<'a> {
                 Box::pin(self.write_in_turns(*cte, slots))
             }
             Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
-            Node::Recursive { work, generation, distinct, union } => {
-                Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))
+            Node::Recursive { work, generation, distinct, union, queries } => {
+                Box::pin(self.recursive(*work, *generation, *distinct, union, queries, &plan.inputs))
             }
             Node::Filter(conjuncts) => Box::pin(self.filter(conjuncts, input())),
             Node::Project(values) => Box::pin(self.project(values, self.open(input()))),

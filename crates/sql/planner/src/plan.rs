@@ -224,6 +224,8 @@ pub enum Node {
         generation: Slot,
         distinct: bool,
         union: Union,
+        /// As those of [`Node::Compare`].
+        queries: Vec<(usize, Type)>,
     },
     Filter(Vec<Expr>),
     Project(Vec<(Slot, Expr)>),
@@ -254,8 +256,8 @@ pub enum Node {
         keep_matches: bool,
         all: bool,
         union: Union,
-        /// The places of the columns that are compared [without their marks](Value::unmarked_query).
-        queries: Vec<usize>,
+        /// The places and types of the columns that are compared [without their marks](Value::unmarked).
+        queries: Vec<(usize, Type)>,
     },
     Lock(Lock),
     Write(Box<Write>),

@@ -3,7 +3,14 @@
 use search::{Alphabet, Query, Vector};
 
 use crate::collation::Letters;
-use crate::{Environment, Error, Result, Value, code};
+use crate::{Environment, Error, Field, Result, Type, Value, code};
+
+impl Type {
+    /// As far as can be told without knowing the fields of a record.
+    pub fn may_hold_text_query(self) -> bool {
+        self.element_or_self() == Type::TSQUERY || self.element_or_self().is_record()
+    }
+}
 
 impl Value {
     pub(crate) fn of_vector(vector: &Vector) -> Result<Value> {
@@ -18,12 +25,21 @@ impl Value {
         Ok(Vector::decode(self.bytes())?)
     }
 
-    /// A `tsquery`, or an array of them, without weights and prefixes. Equal ones then have the same bytes.
-    pub fn unmarked_query(&self) -> Result<Value> {
+    /// This value of type `ty`, without the weights and prefixes of any `tsquery` in it. Equal ones then have the same bytes.
+    pub fn unmarked(&self, ty: Type) -> Result<Value> {
+        let ty = ty.element_or_self();
         match self {
-            Value::Null => Ok(Value::Null),
-            Value::Array(queries) => governor::paced(queries.iter()).map(Value::unmarked_query).collect(),
-            _ => Value::of_query(&Query(self.query()?.0.map(search::Node::unmarked))),
+            Value::Bytes(_) if ty == Type::TSQUERY => {
+                Value::of_query(&Query(self.query()?.0.map(search::Node::unmarked)))
+            }
+            Value::Array(elements) if ty.may_hold_text_query() => {
+                governor::paced(elements.iter()).map(|element| element.unmarked(ty)).collect()
+            }
+            Value::Record(fields) if ty.is_record() => {
+                let unmarked = |it: &Field| Ok(Field { value: it.value.unmarked(it.ty)?, ..it.clone() });
+                governor::paced(fields.iter()).map(unmarked).collect::<Result<_>>().map(Value::Record)
+            }
+            _ => Ok(self.clone()),
         }
     }
 

@@ -23,7 +23,7 @@ pub enum IndexEncoding {
     /// As `AscendingKeys`, but with each key in its [declared order](Index::stored_order), and with the
     /// [included columns](Index::stored_columns). Only an index that need not be unique may be striped.
     DeclaredOrder(Spread),
-    /// As `DeclaredOrder` without stripes, but a `tsquery` is stored without its weights and prefixes, as `=` sees it.
+    /// As `DeclaredOrder` without stripes, but each `tsquery` in a key is stored without its weights and prefixes, as `=` sees it.
     UnmarkedQueries,
 }
 
@@ -61,7 +61,7 @@ impl Index {
         };
         let compared = self.exclusion.as_ref().map_or(self.keys.len(), |it| it.equalities());
         let may_compare_queries = self.kind != IndexKind::Plain
-            && (0..compared).any(|place| type_at(place).is_none_or(|ty| ty == Type::TSQUERY));
+            && (0..compared).any(|place| type_at(place).is_none_or(Type::may_hold_text_query));
         if may_compare_queries && version >= protocol::ClusterVersion::V9 {
             IndexEncoding::UnmarkedQueries
         } else if let Some(exclusion) = &self.exclusion {

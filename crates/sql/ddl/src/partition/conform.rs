@@ -9,7 +9,7 @@ use catalog::{
     Table, Trigger, Validity,
 };
 use parser::refuse;
-use planner::bind::Subject;
+use planner::bind::{Binder, Subject};
 use types::{Error, Result, code};
 
 use super::invalid_table;
@@ -44,14 +44,14 @@ impl Editor<'_> {
                 }
             }
             if let Some(old) = old.filter(|old| old.partitioning != parent.partitioning) {
-                self.review_rows(old, &parent);
+                self.review_rows(before, old, &parent)?;
             }
         }
         Ok(())
     }
 
     /// Has the rows checked that may be in the wrong partition now, and those whose parents may have left.
-    fn review_rows(&mut self, old: &Table, parent: &Table) {
+    fn review_rows(&mut self, before: &Catalog, old: &Table, parent: &Table) -> Result<()> {
         let is_new = |oid: Oid| old.partitions().all(|known| known != oid);
         let has_grown = parent.partitions().any(is_new);
         for (oid, bound) in parent.partitioning.iter().flat_map(|it| &it.partitions) {
@@ -62,17 +62,26 @@ impl Editor<'_> {
                     table,
                     constraint: table,
                     is_new: false,
+                    former_parent: None,
                 }));
             }
         }
         if old.partitions().any(|oid| parent.partitions().all(|kept| kept != oid)) {
-            let keys = self.catalog.references_to(parent.oid);
-            self.tasks.extend(keys.map(|(child, key)| Task::Validate {
-                table: child.oid,
-                constraint: key.oid,
-                is_new: false,
-            }));
+            for (child, key) in self.catalog.references_to(parent.oid) {
+                let may_have_orphans = key.validity == Validity::NotValid
+                    && table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));
+                let former =
+                    || Binder::new(self.context, before).layout_for_statement(before.table(key.parent));
+                let former_parent = may_have_orphans.then(former).transpose()?;
+                self.tasks.push(Task::Validate {
+                    table: child.oid,
+                    constraint: key.oid,
+                    is_new: false,
+                    former_parent,
+                });
+            }
         }
+        Ok(())
     }
 
     /// `old` is the parent as it was, unless the child is new to it.
@@ -251,7 +260,12 @@ impl Editor<'_> {
 
     fn validate_if(&mut self, is_due: bool, table: &Table, constraint: Oid) {
         if is_due && self.context.catalog().get(table.oid).is_some() {
-            self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: true });
+            self.tasks.push(Task::Validate {
+                table: table.oid,
+                constraint,
+                is_new: true,
+                former_parent: None,
+            });
         }
     }
 }

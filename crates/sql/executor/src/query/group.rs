@@ -283,7 +283,7 @@ impl Execution<'_> {
         held.sort_by(|left, right| compare_by(&call.order, left, right));
         // Queries that differ only in their marks have the same sort key.
         if let (true, 1, [query, _]) = (call.distinct, call.function.arguments.len(), &call.arguments[..])
-            && query.ty.element_or_self() == Type::TSQUERY
+            && query.ty.may_hold_text_query()
         {
             held.dedup_by(|later, first| later[1] == first[1]);
         }

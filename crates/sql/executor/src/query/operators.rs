@@ -8,9 +8,18 @@ use context::pace;
 use planner::expression::{Expr, Op, Slot};
 use planner::plan::{Limit, Node, Plan, SetCall, Union};
 use protocol::{HashMap, HashSet};
-use types::{Kind, Value};
+use types::{Kind, Type, Value};
 
 use crate::{Cursor, Execution};
+
+/// What is compared in place of a `row`, which holds text `queries` in these places.
+fn unmarked(row: &[Value], queries: &[(usize, Type)]) -> types::Result<Vec<Value>> {
+    let mut key = row.to_vec();
+    for &(place, ty) in queries {
+        key[place] = row[place].unmarked(ty)?;
+    }
+    Ok(key)
+}
 
 impl Execution<'_> {
     pub(crate) async fn values(&self, rows: &[Vec<Expr>], slots: &[Slot]) -> Outcome<()> {
@@ -200,6 +209,7 @@ impl Execution<'_> {
         generation: Slot,
         distinct: bool,
         union: &Union,
+        queries: &[(usize, Type)],
         inputs: &[Plan],
     ) -> Outcome<()> {
         let (mut seen, mut memory, mut branch) = (HashSet::default(), self.reservation(), 0);
@@ -207,7 +217,7 @@ impl Execution<'_> {
             let (mut cursor, mut round, mut row) = (self.open(&inputs[branch]), Vec::new(), Vec::new());
             while cursor.next().await? {
                 self.evaluate_all(&union.branches[branch], &mut row).await?;
-                if !distinct || seen.insert(row.clone()) {
+                if !distinct || seen.insert(unmarked(&row, queries)?) {
                     memory.add_row(&row)?;
                     self.emit_row(&union.slots, &row).await;
                     round.push(std::mem::take(&mut row));
@@ -298,7 +308,7 @@ impl Execution<'_> {
         keep_matches: bool,
         all: bool,
         union: &Union,
-        queries: &[usize],
+        queries: &[(usize, Type)],
         inputs: &[Plan],
     ) -> Outcome<()> {
         // For each row, how many of the right's are still unmatched, and how many of the left's were seen.
@@ -308,10 +318,7 @@ impl Execution<'_> {
             let mut cursor = self.open(&inputs[side]);
             while cursor.next().await? {
                 self.evaluate_all(&union.branches[side], &mut row).await?;
-                let mut key = row.clone();
-                for &place in queries {
-                    key[place] = row[place].unmarked_query()?;
-                }
+                let key = unmarked(&row, queries)?;
                 if !counts.contains_key(&key) {
                     memory.add_row(&key)?;
                 }

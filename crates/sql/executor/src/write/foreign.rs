@@ -11,6 +11,7 @@ mod circle;
 mod declared;
 mod inserted;
 mod loaded;
+mod orphans;
 mod replaced;
 mod turns;
 
@@ -44,7 +45,7 @@ const MOST_REQUIRED_PARENTS: usize = 1 << 20;
 
 type Keys = BTreeSet<Vec<Value>>;
 
-fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
+pub(super) fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
     columns.iter().map(|&place| row[place].clone()).collect()
 }
 
@@ -61,6 +62,18 @@ fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<V
     keys.filter(|keys| match keys {
         [Some(old), Some(new)] => !old.iter().zip(new).all(|(old, new)| old.is_identical(new)),
         _ => true,
+    })
+}
+
+/// The [`moves`] of the parents of `key`. A row that has gone to another partition of their table is not deleted.
+fn moves_of_parents(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    key: &ForeignKey,
+) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
+    moves(changes, &key.parent_columns).map(|[old, new]| {
+        let new = new.or_else(|| statement.key_after_crossing(key, old.as_ref()?));
+        [old, new]
     })
 }
 
@@ -160,6 +173,7 @@ pub(crate) async fn enforce(
                 Side::Child => moves(changes, &key.columns)
                     .filter_map(|[_, new]| new)
                     .chain(unseen_by_validation(changes, key))
+                    .chain(orphans::written_again(transaction, changes, key, &written_before).await?)
                     .collect(),
                 Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
             };
@@ -171,7 +185,7 @@ pub(crate) async fn enforce(
                     true => replaced::turns(changes, key, &keys, earlier),
                     false => Vec::new(),
                 };
-                let busy_table = leaves_check_pending(changes, key, side).then_some(table.oid);
+                let busy_table = leaves_check_pending(statement, changes, key, side).then_some(table.oid);
                 context.put_off(Obligation {
                     constraint: key.oid,
                     busy_table,
@@ -220,14 +234,14 @@ async fn lacks_parent(statement: &Execution<'_>, key: &ForeignKey, keys: Keys) -
 }
 
 /// Whether PostgreSQL too would have a check to make for a deferred `key`, and so keep the table from being altered.
-fn leaves_check_pending(changes: &Changes, key: &ForeignKey, side: Side) -> bool {
+fn leaves_check_pending(statement: &Execution<'_>, changes: &Changes, key: &ForeignKey, side: Side) -> bool {
     let is_whole =
         |values: &Option<Vec<Value>>| values.as_ref().is_some_and(|it| !it.iter().any(Value::is_null));
     match side {
         Side::Child => moves(changes, &key.columns).any(|[old, new]| {
             old.is_none() || is_whole(&new) || key.match_full && new.is_some_and(|new| is_mixed(&new))
         }),
-        Side::Parent => moves(changes, &key.parent_columns).any(|[old, new]| {
+        Side::Parent => moves_of_parents(statement, changes, key).any(|[old, new]| {
             is_whole(&old)
                 && (if new.is_some() { key.on_update } else { key.on_delete }) == ReferentialAction::NoAction
         }),
@@ -380,6 +394,7 @@ pub struct Validation<'a> {
     is_deferred: bool,
     /// The parents that have been required one by one. `None` once all of their index is required.
     required: Option<Keys>,
+    former_parent: Option<Rc<Layout>>,
 }
 
 /// How a transaction makes sure that the parents which it has found stay.
@@ -393,7 +408,12 @@ enum Protection {
 
 impl<'a> Validation<'a> {
     pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
-        Validation { key, is_deferred, required: Some(Keys::new()) }
+        Validation { key, is_deferred, required: Some(Keys::new()), former_parent: None }
+    }
+
+    /// Passes over the rows that had no parent even before their parents' table lost some partitions.
+    pub fn sparing_orphans_of(self, former_parent: Option<Rc<Layout>>) -> Validation<'a> {
+        Validation { former_parent, ..self }
     }
 
     pub async fn check(
@@ -408,6 +428,9 @@ impl<'a> Validation<'a> {
             require_all_parents(context, transaction, key);
         }
         let mut keys: Keys = rows.iter().map(|row| key_of(&key.columns, row)).collect();
+        if let Some(former) = &self.former_parent {
+            keys = orphans::with_former_parents(context, transaction, key, former, keys).await?;
+        }
         let mut protection = Protection::WholeIndex;
         if let Some(required) = &mut self.required {
             keys.retain(|values| required.insert(values.clone()));
@@ -572,10 +595,20 @@ fn parent_keys<'k>(
     key: &ForeignKey,
     keys: impl IntoIterator<Item = &'k Vec<Value>, IntoIter: Clone>,
 ) -> types::Result<Vec<Key>> {
-    let keys = keys.into_iter();
-    assert!(!keys.clone().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
     let catalog = context.catalog();
     let parent = Binder::new(context, &catalog).layout_for_statement(catalog.table(key.parent))?;
+    keys_in(parent, context, key, keys)
+}
+
+/// The [`parent_keys`] under this layout of the `parent`.
+fn keys_in<'k>(
+    parent: Rc<Layout>,
+    context: &Context,
+    key: &ForeignKey,
+    keys: impl IntoIterator<Item = &'k Vec<Value>, IntoIter: Clone>,
+) -> types::Result<Vec<Key>> {
+    let keys = keys.into_iter();
+    assert!(!keys.clone().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
     let (index, mut scratch) = (ParentIndex::new(key, parent), Vec::new());
     let ParentIndex { layout: parent, index: position, order } = &index;
     let Some(family) = &parent.family else {
@@ -598,8 +631,12 @@ fn parent_keys<'k>(
 }
 
 /// The keys that `changes` take away from parents and that call for an action, each with the key that replaces it.
-fn parents_acted_on(changes: &Changes, key: &ForeignKey) -> BTreeMap<Vec<Value>, Option<Vec<Value>>> {
-    let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
+fn parents_acted_on(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    key: &ForeignKey,
+) -> BTreeMap<Vec<Value>, Option<Vec<Value>>> {
+    let moved = moves_of_parents(statement, changes, key).filter_map(|[old, new]| Some((old?, new)));
     let has_action = |new: &Option<_>| {
         (if new.is_some() { key.on_update } else { key.on_delete }) != ReferentialAction::NoAction
     };
@@ -627,7 +664,7 @@ async fn act(
 ) -> Outcome<Option<Changes>> {
     let Execution { context, transaction, .. } = *statement;
     let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
-    let moved = parents_acted_on(changes, key);
+    let moved = parents_acted_on(statement, changes, key);
     if moved.is_empty() {
         return Ok(None);
     }

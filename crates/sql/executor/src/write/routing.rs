@@ -2,9 +2,10 @@
 //! here do they become those of a leaf: for its triggers and constraints, and when they are gathered.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{Event, IndexKind, ReferentialAction};
+use catalog::{Event, ForeignKey, IndexKind, Oid, ReferentialAction};
 use context::failure::Outcome;
 use planner::plan::{Action, Family, Layout, Leaf, Write};
 use protocol::{Key, Seldom, TableId};
@@ -12,8 +13,12 @@ use transaction::Crossing;
 use types::{Result, Value};
 
 use super::apply::{Change, complete_update};
+use super::foreign::key_of;
 use crate::Execution;
 use crate::routine::trigger::Operation;
+
+/// The values that a key has after a move, by those that it had before.
+type NewKeys = BTreeMap<Vec<Value>, Vec<Value>>;
 
 /// The rows that a statement is moving between partitions.
 #[derive(Default)]
@@ -22,6 +27,8 @@ pub(crate) struct Crossings {
     departed: RefCell<Seldom<Vec<Crossing>>>,
     /// Those that have yet to be written to their new partitions. They are kept only where keys are locked.
     gathered: RefCell<Seldom<Vec<Crossing>>>,
+    /// By the oid of each foreign key that refers to them.
+    new_keys: RefCell<BTreeMap<Oid, NewKeys>>,
 }
 
 fn key_in(leaf: &Leaf, row: &[Value]) -> Key {
@@ -133,7 +140,7 @@ impl Execution<'_> {
         Ok((leaf, own))
     }
 
-    /// To its foreign keys a move is a deletion, which must not set off what an update would not.
+    /// A move is written as a deletion, which must not set off what an update would not.
     fn require_movable(&self, leaf: &Layout) -> Result<()> {
         let acts = |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
         let has_action =
@@ -176,6 +183,12 @@ impl Execution<'_> {
         };
         let gather = |leaf, event, old, new| self.gather_in_leaf(leaf, event, assigned, [old, new]);
         let [mut old, new] = [&old, &new].map(|row| row.as_deref().map(|row| (family.leaf_of(row), row)));
+        if let (Some((from, old)), Some((to, new))) = (old, new)
+            && from.layout.is_referenced
+            && !std::ptr::eq(from, to)
+        {
+            self.note_new_keys(from, [old, new].map(|row| from.own_row(row)));
+        }
         let departed = old.take_if(|(leaf, row)| self.has_departed(leaf, row));
         let mut crossing = departed.and_then(|_| self.crossings.departed.borrow_mut().pop());
         if let (Some((from, old)), Some((to, new))) = (old, new)
@@ -194,6 +207,22 @@ impl Execution<'_> {
         }
         old.inspect(|(leaf, row)| gather(leaf, Event::Delete, Some(row), None));
         new.inspect(|(leaf, row)| gather(leaf, Event::Insert, None, Some(row)));
+    }
+
+    /// A row leaves `leaf`. Only to a foreign key that names the leaf itself is that a deletion.
+    fn note_new_keys(&self, leaf: &Leaf, sides: [Vec<Value>; 2]) {
+        let (catalog, oid) = (self.context.catalog(), leaf.layout.table.oid);
+        for (_, key) in
+            catalog.references_to(oid).filter(|(_, it)| it.parent != oid && it.on_update != it.on_delete)
+        {
+            let [old, new] = sides.each_ref().map(|row| key_of(&key.parent_columns, row));
+            self.crossings.new_keys.borrow_mut().entry(key.oid).or_default().insert(old, new);
+        }
+    }
+
+    /// What has become of the `old` values of a parent of `key`, if it has moved and the key tells that from a deletion.
+    pub(super) fn key_after_crossing(&self, key: &ForeignKey, old: &[Value]) -> Option<Vec<Value>> {
+        self.crossings.new_keys.borrow().get(&key.oid)?.get(old).cloned()
     }
 
     fn gather_in_leaf(&self, leaf: &Leaf, event: Event, assigned: &[usize], sides: [Option<&[Value]>; 2]) {

@@ -408,6 +408,7 @@ impl Binder<'_> {
         if function.collation.is_some() {
             function.collation = Some(self.collation_of(&arguments)?);
         }
+        function.ignores_marks = self.ignores_marks_among(&arguments[..arguments.len().min(1)]);
         let (name, ty) = (function.name, function.result);
         if matches!(name, "array_position" | "array_positions" | "array_remove" | "array_replace") {
             self.require_one_shape(&arguments)?;
@@ -477,8 +478,8 @@ impl Binder<'_> {
             let ty = sorted.ty;
             arguments.push(self.cast(sorted, ty, NO_MODIFIER)?);
         }
-        if let ("min" | "max", Some(collation)) = (name, self.ordering_of(&arguments).ok().flatten()) {
-            function = function.extreme_under(collation);
+        if let "min" | "max" = name {
+            function = self.extreme_of(function, &arguments, self.ordering_of(&arguments).ok().flatten());
         }
         let mut order = Vec::new();
         for item in &call.agg_order {

@@ -164,7 +164,8 @@ impl Binder<'_> {
             );
             return Err(Error::new(code::DATATYPE_MISMATCH, message));
         }
-        let node = Node::Recursive { work, generation, distinct: !select.all, union };
+        let queries = self.columns_with_queries(&outputs);
+        let node = Node::Recursive { work, generation, distinct: !select.all, union, queries };
         Ok(Query { plan: Plan::new(node, vec![anchor.plan, step.plan]), outputs })
     }
 

@@ -106,7 +106,7 @@ pub(super) fn branches(expr: &Expr) -> impl Iterator<Item = &Expr> {
     let expr = if matches!(expr.op, Op::Let) { &expr.arguments[1] } else { expr };
     let is_branch = move |(place, _): &(usize, &Expr)| match expr.op {
         Op::Case => place % 2 == 1 || place + 1 == expr.arguments.len(),
-        _ => matches!(expr.op, Op::Coalesce | Op::Extreme(_) | Op::CollatedExtreme(..)),
+        _ => matches!(expr.op, Op::Coalesce | Op::Extreme(_) | Op::CollatedExtreme { .. }),
     };
     expr.arguments.iter().enumerate().filter(is_branch).map(|(_, branch)| branch)
 }

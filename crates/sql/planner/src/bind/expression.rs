@@ -277,8 +277,11 @@ impl Binder<'_> {
         if let Op::Extreme(wanted) = op {
             check_comparable(ty)?;
             self.require_one_shape(&choices)?;
-            if let Some(collation) = self.ordering_of(&choices)? {
-                return Ok(Expr::new(Op::CollatedExtreme(wanted, collation), choices, ty));
+            let ignores_marks = self.ignores_marks_among(&choices);
+            if let Some(collation) =
+                self.ordering_of(&choices)?.or(ignores_marks.then_some(types::Collation::C))
+            {
+                return Ok(Expr::new(Op::CollatedExtreme { wanted, collation, ignores_marks }, choices, ty));
             }
         }
         Ok(Expr::new(op, choices, ty))

@@ -1,57 +1,52 @@
 //! Slots that tell the rows of a plan apart, so that a condition can be [tested once for each](super::volatile).
 //!
-//! Invariant: no two rows have the same values there, and a row has the same ones each time that the plan is run.
+//! Invariant: no two rows have the same values there, and a row has the same ones each time that the plan gives its
+//! rows in the same order.
 
-use catalog::IndexKind;
 use types::Type;
 
 use super::Binder;
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{JoinKind, Layout, Node, Plan};
-
-/// The slots of a table's key. `None` if two partitions may use the same.
-pub(super) fn identity_in(layout: &Layout, first: Slot) -> Option<Vec<Slot>> {
-    let has_key = layout.family.is_none() || layout.table.indexes[0].kind != IndexKind::RowId;
-    has_key.then(|| layout.key_slots(first).collect())
-}
+use crate::plan::{Frame, FrameEdge, FrameUnit, JoinKind, Node, Plan, Window, WindowFunction};
 
 fn value_of(slot: Slot) -> Expr {
     Expr::slot(slot, Type::UNKNOWN)
 }
 
 impl Binder<'_> {
-    /// Has the plan number its rows where they have no key. `None` if they cannot be told apart.
-    pub(super) fn identity_of(&mut self, plan: &mut Plan) -> Option<Vec<Slot>> {
+    /// Has the plan number its rows where they have no key.
+    pub(super) fn identity_of(&mut self, plan: &mut Plan) -> Vec<Slot> {
         governor::work(1);
         let Plan { node, inputs, .. } = plan;
-        let mut of_inputs = |binder: &mut Self| {
-            inputs.iter_mut().map(|it| binder.identity_of(it)).collect::<Option<Vec<_>>>()
-        };
+        let mut of_inputs =
+            |binder: &mut Self| inputs.iter_mut().map(|it| binder.identity_of(it)).collect::<Vec<_>>();
         match node {
-            Node::Scan(scan) => identity_in(&scan.layout, scan.first),
-            Node::Aggregate { keys, .. } | Node::Distinct(keys) => Some(keys.clone()),
+            Node::Scan(scan) => scan.layout.key_slots(scan.first).collect(),
+            Node::Aggregate { keys, .. } | Node::Distinct(keys) => keys.clone(),
             Node::Compare { all: false, union, .. } | Node::Recursive { distinct: true, union, .. } => {
-                Some(union.slots.clone())
+                union.slots.clone()
             }
             Node::Functions { ordinality, .. } => {
-                Some(vec![*ordinality.get_or_insert_with(|| self.new_slot("row"))])
+                vec![*ordinality.get_or_insert_with(|| self.new_slot("row"))]
             }
-            Node::Values { rows, slots } => Some(self.number_lists(rows, slots, &[])),
+            Node::Values { rows, slots } => self.number_lists(rows, slots, &[]),
             Node::Append(union) => {
-                let within = of_inputs(self)?;
-                Some(self.number_lists(&mut union.branches, &mut union.slots, &within))
+                let within = of_inputs(self);
+                self.number_lists(&mut union.branches, &mut union.slots, &within)
             }
-            // One that is being defined has no outputs yet.
-            Node::CteScan { cte, slots, .. } if !self.ctes[*cte].outputs.is_empty() => {
+            // One that is being defined has no outputs yet. The others are numbered within, so that they can still be inlined.
+            Node::CteScan { cte, slots, .. }
+                if !self.ctes[*cte].outputs.is_empty() && !self.ctes[*cte].writes =>
+            {
                 let mut body = std::mem::take(&mut self.ctes[*cte].plan);
                 let within = self.identity_of(&mut body);
                 self.ctes[*cte].plan = body;
                 let known = self.ctes[*cte].outputs.len();
-                self.ctes[*cte].outputs.extend(within?.into_iter().map(value_of));
+                self.ctes[*cte].outputs.extend(within.into_iter().map(value_of));
                 slots.resize_with(self.ctes[*cte].outputs.len(), || self.new_slot("row"));
-                Some(slots[known..].to_vec())
+                slots[known..].to_vec()
             }
-            Node::Join(join) if join.kind != JoinKind::Full => Some(of_inputs(self)?.concat()),
+            Node::Join(join) if join.kind != JoinKind::Full => of_inputs(self).concat(),
             Node::Unit
             | Node::With { .. }
             | Node::Filter(_)
@@ -59,9 +54,25 @@ impl Binder<'_> {
             | Node::Window(_)
             | Node::Sort { .. }
             | Node::Limit(_)
-            | Node::Lock(_) => Some(of_inputs(self)?.concat()),
-            _ => None,
+            | Node::Lock(_) => of_inputs(self).concat(),
+            _ => vec![self.number_rows(plan)],
         }
+    }
+
+    /// The last resort, since no condition is moved below such a count.
+    fn number_rows(&mut self, plan: &mut Plan) -> Slot {
+        let (partition, order, arguments, filter) = Default::default();
+        let frame = Frame {
+            unit: FrameUnit::Rows,
+            start: FrameEdge::Unbounded,
+            end: FrameEdge::Current,
+            excludes_own_row: false,
+            excludes_peers: false,
+        };
+        let (function, slot) = (WindowFunction::RowNumber, self.new_slot("row"));
+        let window = Window { partition, order, frame, function, arguments, filter, slot };
+        *plan = std::mem::take(plan).then(Node::Window(vec![window]));
+        slot
     }
 
     /// Adds to each of the `lists` that fill some `slots` its number, and what tells rows apart `within` it.

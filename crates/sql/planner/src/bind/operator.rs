@@ -83,6 +83,9 @@ impl Binder<'_> {
             self.derive_from(&call.arguments)?;
             call.arguments = call.arguments.into_iter().map(Expr::uncollated).collect();
         }
+        if let Op::Compare(_) = op {
+            self.unmark_sides(&mut call.arguments);
+        }
         Ok(self.fold(Expr { op, ..call }))
     }
 
@@ -222,7 +225,8 @@ impl Binder<'_> {
         if !is_direct {
             self.unify("a comparison", pair.iter_mut().collect())?;
         }
-        Ok(pair.into_iter().map(|side| self.unmarked(side)).collect())
+        self.unmark_sides(&mut pair);
+        Ok(pair)
     }
 
     fn distinct(&mut self, left: &ast::Node, right: &ast::Node) -> Result<Expr> {
@@ -327,8 +331,14 @@ impl Binder<'_> {
         self.require_one_shape(&sides)?;
         let orders = Comparison::from_symbol(function.name).is_some_and(Comparison::orders);
         let collation = if orders { self.ordering_of(&sides)? } else { None };
-        Ok((operator_op(function), sides.map(|side| self.fold(side.sort_key(collation)))))
+        let (test, mut sides) =
+            (operator_op(function), sides.map(|side| self.fold(side.sort_key(collation))));
+        if let Op::Compare(_) = test {
+            self.unmark_sides(&mut sides);
+        }
+        Ok((test, sides))
     }
+
     pub(super) fn quantified_subquery(&mut self, link: &ast::SubLink) -> Result<Expr> {
         let name = if link.oper_name.is_empty() { "=" } else { Name::from_nodes(&link.oper_name)?.name };
         let left = match &required(&link.testexpr)?.node {

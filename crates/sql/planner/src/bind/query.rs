@@ -537,8 +537,7 @@ impl Binder<'_> {
         let typed = Vec::from_iter(slots.iter().zip(&outputs).map(|(&slot, output)| (slot, output.value.ty)));
         let plan = match keep_matches {
             Some(keep_matches) => {
-                let queries =
-                    (0..typed.len()).filter(|&place| self.ignores_marks_of(typed[place].1)).collect();
+                let queries = self.columns_with_queries(&outputs);
                 Plan::new(Node::Compare { keep_matches, all: select.all, union, queries }, inputs)
             }
             None if select.all => Plan::new(Node::Append(union), inputs),

@@ -39,6 +39,15 @@ impl FieldShape {
 }
 
 impl Shapes {
+    /// Whether they may have a field, at any depth of anonymous records, whose type `is_wanted`.
+    pub(super) fn may_have(&self, is_wanted: &impl Fn(Type) -> bool) -> bool {
+        let Shapes::Alike(fields) = self else { return true };
+        governor::paced(fields.iter()).any(|field| match field.ty.element_or_self() {
+            Type::RECORD => field.shapes.may_have(is_wanted),
+            ty => is_wanted(ty),
+        })
+    }
+
     fn merge(self, other: Shapes) -> Shapes {
         governor::work(1);
         match (self, other) {

@@ -1,24 +1,58 @@
 //! Two `tsquery` values that differ only in weights or prefixes are equal, although their bytes are not. So whatever
-//! sorts or groups them goes by a [sort key](Op::SortKey), which has no such marks.
+//! sorts or groups them, or compares rows or arrays that hold them, goes by a
+//! [sort key](crate::expression::Op::SortKey), which has no such marks.
 
 use catalog::Rules;
 use types::{Collation, Function, Result, Type};
 
-use super::Binder;
-use crate::plan::expression::{Expr, Op, Slot};
+use super::{Binder, Output};
+use crate::plan::expression::{Expr, Slot};
 use crate::plan::{AggregateCall, Node, Plan};
 
 impl Binder<'_> {
-    pub(super) fn ignores_marks_of(&self, ty: Type) -> bool {
-        ty.element_or_self() == Type::TSQUERY && self.rules() != Rules::OfVersion8
+    fn ignores_marks_of(&self, value: &Expr) -> bool {
+        let may_hold_query = match value.ty.element_or_self() {
+            Type::RECORD => self.shapes([value]).may_have(&|ty| self.catalog.holds_text_query(ty)),
+            ty => self.catalog.holds_text_query(ty),
+        };
+        may_hold_query && self.rules() != Rules::OfVersion8
+    }
+
+    /// For `values` that are compared with each other.
+    pub(super) fn ignores_marks_among(&self, values: &[Expr]) -> bool {
+        !values.is_empty() && values.iter().all(|value| self.ignores_marks_of(value))
     }
 
     /// What stands for a `value` of any type where equal ones are to meet.
     pub(super) fn unmarked(&self, value: Expr) -> Expr {
-        match value.ty {
-            ty if self.ignores_marks_of(ty) => Expr::new(Op::SortKey(Collation::C), vec![value], ty),
-            _ => value,
+        if self.ignores_marks_of(&value) { value.sort_key(Some(Collation::C)) } else { value }
+    }
+
+    /// Likewise for the `sides` of a comparison.
+    pub(super) fn unmark_sides(&self, sides: &mut [Expr]) {
+        if self.ignores_marks_among(sides) {
+            sides.iter_mut().for_each(|side| *side = self.fold(side.clone().sort_key(Some(Collation::C))));
         }
+    }
+
+    /// The `min` or `max` that orders its `arguments` as a sort would, given the `collation` that orders them.
+    pub(super) fn extreme_of(
+        &self,
+        mut function: Function,
+        arguments: &[Expr],
+        collation: Option<Collation>,
+    ) -> Function {
+        function.ignores_marks = self.ignores_marks_among(arguments);
+        match collation.or(function.ignores_marks.then_some(Collation::C)) {
+            Some(collation) => function.extreme_under(collation),
+            None => function,
+        }
+    }
+
+    /// The places and types of those `outputs` that hold queries.
+    pub(super) fn columns_with_queries(&self, outputs: &[Output]) -> Vec<(usize, Type)> {
+        let columns = outputs.iter().enumerate().filter(|(_, it)| self.ignores_marks_of(&it.value));
+        columns.map(|(place, it)| (place, it.value.ty)).collect()
     }
 
     /// Replaces those of the `keys` of some `rows` that hold queries. Each such key must be among the `typed` slots.
@@ -58,6 +92,6 @@ impl Binder<'_> {
     }
 
     fn queries_among(&self, typed: &[(Slot, Type)]) -> std::collections::BTreeMap<Slot, Type> {
-        typed.iter().copied().filter(|it| self.ignores_marks_of(it.1)).collect()
+        typed.iter().copied().filter(|it| self.ignores_marks_of(&Expr::slot(it.0, it.1))).collect()
     }
 }

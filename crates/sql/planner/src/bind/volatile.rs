@@ -9,7 +9,6 @@ use std::ops::Range;
 use parser::ast;
 use types::{Result, Type};
 
-use super::identity::identity_in;
 use super::window::PendingWindow;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
@@ -119,8 +118,8 @@ impl Binder<'_> {
         let mut relations = self.level().relations[places].iter().filter(|it| it.presence.is_none());
         let of_table = (relations.clone())
             .flat_map(|it| it.table.iter().chain(it.lockable.iter().flat_map(|it| it.sources())))
-            .filter(|(layout, first)| read.iter().all(|slot| layout.slots(*first).contains(slot)))
-            .find_map(|(layout, first)| identity_in(layout, *first));
+            .find(|(layout, first)| read.iter().all(|slot| layout.slots(*first).contains(slot)))
+            .map(|(layout, first)| layout.key_slots(*first).collect());
         let has_all = |columns: &[Output]| {
             let mut shown = Slots::new();
             columns.iter().for_each(|column| column.value.add_slots_to(&mut shown));
@@ -131,16 +130,23 @@ impl Binder<'_> {
         }
         let joined: Slots = sides.iter_mut().flat_map(|side| side.written()).collect();
         let side = sides.iter_mut().position(|side| read.is_subset(&side.written()))?;
-        let mut source = &mut *sides[side];
+        // A LATERAL one has other rows for each of its partners, and so counts together with those.
+        let stands_alone = |plan: &mut Plan| plan.free(&[]).is_disjoint(&joined);
+        let (mut source, mut path) = (&mut *sides[side], Vec::new());
+        let mut depth = stands_alone(source).then_some(0);
         while let Node::Join(join) = &source.node
             && let kind = join.kind
             && let Some(input) = source.inputs.iter_mut().position(|it| read.is_subset(&it.written()))
             && (kind == JoinKind::Inner || kind == JoinKind::Left && input == 0)
         {
             source = &mut source.inputs[input];
+            path.push(input);
+            depth = stands_alone(source).then_some(path.len()).or(depth);
         }
-        // A LATERAL one has other rows for each of its partners.
-        if source.free(&[]).is_disjoint(&joined) { self.identity_of(source) } else { None }
+        path.truncate(depth.filter(|&depth| depth > 0 || sides.len() > 1)?);
+        Some(
+            self.identity_of(path.into_iter().fold(&mut *sides[side], |plan, input| &mut plan.inputs[input])),
+        )
     }
 
     /// The WHERE of a query or a write that has these `rows`.
@@ -214,9 +220,14 @@ impl Binder<'_> {
                 let slot = self.new_slot("filter");
                 rows = rows.project(vec![(slot, std::mem::replace(filter, Expr::slot(slot, Type::BOOL)))]);
             }
+            let mut computed = Vec::<(Slot, Expr)>::new();
             for argument in call.arguments.iter_mut().filter(|argument| argument.is_volatile()) {
+                if share_with_sort_key(argument, &computed) {
+                    continue;
+                }
                 let (slot, ty) = (self.new_slot("argument"), argument.ty);
                 let mut value = std::mem::replace(argument, Expr::slot(slot, ty));
+                computed.push((slot, value.clone().uncollated()));
                 if let Some(filter) = call.filter.clone() {
                     value = Expr::new(Op::Case, vec![filter, value, Expr::null(ty)], ty);
                 }
@@ -250,6 +261,16 @@ impl Binder<'_> {
         }
         Query { plan: plan.project(projected), outputs }
     }
+}
+
+/// If `key` is a sort key of a value that is `computed` already, has it read that one's slot.
+fn share_with_sort_key(key: &mut Expr, computed: &[(Slot, Expr)]) -> bool {
+    let (Op::SortKey(_), [sorted]) = (&key.op, &mut key.arguments[..]) else { return false };
+    let Some((slot, _)) = computed.iter().find(|(_, value)| value.is_same(sorted)) else {
+        return share_with_sort_key(sorted, computed);
+    };
+    *sorted = Expr::slot(*slot, sorted.ty);
+    true
 }
 
 fn has_volatile_input(call: &AggregateCall) -> bool {

@@ -65,10 +65,9 @@ impl Binder<'_> {
         self.within_clause("a window", Allows::Aggregates, |binder| {
             let arguments = binder.expressions(&call.args)?;
             let (mut function, arguments, ty) = binder.window_function(name, arguments)?;
-            if let (WindowFunction::Aggregate(extreme), "min" | "max") = (&mut function, name)
-                && let Some(collation) = binder.ordering_of(&arguments)?
-            {
-                *extreme = Function::clone(extreme).extreme_under(collation).into();
+            if let (WindowFunction::Aggregate(extreme), "min" | "max") = (&mut function, name) {
+                let collation = binder.ordering_of(&arguments)?;
+                *extreme = binder.extreme_of(Function::clone(extreme), &arguments, collation).into();
             }
             let filter = binder.condition("FILTER", &call.agg_filter)?;
             let filter = (!filter.is_empty()).then(|| Expr::test(Op::And, filter));

@@ -77,10 +77,14 @@ pub enum Op {
     Domain(Rc<DomainTest>),
     /// Its argument. It only tells the binder of a COLLATE clause, where `None` is the database's collation.
     Collate(Option<Collation>),
-    /// See [`Collation::sort_key`].
+    /// See [`Collation::sort_key`]. C needs none, and stands for the value [without the marks of text queries](Value::unmarked).
     SortKey(Collation),
-    /// GREATEST or LEAST, under a collation that orders.
-    CollatedExtreme(Ordering, Collation),
+    /// GREATEST or LEAST, under a collation that orders, or without those marks.
+    CollatedExtreme {
+        wanted: Ordering,
+        collation: Collation,
+        ignores_marks: bool,
+    },
     /// Stands for an expression of a table that can no longer be bound, so that the table can still be read and
     /// altered. Its arguments are the columns that the expression names.
     Broken(Error),

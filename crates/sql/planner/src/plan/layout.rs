@@ -61,7 +61,7 @@ pub struct IndexLayout {
     /// For each key, how it is stored. Empty if all are ascending, with nulls last.
     pub orders: Vec<Order>,
     pub spread: Spread,
-    /// Its `tsquery` keys are stored [without their marks](Value::unmarked_query).
+    /// The text queries in its keys are stored [without their marks](Value::unmarked).
     pub unmarks_queries: bool,
     /// For each key of an [exclusion](catalog::Exclusion) after its equalities, the operator applied to two parameters.
     pub clashes: Vec<Expr>,
@@ -132,10 +132,13 @@ impl IndexLayout {
     /// Appends what stands for `value` at this place of a key.
     #[inline]
     pub fn encode(&self, place: usize, value: &Value, out: &mut Vec<u8>) {
-        if self.unmarks_queries && self.keys.get(place).is_some_and(|key| key.ty == types::Type::TSQUERY) {
-            return self
-                .order(place)
-                .encode(&value.unmarked_query().expect("it has been encoded before"), out);
+        let mut value = value;
+        let unmarked;
+        if self.unmarks_queries
+            && let Some(key) = self.keys.get(place)
+        {
+            unmarked = value.unmarked(key.ty).expect("it has been encoded before");
+            value = &unmarked;
         }
         // A value that is too long to have a sort key is too long for any index, and so is found in none.
         match self.collation(place).and_then(|collation| collation.sort_key(value).ok()) {

@@ -184,6 +184,10 @@ impl Kind {
 impl ForeignKeys {
     fn of(write: &Write, layout_of: impl Fn(catalog::Oid) -> Result<Rc<Layout>>) -> Option<ForeignKeys> {
         let (layout, keys, assigned) = (&write.layout, &write.layout.table.foreign_keys, write.assigned());
+        // The general path knows when an old orphan has to be checked.
+        if write.update().is_some() && keys.iter().any(|key| key.validity == catalog::Validity::NotValid) {
+            return None;
+        }
         let moves_unique_key =
             |index: usize| layout.table.indexes[index].is_unique() && depends_on(layout, index, &assigned);
         let moves_keys = (0..layout.indexes.len()).any(moves_unique_key)

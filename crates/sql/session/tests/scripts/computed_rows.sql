@@ -107,3 +107,78 @@ SELECT count(*) FROM tickets t LEFT JOIN (VALUES (5, 1), (7, 1)) w (id, fee) ON 
 SELECT calls();
 --> calls:int8
 --> 8
+-- Rows that have no key at all.
+CREATE TABLE parted (id int, fee int) PARTITION BY LIST (id);
+--> CREATE TABLE
+CREATE TABLE keyed PARTITION OF parted (PRIMARY KEY (fee)) FOR VALUES IN (5);
+--> CREATE TABLE
+CREATE TABLE keyless PARTITION OF parted DEFAULT;
+--> CREATE TABLE
+INSERT INTO parted VALUES (5, 1), (6, 1), (6, 1);
+--> INSERT 0 3
+SELECT count(*) FROM parted w JOIN tickets t ON t.fan = w.id WHERE charge(w.fee);
+--> count:int8
+--> 12
+SELECT calls();
+--> calls:int8
+--> 3
+SELECT count(*) FROM tickets t, parted w WHERE t.fan <= w.id + 1 AND charge(w.fee);
+--> count:int8
+--> 24
+SELECT calls();
+--> calls:int8
+--> 3
+WITH w AS (UPDATE wallets SET fee = fee RETURNING fee) SELECT count(*) FROM tickets, w WHERE charge(w.fee);
+--> count:int8
+--> 16
+SELECT calls();
+--> calls:int8
+--> 2
+SELECT count(*) FROM (SELECT id, unnest(ARRAY[fee, fee]) AS fee FROM wallets) w JOIN tickets t ON t.fan = w.id WHERE charge(w.fee);
+--> count:int8
+--> 16
+SELECT calls();
+--> calls:int8
+--> 4
+SELECT count(*) FROM wallets w CROSS JOIN unnest(ARRAY[w.id, w.id]) u JOIN tickets t ON t.fan = u WHERE charge(u);
+--> count:int8
+--> 16
+SELECT calls();
+--> calls:int8
+--> 4
+SELECT count(*) FROM (SELECT fan AS id FROM tickets EXCEPT ALL SELECT id FROM wallets) w JOIN tickets t ON t.fan = w.id WHERE charge(w.id);
+--> count:int8
+--> 24
+SELECT calls();
+--> calls:int8
+--> 6
+SELECT count(*) FROM (SELECT id FROM wallets a FULL JOIN wallets b USING (id) LIMIT 9) w JOIN tickets t ON t.fan = w.id WHERE charge(w.id);
+--> count:int8
+--> 8
+SELECT calls();
+--> calls:int8
+--> 2
+WITH RECURSIVE w (id, n) AS (SELECT 5, 1 UNION ALL SELECT 5, n + 1 FROM w WHERE n < 3) SELECT count(*) FROM w JOIN tickets t ON t.fan = w.id WHERE charge(w.id);
+--> count:int8
+--> 12
+SELECT calls();
+--> calls:int8
+--> 3
+SELECT array_agg(DISTINCT ROW(charge(id), 'jazz'::tsquery))::text FROM wallets;
+--> array_agg:text
+--> {"(t,'jazz')"}
+SELECT calls();
+--> calls:int8
+--> 2
+SELECT array_agg(DISTINCT charge(id)::text COLLATE "en-x-icu") FROM wallets;
+--> array_agg:text[]
+--> {true}
+SELECT calls();
+--> calls:int8
+--> 2
+SELECT mode() WITHIN GROUP (ORDER BY charge(id)::text COLLATE "en-x-icu") FROM wallets;
+--> mode:text
+--> true
+SELECT calls();
+--> calls:int8
+--> 2

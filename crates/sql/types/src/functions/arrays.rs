@@ -89,16 +89,18 @@ fn building(table: &mut Table) {
             }
         },
     );
-    table.scalar("array_remove(anycompatiblearray, anycompatible) anycompatiblearray lax", |all, _| {
-        let kept =
-            list(&all[0], code::FEATURE_NOT_SUPPORTED)?.into_iter().filter(|element| *element != all[1]);
+    table.scalar("array_remove(anycompatiblearray, anycompatible) anycompatiblearray lax", |all, call| {
+        let judged = list(&all[0], code::FEATURE_NOT_SUPPORTED)?.into_iter().zip(matches(all, call)?);
+        let kept = judged.filter(|(_, is_match)| !is_match).map(|(element, _)| element);
         Ok(if all[0].is_null() { Value::Null } else { kept.collect() })
     });
     table.scalar(
         "array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray lax",
-        |all, _| {
-            let mut replace =
-                |element: &Value| Ok(if *element == all[1] { &all[2] } else { element }.clone());
+        |all, call| {
+            let wanted = call.comparand(&all[1])?;
+            let mut replace = |element: &Value| {
+                Ok(if call.comparand(element)? == wanted { &all[2] } else { element }.clone())
+            };
             all[0].non_null().map_or(Ok(Value::Null), |array| map(array, &mut replace))
         },
     );
@@ -131,35 +133,40 @@ fn building(table: &mut Table) {
 }
 
 /// For each element of `wanted`, whether `array` has it. NULL is never had.
-fn has(array: &Value, wanted: &Value) -> impl Iterator<Item = bool> {
-    let mut elements = array.elements();
+fn has(array: &Value, wanted: &Value, call: &Call) -> Result<impl Iterator<Item = bool>> {
+    let (mut elements, wanted) = (call.comparand(array)?.elements(), call.comparand(wanted)?.elements());
     elements.sort_unstable();
-    paced(wanted.elements()).map(move |wanted| !wanted.is_null() && elements.binary_search(&wanted).is_ok())
+    Ok(paced(wanted).map(move |wanted| !wanted.is_null() && elements.binary_search(&wanted).is_ok()))
 }
 
-fn positions(arguments: &[Value]) -> Result<impl Iterator<Item = i64>> {
-    let elements = list(&arguments[0], code::FEATURE_NOT_SUPPORTED)?;
-    Ok((1..).zip(elements).filter(|(_, element)| *element == arguments[1]).map(|(position, _)| position))
+/// For each element of the first argument, whether it equals the second.
+fn matches(arguments: &[Value], call: &Call) -> Result<impl Iterator<Item = bool>> {
+    let (array, wanted) = (call.comparand(&arguments[0])?, call.comparand(&arguments[1])?);
+    Ok(list(&array, code::FEATURE_NOT_SUPPORTED)?.into_iter().map(move |element| element == wanted))
+}
+
+fn positions(arguments: &[Value], call: &Call) -> Result<impl Iterator<Item = i64>> {
+    Ok((1..).zip(matches(arguments, call)?).filter(|(_, is_match)| *is_match).map(|(position, _)| position))
 }
 
 fn searching(table: &mut Table) {
-    table.scalar("@>(anyarray, anyarray) bool", |sides, _| {
-        Ok(has(&sides[0], &sides[1]).all(|had| had).into())
+    table.scalar("@>(anyarray, anyarray) bool", |sides, call| {
+        Ok(has(&sides[0], &sides[1], call)?.all(|had| had).into())
     });
-    table.scalar("<@(anyarray, anyarray) bool", |sides, _| {
-        Ok(has(&sides[1], &sides[0]).all(|had| had).into())
+    table.scalar("<@(anyarray, anyarray) bool", |sides, call| {
+        Ok(has(&sides[1], &sides[0], call)?.all(|had| had).into())
     });
-    table.scalar("&&(anyarray, anyarray) bool", |sides, _| {
-        Ok(has(&sides[0], &sides[1]).any(|had| had).into())
+    table.scalar("&&(anyarray, anyarray) bool", |sides, call| {
+        Ok(has(&sides[0], &sides[1], call)?.any(|had| had).into())
     });
-    table.scalar("array_position(anycompatiblearray, anycompatible, int4?) int4 lax", |all, _| {
+    table.scalar("array_position(anycompatiblearray, anycompatible, int4?) int4 lax", |all, call| {
         if !all[0].is_null() && all.get(2).is_some_and(Value::is_null) {
             return Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, "initial position must not be null"));
         }
         let start = all.get(2).and_then(Value::non_null).map_or(1, Value::int);
-        Ok(positions(all)?.find(|&position| position >= start).into())
+        Ok(positions(all, call)?.find(|&position| position >= start).into())
     });
-    table.scalar("array_positions(anycompatiblearray, anycompatible) _int4 lax", |all, _| {
-        Ok(if all[0].is_null() { Value::Null } else { positions(all)?.collect() })
+    table.scalar("array_positions(anycompatiblearray, anycompatible) _int4 lax", |all, call| {
+        Ok(if all[0].is_null() { Value::Null } else { positions(all, call)?.collect() })
     });
 }

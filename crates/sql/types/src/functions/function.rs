@@ -36,6 +36,8 @@ pub struct Function {
     pub collation: Option<Collation>,
     /// Its parameters take any type, and so take a domain as it is.
     pub is_polymorphic: bool,
+    /// It compares what its first argument holds [without the marks of text queries](Value::unmarked). The binder decides that.
+    pub ignores_marks: bool,
     body: Body,
 }
 
@@ -188,7 +190,7 @@ impl Function {
     pub fn extreme_under(self, collation: Collation) -> Function {
         let name = if self.name == "min" { "collated min" } else { "collated max" };
         let step: Step = |state, row, call| {
-            let key = call.collation().sort_key(&row[0])?;
+            let key = call.collation().sort_key(&call.comparand(&row[0])?)?;
             if state.get(1).is_none_or(|best| (key < *best) == (call.function.name == "collated min")) {
                 *state = vec![row[0].clone(), key];
             }
@@ -213,7 +215,10 @@ impl Function {
 
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        self.name == other.name && self.arguments == other.arguments && self.collation == other.collation
+        self.name == other.name
+            && self.arguments == other.arguments
+            && self.collation == other.collation
+            && self.ignores_marks == other.ignores_marks
     }
 }
 
@@ -482,6 +487,7 @@ impl Overload {
             columns: &self.columns,
             collation: self.is_collated.then_some(Collation::C),
             is_polymorphic: self.parameters.iter().all(|&ty| is_polymorphic(ty)),
+            ignores_marks: false,
             body: self.body,
         })
     }

@@ -125,6 +125,11 @@ fn series(
 }
 
 impl Call<'_> {
+    /// What is compared in place of `value`, which is like the first argument or one of its elements.
+    fn comparand(&self, value: &Value) -> Result<Value> {
+        if self.function.ignores_marks { value.unmarked(self.argument(0)) } else { Ok(value.clone()) }
+    }
+
     fn result(&self) -> Type {
         self.function.result
     }

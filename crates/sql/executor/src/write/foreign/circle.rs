@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, ForeignKey, Oid, Table};
+use catalog::{Catalog, ForeignKey, Oid, Table, Validity};
 use context::Side;
 use protocol::Key;
 use types::{Result, Value};
@@ -39,11 +39,13 @@ struct Parents<'a> {
 }
 
 /// The new keys of the updated rows that the transaction has written before. PostgreSQL checks their references again,
-/// even unchanged. This is due before `changes` are written, and leaves out tables whose updates call for no action.
+/// even unchanged. This is due before `changes` are written, and leaves out tables that can have no old orphans and
+/// whose updates call for no action.
 pub fn written_before(statement: &Execution<'_>, changes: &[Changes]) -> BTreeSet<Key> {
     let (mut keys, mut scratch) = (BTreeSet::new(), Vec::new());
     for changes @ Changes { layout, rows } in changes {
-        if !layout.is_referenced || layout.table.foreign_keys.is_empty() {
+        let may_have_orphans = layout.table.foreign_keys.iter().any(|it| it.validity == Validity::NotValid);
+        if !may_have_orphans && (!layout.is_referenced || layout.table.foreign_keys.is_empty()) {
             continue;
         }
         let acts = |(_, key): (_, &ForeignKey)| {
@@ -56,12 +58,18 @@ pub fn written_before(statement: &Execution<'_>, changes: &[Changes]) -> BTreeSe
             staged.own_storage.contains(&layout.table.indexes[0].storage)
                 && !staged.own_objects.contains(&layout.table.oid)
         };
-        if statement.context.catalog().references_to(layout.table.oid).any(acts) && !is_rewritten() {
+        if (may_have_orphans || statement.context.catalog().references_to(layout.table.oid).any(acts))
+            && !is_rewritten()
+        {
             for change in governor::paced(rows) {
                 if let Change::Row { old: Some(old), new: Some(new) } = change
                     && statement.transaction.has_written(&layout.row_key(old, &mut scratch))
                 {
                     keys.insert(layout.row_key(new, &mut scratch));
+                } else if let Change::Add { key, .. } = change
+                    && statement.transaction.has_written(key)
+                {
+                    keys.insert(key.clone());
                 }
             }
         }

@@ -105,7 +105,7 @@ pub async fn take(
     let mut is_broken = false;
     while !is_broken
         && round.is_watched(statement, &catalog)
-        && !round.changes.iter().any(|it| hands_keys_on(&catalog, it))
+        && !round.changes.iter().any(|it| hands_keys_on(statement, &catalog, it))
     {
         let next;
         (next, is_broken) = round.play(statement, wait).await?;
@@ -160,9 +160,9 @@ fn may_reach_triggers(catalog: &Catalog, changes: &Changes) -> bool {
 
 /// Whether one row takes the key that a later one gives up, as PostgreSQL would not let it. Row by row, its children
 /// would be moved twice.
-fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
+fn hands_keys_on(statement: &Execution<'_>, catalog: &Catalog, changes: &Changes) -> bool {
     catalog.references_to(changes.layout.table.oid).any(|(_, key)| {
-        let mut to_come = parents_acted_on(changes, key);
+        let mut to_come = parents_acted_on(statement, changes, key);
         moves(changes, &key.parent_columns).any(|[old, new]| {
             old.and_then(|old| to_come.remove(&old)).is_some()
                 && new.is_some_and(|new| to_come.contains_key(&new))
@@ -232,7 +232,7 @@ impl<'a> Rule<'a> {
             _ if statement.context.is_deferred(key) => return Ok(None),
             Side::Child => moves(changes, &key.columns).filter_map(|[_, new]| new).collect(),
             Side::Parent => {
-                let acted_on = parents_acted_on(changes, key);
+                let acted_on = parents_acted_on(statement, changes, key);
                 let left = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
                 left.filter(|old| !acted_on.contains_key(old)).collect()
             }
@@ -377,7 +377,7 @@ impl<'a> Children<'a> {
         wait: Option<Wait>,
     ) -> Outcome<()> {
         let Execution { context, transaction, .. } = *statement;
-        let moved: Keys = parents_acted_on(parents, key).into_keys().collect();
+        let moved: Keys = parents_acted_on(statement, parents, key).into_keys().collect();
         if moved.is_empty() {
             return Ok(());
         }
@@ -405,7 +405,7 @@ impl<'a> Children<'a> {
         next: &mut Round,
         wait: Option<Wait>,
     ) -> Outcome<()> {
-        let Some((old, new)) = parents_acted_on(parent, key).pop_first() else { return Ok(()) };
+        let Some((old, new)) = parents_acted_on(statement, parent, key).pop_first() else { return Ok(()) };
         let (transaction, storage) = (statement.transaction, TableId(table.indexes[0].storage));
         let snapshot = transaction.snapshot().await?;
         let mut known = self.0.remove(&table.oid).filter(|known| {

@@ -199,15 +199,17 @@ impl<'e> Evaluator<'_, 'e> {
             Op::Broken(error) => return Err(Some(error.clone())),
             Op::Operand => self.operand.clone(),
             Op::Collate(_) => self.value(&arguments[0])?,
-            Op::SortKey(_) if arguments[0].ty.element_or_self() == types::Type::TSQUERY => {
-                self.value(&arguments[0])?.unmarked_query()?
+            Op::SortKey(collation) if *collation == types::Collation::C => {
+                self.value(&arguments[0])?.unmarked(arguments[0].ty)?
             }
             Op::SortKey(collation) => collation.sort_key(&self.value(&arguments[0])?)?,
-            Op::CollatedExtreme(wanted, collation) => {
+            Op::CollatedExtreme { wanted, collation, ignores_marks } => {
+                let key = |value: &Value| match ignores_marks {
+                    true => collation.sort_key(value)?.unmarked(arguments[0].ty),
+                    false => collation.sort_key(value),
+                };
                 let present = self.values(arguments)?.into_iter().filter(|value| !value.is_null());
-                let keyed = present
-                    .map(|value| Ok((collation.sort_key(&value)?, value)))
-                    .collect::<Result<Vec<_>>>()?;
+                let keyed = present.map(|value| Ok((key(&value)?, value))).collect::<Result<Vec<_>>>()?;
                 let best = keyed
                     .into_iter()
                     .reduce(|best, next| if next.0.cmp(&best.0) == *wanted { next } else { best });
