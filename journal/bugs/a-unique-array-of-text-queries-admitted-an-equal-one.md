@@ -4,7 +4,7 @@ Found by a tester of the fixes, a model.
 
 ## How it showed
 
-A unique key on a `tsquery[]` admitted `{jazz:A}` beside `{jazz}`. So did one on a composite type with such a field.
+A unique key on a `tsquery[]` admitted `{jazz:A}` beside `{jazz}`.
 
 ## Cause
 
@@ -12,7 +12,7 @@ The choice of [the encoding without marks](a-unique-text-query-admitted-an-equal
 
 ## Fix
 
-All four now take arrays and rows too. The choice of an encoding has no catalog at hand, so every new unique key on a composite type gets that one. Its bytes differ only if there is a query.
+All four now take arrays and rows too. The script first failed for a key on a composite column, which is refused with 0A000 whatever its fields are. It now has a second array there.
 
 Cost: as for a bare `tsquery`, a foreign key to such a key is refused with 0A000.
 

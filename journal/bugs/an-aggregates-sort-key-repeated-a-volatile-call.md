@@ -12,8 +12,8 @@ The sort key was a further argument, with its own copy of the call.
 
 ## Fix
 
-It reads the slot in which the value has been computed.
+It reads the slot in which the value has been computed. The first try did that only under grouping sets, which the script caught.
 
 ## Test
 
-The last statements of the script `computed_rows.sql`.
+The script `computed_rows.sql`.

@@ -14,6 +14,8 @@ Rows and arrays are compared by the bytes of their values. Only a query that sto
 
 `Value::unmarked` descends into arrays and rows. The binder uses it wherever a type holds a query at any depth, which the catalog tells for a composite type, and its shapes for an anonymous record. A function that compares elements has a flag for it. SQL that was stored before cluster version 9 keeps its meaning.
 
+The first try left `@>` to a GIN index, whose terms have the marks, so the index changed the answer. A comparison with PostgreSQL caught that.
+
 To change the equality of `Value` itself was not tried: old indexes and checks rest on it.
 
 Costs: such a comparison uses no index. A record whose fields the binder does not know is copied before it is compared.

@@ -69,10 +69,13 @@ impl Editor<'_> {
             partitioning.keys.iter().filter_map(KeySource::sql).any(|sql| sql.names_row()),
             "a whole row in a partition key",
         )])?;
-        match partitioning.keys.iter().filter_map(KeySource::sql).any(is_constant) {
-            true => Err(invalid_object("cannot use constant expression as partition key")),
-            false => self.binder().router(table).map(drop),
+        if partitioning.keys.iter().filter_map(KeySource::sql).any(is_constant) {
+            return Err(invalid_object("cannot use constant expression as partition key"));
         }
+        // Rows are routed by their bytes, in which equal queries may differ.
+        let router = self.binder().router(table)?;
+        let mut keys = router.iter().flat_map(|router| &router.keys);
+        refuse([(keys.any(|key| self.catalog.holds_text_query(key.ty)), "a tsquery in a partition key")])
     }
 
     /// Gives a new partition its parent's columns, in the same places.

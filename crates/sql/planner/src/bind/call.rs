@@ -408,10 +408,14 @@ impl Binder<'_> {
         if function.collation.is_some() {
             function.collation = Some(self.collation_of(&arguments)?);
         }
-        function.ignores_marks = self.ignores_marks_among(&arguments[..arguments.len().min(1)]);
         let (name, ty) = (function.name, function.result);
-        if matches!(name, "array_position" | "array_positions" | "array_remove" | "array_replace") {
+        let seeks_element =
+            matches!(name, "array_position" | "array_positions" | "array_remove" | "array_replace");
+        if seeks_element {
             self.require_one_shape(&arguments)?;
+        }
+        if seeks_element || matches!(name, "@>" | "<@" | "&&") && arguments[0].ty.element().is_some() {
+            function.ignores_marks = self.ignores_marks_among(&arguments[..2]);
         }
         self.accept_vectors(name, Expr::new(Op::Call(Rc::new(function)), arguments, ty))
     }

@@ -325,7 +325,7 @@ fn has_uncast(expr: &Expr, column: &Expr, level: &Level) -> bool {
 }
 
 fn sorted_value(key: &mut Expr) -> &mut Expr {
-    if matches!(key.op, Op::SortKey(_)) { &mut key.arguments[0] } else { key }
+    if matches!(key.op, Op::SortKey(_)) { sorted_value(&mut key.arguments[0]) } else { key }
 }
 
 fn is_written_alike(own: &Expr, other: &Expr, texts: &BTreeMap<usize, String>) -> bool {

@@ -418,9 +418,10 @@ impl Binder<'_> {
             }
             keys.extend((!keys.contains(&slot)).then_some(slot));
         }
-        let calls = std::mem::take(&mut level.aggregates);
+        let rows = self.compute_sorted_inputs(plan.project(projected));
+        let calls = std::mem::take(&mut self.level().aggregates);
         needed_keys.into_iter().for_each(|key| self.note_anywhere(catalog::Meaning::Key(key)));
-        let groups = self.aggregate_by(plan.project(projected), keys, &typed, calls)?;
+        let groups = self.aggregate_by(rows, keys, &typed, calls)?;
         Ok(groups.filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
     }
 

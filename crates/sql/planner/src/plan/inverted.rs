@@ -150,7 +150,8 @@ impl Scan {
             (Op::Or, parts) => {
                 parts.iter().map(|part| self.search_for(part)).collect::<Option<_>>().map(Search::Any)
             }
-            (Op::Call(operator), sides @ [_, _]) => {
+            // The term for an element has its marks.
+            (Op::Call(operator), sides @ [_, _]) if !operator.ignores_marks => {
                 let mut usable = (1..self.layout.indexes.len()).filter(|&index| self.may_search(index));
                 usable.find_map(|index| self.test_in(index, operator, sides)).map(Search::Test)
             }

@@ -182,3 +182,27 @@ SELECT mode() WITHIN GROUP (ORDER BY charge(id)::text COLLATE "en-x-icu") FROM w
 SELECT calls();
 --> calls:int8
 --> 2
+SELECT count(*) FROM wallets w JOIN tickets t ON t.fan = w.id AND charge(w.fee + t.fan) JOIN tickets u ON u.fan = w.id;
+--> count:int8
+--> 32
+SELECT calls();
+--> calls:int8
+--> 8
+SELECT count(*) FROM wallets w, tickets t, tickets u WHERE t.fan = w.id AND charge(w.fee + t.fan);
+--> count:int8
+--> 64
+SELECT calls();
+--> calls:int8
+--> 8
+SELECT count(*) FROM wallets w JOIN tickets t ON t.fan = w.id LEFT JOIN tickets u ON u.fan = w.id WHERE charge(w.fee + t.fan);
+--> count:int8
+--> 32
+SELECT calls();
+--> calls:int8
+--> 8
+SELECT count(*) FROM (SELECT w.id FROM wallets w JOIN tickets t ON t.fan = w.id AND charge(w.fee + t.fan)) x JOIN tickets u ON u.fan = x.id;
+--> count:int8
+--> 32
+SELECT calls();
+--> calls:int8
+--> 8

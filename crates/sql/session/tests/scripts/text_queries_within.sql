@@ -101,21 +101,21 @@ SELECT id FROM s WHERE queries = '{jazz,b}';
 --> id:int4
 --> 1
 --> 2
-CREATE TABLE keyed (queries tsquery[] PRIMARY KEY, search search UNIQUE, n int DEFAULT 0);
+CREATE TABLE keyed (queries tsquery[] PRIMARY KEY, others tsquery[] UNIQUE, n int DEFAULT 0);
 --> CREATE TABLE
-INSERT INTO keyed VALUES ('{jazz:A}', '(a,jazz:A)');
+INSERT INTO keyed VALUES ('{jazz:A}', '{{a},{jazz:A}}');
 --> INSERT 0 1
 INSERT INTO keyed VALUES ('{jazz}', NULL);
 --> ERROR 23505
-INSERT INTO keyed VALUES ('{rock}', '(a,jazz)');
+INSERT INTO keyed VALUES ('{rock}', '{{a},{jazz}}');
 --> ERROR 23505
 INSERT INTO keyed VALUES ('{jazz:*}', NULL) ON CONFLICT (queries) DO UPDATE SET n = keyed.n + 1;
 --> INSERT 0 1
-UPDATE keyed SET queries = '{jazz:B}', search = '(a,jazz:B)' WHERE queries = '{jazz}';
+UPDATE keyed SET queries = '{jazz:B}', others = '{{a},{jazz:B}}' WHERE queries = '{jazz}';
 --> UPDATE 1
-SELECT * FROM keyed WHERE search = '(a,jazz)'::search;
---> queries:tsquery[] | search:record | n:int4
---> {'jazz':B} | (a,'jazz':B) | 1
+SELECT * FROM keyed WHERE others = '{{a},{jazz}}';
+--> queries:tsquery[] | others:tsquery[] | n:int4
+--> {'jazz':B} | {{'a'},{'jazz':B}} | 1
 CREATE UNIQUE INDEX ON s (queries);
 --> ERROR 23505
 CREATE UNIQUE INDEX ON s ((ARRAY[query]));
@@ -126,3 +126,10 @@ INSERT INTO retyped VALUES ('{jazz}'), ('{jazz:A}');
 --> INSERT 0 2
 ALTER TABLE retyped ALTER queries TYPE tsquery[] USING queries::tsquery[];
 --> ERROR 23505
+CREATE INDEX ON s USING gin (queries);
+--> CREATE INDEX
+SELECT id FROM s WHERE queries @> '{jazz:D}';
+--> id:int4
+--> 1
+--> 2
+--> 3
