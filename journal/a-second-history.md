@@ -66,15 +66,15 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
   entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. So the cluster serves the earlier moment, whole, as it does if all images are of that moment.
   To tell the two apart, each commit would have to wait until its journal had synced the cut too. `a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` stays marked.
 - **The only witness is away, and has no data.** Those with data are [waited for](the-roll-call.md). Otherwise the cluster serves the earlier moment, and takes commits, until the witness is heard.
-- **A journal's positions have no digest.** If its leader is put back with its memory and goes on leading, or an election that was lost is repeated beside a router that has missed it, the log may reach the lost position in the same term before any other router's tail arrives.
-- **A sequencer's leader that goes on in its timeline** is told apart only by a router or a leader that still has the digest. A router that has just started has none for older cuts.
+- **Only routers have [digests of a journal's batches](bugs/a-journal-filled-its-lost-positions-again.md).** If they have all restarted, a log that reaches its lost position again in the same term passes for the first.
+- **A sequencer's leader that goes on in its timeline** is told apart only while [it still has the digest](bugs/a-new-router-mixed-two-histories.md).
 - A backup does not record its timeline. The runbook has a step for that.
 - **A lost topology still spreads** while the sequencer has no leader. A machine that has saved one is named at its next start, even if its data is sound.
 
 ## What testing showed
 
 The simulator's scenario `second-history` puts back either the journals, or everything but one kind of witness. In all other scenarios an alarm fails the seed. It cannot resume a process
-from its memory, so digests have only unit tests. These runs failed on the way, all of `simulator -s second-history 0`, with 100 to 1,500 seeds:
+from its memory, so digests are tested by the routers' stories. These runs failed on the way, all of `simulator -s second-history 0`, with 100 to 1,500 seeds:
 
 | seeds | what failed | cause, and what was done |
 |---|---|---|

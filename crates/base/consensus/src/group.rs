@@ -209,6 +209,9 @@ impl Group {
         match message.body {
             Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
             Body::Status { .. } if is_outdated => {}
+            Body::Status { status, copy: Some(piece) } if self.has_rejoined() && !is_put_back => {
+                self.take_from_follower(from, &status, piece)
+            }
             Body::Status { status, copy } => self.take_status(from, *status, copy),
             // The answer tells it that it has been replaced, or put back.
             _ if is_outdated || is_put_back => self.answer_probe(from, None, context),
@@ -297,6 +300,10 @@ impl Group {
 
     /// Notices a finished sync, and what that commits.
     pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
+        if self.has_another_history() && !self.raft.mut_store().make_commit_durable(self.config.me)? {
+            // Were it to stop now, its next process would take the lost commits for entries that never counted.
+            return Ok(());
+        }
         let outcome = self.stop_if_superseded().and_then(|()| self.take_sync(context));
         self.advance_rollback_counter(context);
         // Whatever rests on that sync leaves only after this turn.
@@ -384,18 +391,20 @@ impl Group {
 
     /// Ends the turn, and returns when the next is due.
     pub fn flush(&mut self, context: &mut Context) -> Time {
-        if self.recovery.is_none() {
+        let mut next = Time::NEVER;
+        if self.recovery.is_none() && !self.has_another_history() {
             self.change_members();
             if std::mem::take(&mut self.has_unsent_entries) && self.raft.state == StateRole::Leader {
                 self.raft.bcast_append();
             }
             self.run_timers(context);
             self.send_raft_messages(context);
+            next = self.timers.next.min(self.settle_among_followers(context));
         }
         let has_begun_sync = self.raft.mut_store().submit(&context.waker);
         self.counters.syncs += u64::from(has_begun_sync);
         self.sync_timer.observe(has_begun_sync, self.log().unsynced_bytes() > 0, context.now);
-        self.recovery.as_ref().map_or(self.timers.next, |recovery| recovery.ask_at)
+        self.recovery.as_ref().map_or(next, |recovery| recovery.ask_at)
     }
 
     fn send_raft_messages(&mut self, context: &mut Context) {

@@ -34,6 +34,8 @@ pub struct Log {
     synced: u64,
     /// The value of `written` when the ballot last changed.
     ballot_written: u64,
+    /// The commit index that [`Self::make_commit_durable`] has written, or else the one that the disk had.
+    written_commit: u64,
     synced_incarnations: Incarnations,
     /// Where the durable part of the segments ends.
     synced_end: (u64, u64),
@@ -77,6 +79,7 @@ impl Log {
             synced_end: segments.end(),
             segments,
             synced_incarnations: index.incarnations.clone(),
+            written_commit: index.commit,
             index,
             cache: VecDeque::new(),
             cache_bytes: config.cache_bytes,
@@ -264,6 +267,16 @@ impl Log {
             self.ballot_written = self.written;
         }
         self.index.commit = commit;
+    }
+
+    /// For a replica that is about to stop, and leaves no witness. It is to be called until it returns true.
+    pub fn make_commit_durable(&mut self, me: NodeId) -> Result<bool, Fatal> {
+        self.bear_witness(me, false)?;
+        if std::mem::replace(&mut self.written_commit, self.index.commit) < self.commit() {
+            self.write(&Record::State { ballot: self.ballot(), commit: self.commit() });
+        }
+        self.poll()?;
+        Ok(self.unsynced_bytes() == 0)
     }
 
     pub fn raise_incarnation(&mut self, replica: NodeId, incarnation: Incarnation) {

@@ -151,6 +151,11 @@ impl Ancestry {
         }
     }
 
+    /// Whether `cut` is older than all our digests, and so is judged by its timeline alone.
+    pub fn is_too_old(&self, cut: CutId) -> bool {
+        cut.timeline.since > Epoch(0) && self.digests.front().is_some_and(|(oldest, _)| cut.epoch < *oldest)
+    }
+
     fn lacks_digest(&self, cut: CutId) -> bool {
         // Format 7 had no digests.
         let has_digest = cut.timeline.since > Epoch(0);

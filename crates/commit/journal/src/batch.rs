@@ -9,7 +9,9 @@
 use bytes::Bytes;
 use protocol::codec::{Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use protocol::message::append::Entry;
+use protocol::message::tail::BatchDigest;
 use protocol::{Changes, Epoch, Fatal, Generation, Position};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Stands where a piece names the last.
 const NOT_A_PIECE: u64 = 0;
@@ -51,6 +53,11 @@ pub fn split(entry: &Entry, piece_bytes: usize) -> Vec<Entry> {
 /// Whether this batch is a piece of a large entry, and not the last.
 pub fn is_continued((position, batch): &(Position, Bytes)) -> bool {
     take_varint(&mut &batch[..]).is_ok_and(|last| position.index < last)
+}
+
+/// Every entry names its attempt, so two histories do not have the same batch by chance.
+pub fn digest((position, batch): &(Position, Bytes)) -> BatchDigest {
+    BatchDigest { position: *position, digest: xxh3_64(batch) as u32 }
 }
 
 #[derive(Default)]

@@ -21,10 +21,10 @@ use intake::Intake;
 use outlet::Outlet;
 use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
 use protocol::message::cut::FromSequencer;
-use protocol::message::tail::{FromJournal, ToJournal, Trim};
+use protocol::message::tail::{BatchDigest, FromJournal, Tail, ToJournal, Trim};
 use protocol::{
-    Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology,
-    codec, limits, timing,
+    ClusterVersion, Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role,
+    Time, Topology, codec, limits, timing,
 };
 use report::Reporter;
 use std::sync::Arc;
@@ -157,30 +157,40 @@ impl Journal {
             self.group.allow_for(topology.distance);
         }
         self.intake.pacer.adopt(&topology, self.config.batch_spacing);
+        self.outlet.sends_digests = topology.cluster_version >= ClusterVersion::V9;
         self.topology = topology;
     }
 
-    fn receive_from_router(&mut self, router: NodeId, message: ToJournal, context: &mut Context) {
-        match (message, self.id) {
-            (ToJournal::Tail(tail), Some(journal))
-                if self.leading.is_some() && self.leading == self.group.leading() =>
-            {
-                match self.continuity.check(journal, router, &tail, &mut self.group, context) {
+    fn receive_tail(
+        &mut self,
+        router: NodeId,
+        tail: Tail,
+        digest: Option<BatchDigest>,
+        context: &mut Context,
+    ) {
+        match self.id {
+            Some(journal) if self.leading.is_some() && self.leading == self.group.leading() => {
+                match self.continuity.check(journal, router, &tail, digest, &mut self.group, context) {
                     true => self.outlet.tail(router, tail, context.now),
                     false => self.outlet.drop_tail(router),
                 }
             }
-            (ToJournal::Tail(_), Some(journal)) => {
+            Some(journal) => {
                 self.group.rouse(context);
                 // A leader that is not ready yet will announce itself when it is.
                 let leader = self.group.leader().filter(|leader| *leader != context.me);
                 context.send(router, FromJournal::Leader { journal, leader, term: self.group.term() });
             }
-            (ToJournal::Tail(_), None) => {
-                context.send(router, FromJournal::GetTopology { known: self.topology.version })
-            }
-            (ToJournal::Fetch(fetch), id) => self.outlet.fetch(router, fetch, id, context),
-            (ToJournal::Notice { topology_version, trim, cut }, _) => {
+            None => context.send(router, FromJournal::GetTopology { known: self.topology.version }),
+        }
+    }
+
+    fn receive_from_router(&mut self, router: NodeId, message: ToJournal, context: &mut Context) {
+        match message {
+            ToJournal::Tail(tail) => self.receive_tail(router, tail, None, context),
+            ToJournal::TailWithDigest(tail, digest) => self.receive_tail(router, tail, Some(digest), context),
+            ToJournal::Fetch(fetch) => self.outlet.fetch(router, fetch, self.id, context),
+            ToJournal::Notice { topology_version, trim, cut } => {
                 self.note_cut(cut);
                 self.trim.unwanted = self.trim.unwanted.max(trim.unwanted);
                 self.trim.unneeded = self.trim.unneeded.max(trim.unneeded);
@@ -189,7 +199,7 @@ impl Journal {
                     context.send(router, FromJournal::GetTopology { known: self.topology.version });
                 }
             }
-            (ToJournal::Topology(update), _) => {
+            ToJournal::Topology(update) => {
                 if let Some(topology) =
                     update.apply(&self.topology).filter(|it| it.cluster == self.topology.cluster)
                 {

@@ -7,7 +7,7 @@ use crate::{Config, batch};
 use consensus::Group;
 use flow::{TokenBucket, credit};
 use protocol::message::append::Entry;
-use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail};
+use protocol::message::tail::{BatchDigest, Fetch, FromJournal, Missing, Slice, Tail};
 use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time, Topology};
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ const FETCHES_PER_TURN: usize = 64;
 
 pub struct Outlet {
     config: Config,
+    /// Whether every router can read them.
+    pub sends_digests: bool,
     cursors: BTreeMap<NodeId, Cursor>,
     fetches: Vec<(NodeId, Fetch)>,
     /// For reading the old log.
@@ -30,6 +32,7 @@ struct Cursor {
     tail: Tail,
     credit: credit::Sender,
     is_owed_answer: bool,
+    last_digest: u32,
     expires: Time,
 }
 
@@ -47,6 +50,8 @@ struct Stretch {
     /// The entries up to here are known to be committed.
     committed: Position,
     unpacked: batch::Unpacked,
+    /// That of the last batch with entries.
+    digest: Option<BatchDigest>,
 }
 
 impl Stretch {
@@ -60,7 +65,8 @@ impl Stretch {
         let is_committed =
             |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
         let committed = group.applied().min(through);
-        Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)? })
+        let digest = batches.iter().rfind(|(_, batch)| !batch.is_empty()).map(batch::digest);
+        Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)?, digest })
     }
 
     fn slice(&self, journal: JournalId, range: &KeyRange, passed: Option<Epoch>) -> Slice {
@@ -90,6 +96,7 @@ impl Outlet {
     pub fn new(config: &Config) -> Outlet {
         Outlet {
             config: config.clone(),
+            sends_digests: false,
             cursors: BTreeMap::new(),
             fetches: Vec::new(),
             replay_quota: TokenBucket::new(config.replay_bytes_per_second),
@@ -99,14 +106,14 @@ impl Outlet {
     }
 
     pub fn tail(&mut self, router: NodeId, mut tail: Tail, now: Time) {
-        let mut credit = credit::Sender::new(tail.credit);
+        let (mut credit, mut last_digest) = (credit::Sender::new(tail.credit), 0);
         if let Some(old) = self.cursors.remove(&router).filter(|old| old.tail.session == tail.session) {
             tail.after = old.tail.after;
-            credit = old.credit;
+            (credit, last_digest) = (old.credit, old.last_digest);
             credit.update(tail.credit);
         }
         let expires = now + self.config.tail_lifetime;
-        self.cursors.insert(router, Cursor { tail, credit, is_owed_answer: true, expires });
+        self.cursors.insert(router, Cursor { tail, credit, is_owed_answer: true, last_digest, expires });
     }
 
     pub fn drop_tail(&mut self, router: NodeId) {
@@ -185,6 +192,7 @@ impl Outlet {
                     Some(stretch) => stretch,
                     None => Stretch::read(group, after, through, self.config.batch_bytes)?,
                 };
+            let digest = stretch.digest.filter(|_| self.sends_digests);
             let slice = shared.insert(stretch).slice(journal, &cursor.tail.range, Some(cursor.tail.passed));
             assert_eq!(slice.after, after, "{router} would be sent a slice that does not follow its last");
             cursor.tail.after = slice.through.index;
@@ -193,7 +201,15 @@ impl Outlet {
                 context.waker.wake_by_ref();
             }
             self.counters.slices += 1;
-            context.send(*router, FromJournal::Slice { session: cursor.tail.session, slice });
+            let session = cursor.tail.session;
+            let message = match digest {
+                Some(digest) => {
+                    let previous_digest = std::mem::replace(&mut cursor.last_digest, digest.digest);
+                    FromJournal::SliceWithDigest { session, slice, digest, previous_digest }
+                }
+                None => FromJournal::Slice { session, slice },
+            };
+            context.send(*router, message);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@
 //! ```
 
 mod config;
+mod digests;
 mod fetch;
 mod held;
 mod live;
@@ -33,7 +34,7 @@ pub use proxy_bypass::{ProxyBypass, RequestCount};
 use live::{Live, MISSED_CUTS, TooFarBehind};
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
-use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
+use protocol::message::tail::{BatchDigest, Fetch, FromJournal, Missing, Slice, ToJournal, Trim};
 use protocol::{
     Ancestry, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation, Report, Role,
     Scout, Time, Topology, TopologyUpdate,
@@ -129,6 +130,9 @@ impl Router {
                 if self.live.is_none() {
                     self.uplink.seen = self.uplink.seen.max(cut.id());
                     self.live = self.shard().map(|shard| Live::after(cut, timelines, shard.clone()));
+                    self.sessions
+                        .unchecked()
+                        .for_each(|(node, seen)| self.uplink.relay_unknown_cut(node, seen));
                     self.uplink.note_news();
                 }
             }
@@ -158,6 +162,10 @@ impl Router {
                 }
             }
             FromSequencer::Trim(trims) => self.notify_journals(&trims, context),
+            FromSequencer::KnownCuts(cuts) => {
+                cuts.into_iter().for_each(|(node, cut)| self.sessions.note_known(node, cut));
+                self.stirred = true;
+            }
             FromSequencer::Clock { .. } => {}
         }
     }
@@ -202,16 +210,9 @@ impl Router {
             (FromJournal::GetTopology { known }, _) => {
                 context.send(from, ToJournal::Topology(self.topology.update_from(known)))
             }
-            (FromJournal::Slice { session, slice }, Some(live)) => {
-                let (journal, before) = (slice.journal, live.merger.held(slice.journal));
-                let is_large = slice.cost_bytes() >= protocol::limits::FULL_BUFFER_BYTES as u64;
-                if is_large && !self.tails.has_session(journal, session) {
-                    self.tails.note_stray(journal, &self.config, context.now);
-                }
-                self.tails.receive(session, slice, &mut live.merger, context);
-                if live.merger.held(journal) != before {
-                    self.uplink.note_news();
-                }
+            (FromJournal::Slice { session, slice }, _) => self.take_slice(session, slice, None, context),
+            (FromJournal::SliceWithDigest { session, slice, digest, previous_digest }, _) => {
+                self.take_slice(session, slice, Some((previous_digest, digest)), context)
             }
             (FromJournal::Leader { journal, leader: Some(leader), term }, _) => {
                 self.tails.redirect(journal, leader, term, context)
@@ -234,13 +235,33 @@ impl Router {
         }
     }
 
-    /// A subscriber is often a cut ahead of us, so only one of another history is worth a report of its own.
+    fn take_slice(
+        &mut self,
+        session: u64,
+        slice: Slice,
+        digests: Option<(u32, BatchDigest)>,
+        context: &mut Context,
+    ) {
+        let Some(live) = &mut self.live else { return };
+        let (journal, before) = (slice.journal, live.merger.held(slice.journal));
+        let is_large = slice.cost_bytes() >= protocol::limits::FULL_BUFFER_BYTES as u64;
+        if is_large && !self.tails.has_session(journal, session) {
+            self.tails.note_stray(journal, &self.config, context.now);
+        }
+        self.tails.receive(session, slice, digests, &mut live.merger, context);
+        if live.merger.held(journal) != before {
+            self.uplink.note_news();
+        }
+    }
+
+    /// A subscriber is often a cut ahead of us, so only one that may be of another history is worth a report of its own.
     fn check_history(&mut self, subscriber: NodeId, seen: CutId) {
         let relation = self.live.as_ref().map(|live| live.ancestry.relation_of(seen));
-        if relation != Some(Relation::Within) {
+        let is_too_old = self.live.as_ref().is_some_and(|live| live.ancestry.is_too_old(seen));
+        if relation != Some(Relation::Within) || is_too_old {
             self.uplink.relay_unknown_cut(subscriber, seen);
         }
-        if relation == Some(Relation::Diverged) {
+        if relation == Some(Relation::Diverged) || is_too_old {
             self.uplink.note_news();
         }
     }

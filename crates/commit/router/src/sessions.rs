@@ -7,7 +7,9 @@ use crate::Config;
 use crate::run::Run;
 use flow::credit;
 use protocol::message::stream::{Batch, FromRouter, Place, Stride, Subscribe};
-use protocol::{Ancestry, Context, CutId, Epoch, KeyRange, NodeId, Relation, Time, Topology, limits};
+use protocol::{
+    Ancestry, ClusterVersion, Context, CutId, Epoch, KeyRange, NodeId, Relation, Time, Topology, limits,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,6 +115,18 @@ impl Sessions {
         cursor.expires = now + config.session_lease;
     }
 
+    /// The cuts that subscribers have shown, and that have yet to be found in our history.
+    pub fn unchecked(&self) -> impl Iterator<Item = (NodeId, CutId)> {
+        self.cursors.iter().filter_map(|((node, _), cursor)| Some((*node, cursor.unchecked?)))
+    }
+
+    /// The sequencer's leader knows the `cut` that `node` has shown. That also stands for those which it showed earlier.
+    pub fn note_known(&mut self, node: NodeId, cut: CutId) {
+        for (_, cursor) in self.cursors.range_mut((node, 0)..=(node, u64::MAX)) {
+            cursor.unchecked.take_if(|seen| *seen <= cut);
+        }
+    }
+
     pub fn unsubscribe(&mut self, node: NodeId, session: u64) {
         self.cursors.remove(&(node, session));
     }
@@ -152,9 +166,13 @@ impl Sessions {
         let (storage, others): (Vec<_>, Vec<_>) =
             self.cursors.iter_mut().partition(|(_, cursor)| cursor.is_storage);
         for (&(node, session), cursor) in others.into_iter().chain(storage) {
+            // Our first batch would take the place of its proof, and only the sequencer's leader can judge that.
+            let awaits_leader = topology.cluster_version >= ClusterVersion::V9
+                && cursor.unchecked.is_some_and(|seen| ancestry.is_too_old(seen));
             match cursor.unchecked.map(|seen| ancestry.relation_of(seen)) {
                 Some(Relation::Diverged) => continue,
                 Some(Relation::Ahead) | None => {}
+                Some(Relation::Within) if awaits_leader => {}
                 Some(Relation::Within | Relation::Overridden) => cursor.unchecked = None,
             }
             if cursor.topology_version < topology.version && cursor.has_credit() {
@@ -162,6 +180,9 @@ impl Sessions {
                 if informed.replace(node) != Some(node) {
                     context.send(node, FromRouter::Topology(topology.update_from(known)));
                 }
+            }
+            if awaits_leader && cursor.unchecked.is_some() {
+                continue;
             }
             // A new topology may have ended the subscriber's attempts, so it is not kept waiting for that epoch.
             if !cursor.stride.is_due(cursor.place.epoch, newest) && cursor.place.epoch >= topology.since {

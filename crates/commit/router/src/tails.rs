@@ -4,9 +4,10 @@
 //! the journal stops pushing, we report nothing new, and the cuts wait for us or for our peer router.
 
 use crate::Config;
+use crate::digests::Digests;
 use crate::merge::Merger;
 use flow::credit;
-use protocol::message::tail::{Slice, Tail, ToJournal};
+use protocol::message::tail::{BatchDigest, Slice, Tail, ToJournal};
 use protocol::{Context, JournalId, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ struct Session {
     credit: credit::Receiver,
     /// The index up to which this session's own slices have come.
     through: u64,
+    last_digest: u32,
     /// When to try the next replica, if this one has not answered.
     give_up_at: Time,
 }
@@ -24,7 +26,14 @@ struct Session {
 impl Session {
     fn open(replica: NodeId, context: &mut Context) -> Session {
         let number = context.random.random::<u64>() >> 32;
-        Session { replica, number, credit: credit::Receiver::default(), through: 0, give_up_at: Time::NEVER }
+        Session {
+            replica,
+            number,
+            credit: credit::Receiver::default(),
+            through: 0,
+            last_digest: 0,
+            give_up_at: Time::NEVER,
+        }
     }
 }
 
@@ -33,6 +42,8 @@ pub struct Tails {
     sessions: BTreeMap<JournalId, Session>,
     /// The newest leader heard of for each journal, with its term.
     leaders: BTreeMap<JournalId, (u64, NodeId)>,
+    /// They outlast a restart of the stream.
+    digests: BTreeMap<JournalId, Digests>,
     /// Nothing needs doing before this, unless a message or a merge says otherwise.
     due: Time,
 }
@@ -48,6 +59,7 @@ impl Tails {
 
     pub fn close_all(&mut self) {
         self.sessions.clear();
+        self.digests.values_mut().for_each(Digests::drop_unsettled);
         self.review();
     }
 
@@ -64,7 +76,15 @@ impl Tails {
         }
     }
 
-    pub fn receive(&mut self, number: u64, slice: Slice, merger: &mut Merger, context: &mut Context) {
+    /// `digests` are the last that the journal has sent in this session, and that of this slice.
+    pub fn receive(
+        &mut self,
+        number: u64,
+        slice: Slice,
+        digests: Option<(u32, BatchDigest)>,
+        merger: &mut Merger,
+        context: &mut Context,
+    ) {
         let session = self.sessions.get_mut(&slice.journal).filter(|session| session.number == number);
         let Some(session) = session else { return };
         session.credit.note_received(slice.cost_bytes());
@@ -75,8 +95,17 @@ impl Tails {
         }
         // A lost slice keeps its credit for ever, even if the peer router has made up for its entries.
         let is_unbroken = slice.after <= session.through;
+        let mut is_same_history = true;
+        if let Some((previous, digest)) =
+            digests.filter(|_| is_unbroken && slice.through.index > session.through)
+        {
+            is_same_history = std::mem::replace(&mut session.last_digest, digest.digest) == previous;
+            if is_same_history {
+                self.digests.entry(slice.journal).or_default().add(digest);
+            }
+        }
         session.through = session.through.max(slice.through.index);
-        if !merger.add_slice(slice) || !is_unbroken {
+        if !is_same_history || !merger.add_slice(slice) || !is_unbroken {
             *session = Session::open(session.replica, context);
             self.review();
         }
@@ -112,6 +141,7 @@ impl Tails {
         }
         self.due = Time::NEVER;
         self.sessions.retain(|journal, _| topology.journals.contains_key(journal));
+        self.digests.retain(|journal, _| topology.journals.contains_key(journal));
         let window_bytes = config.tail_window_bytes(topology.journals.len());
         for (&journal, spec) in &topology.journals {
             let Some(&first) = spec.replicas.first() else { continue };
@@ -121,7 +151,10 @@ impl Tails {
                 let next = spec.replicas.iter().skip_while(|replica| **replica != session.replica).nth(1);
                 *session = Session::open(next.copied().unwrap_or(first), context);
             }
+            let digests = self.digests.entry(journal).or_default();
+            let digest = digests.settle(merger.settled(journal));
             if session.credit.renew_at == Time::ZERO {
+                digests.drop_unsettled();
                 // A new session may be with a new leader. Entries of the old one must not use up its credit.
                 merger.drop_uncommitted(journal);
                 session.through = merger.committed(journal);
@@ -139,7 +172,11 @@ impl Tails {
                     settled: merger.settled(journal),
                     credit,
                 };
-                context.send(session.replica, ToJournal::Tail(tail));
+                let message = match digest {
+                    Some(digest) => ToJournal::TailWithDigest(tail, digest),
+                    None => ToJournal::Tail(tail),
+                };
+                context.send(session.replica, message);
                 session.give_up_at = session.give_up_at.min(context.now + config.slice_timeout());
             }
             self.due = self.due.min(session.credit.renew_at).min(session.give_up_at);

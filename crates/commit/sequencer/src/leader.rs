@@ -17,8 +17,8 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap,
-    Relation, Role, Time, Topology, timing,
+    ClusterVersion, Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner,
+    Position, RangeMap, Relation, Role, Time, Topology, timing,
 };
 use rand::Rng;
 use std::sync::Arc;
@@ -127,10 +127,17 @@ impl Leader {
         context.send(router, FromSequencer::Start { cut, topology, timelines });
     }
 
-    pub fn hear(&mut self, router: NodeId, mut holdings: Holdings) {
-        holdings.unknown_cuts.iter().for_each(|(node, cut)| _ = self.continuity.check(*node, *cut));
+    pub fn hear(&mut self, router: NodeId, mut holdings: Holdings, context: &mut Context) {
+        let mut known = std::mem::take(&mut holdings.unknown_cuts);
+        known.retain(|(node, cut)| {
+            let relation = self.continuity.check(*node, *cut);
+            matches!(relation, Relation::Within | Relation::Overridden) && cut.epoch < holdings.seen.epoch
+        });
         if self.continuity.check(router, holdings.seen) != Relation::Within {
             return;
+        }
+        if !known.is_empty() && self.proposed.topology.cluster_version >= ClusterVersion::V9 {
+            context.send(router, FromSequencer::KnownCuts(known));
         }
         holdings
             .forgotten

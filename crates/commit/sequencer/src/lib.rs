@@ -236,7 +236,7 @@ impl Sequencer {
         leader.clock.advance(context.now);
         match message {
             ToSequencer::Join { seen } => leader.join(from, seen, history, context),
-            ToSequencer::Holdings(holdings) => leader.hear(from, *holdings),
+            ToSequencer::Holdings(holdings) => leader.hear(from, *holdings, context),
             ToSequencer::Leaving { incarnation } => leader.hear_leaving(from, incarnation),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
             ToSequencer::Listen

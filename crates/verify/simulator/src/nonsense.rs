@@ -76,7 +76,7 @@ impl Run {
 fn is_a_question(message: &Message) -> bool {
     matches!(
         message,
-        Message::ToJournal(ToJournal::Tail(_) | ToJournal::Fetch(_))
+        Message::ToJournal(ToJournal::Tail(_) | ToJournal::TailWithDigest(..) | ToJournal::Fetch(_))
             | Message::ToSequencer(ToSequencer::GetCuts { .. })
             | Message::ToRouter(ToRouter::Subscribe(_))
             | Message::Read(_)

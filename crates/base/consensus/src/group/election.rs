@@ -19,6 +19,8 @@ pub struct Timers {
     pub next: Time,
     /// Until then, a follower ignores those who would replace its leader.
     pub loyal_until: Time,
+    /// Until then, a follower leaves it to its leader to make up for lost messages.
+    pub settle_at: Time,
     /// Campaigns since a leader was last known.
     campaigns: u32,
     /// A leader takes no proposals while it hands over, so it gives that up after a while.
@@ -58,6 +60,7 @@ impl Group {
         match kind {
             MsgAppend | MsgHeartbeat | MsgSnapshot if term == self.term() && self.leader() == Some(from) => {
                 self.expect_leader_within(timing.election, context);
+                self.put_off_settling(context.now);
                 (self.timers.campaigns, self.doze.is_dozing) = (0, false);
             }
             MsgAppendResponse | MsgHeartbeatResponse if term == self.term() => self.peer(from).unanswered = 0,

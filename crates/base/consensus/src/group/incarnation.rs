@@ -139,7 +139,7 @@ impl Group {
 
     /// Whether the group was forced to go on without an entry that is known here to be committed. Any leader that loses
     /// its power may have further entries, which no follower took.
-    fn has_another_history(&self) -> bool {
+    pub(super) fn has_another_history(&self) -> bool {
         let lacks_ours = |it: &Override| {
             let index = self.committed();
             let is_lost = index > it.end.index || self.term_at(index) > Some(it.end.term);

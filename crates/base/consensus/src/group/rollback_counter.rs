@@ -32,6 +32,12 @@ impl Group {
         self.log().rollback_counter_of(replica)
     }
 
+    /// Whether a peer, if there is any, has answered this replica since it had `rollback_counter`, and remembers no later
+    /// moment of it. The first rise may rest on an earlier answer.
+    pub fn is_accepted_since(&self, rollback_counter: u64) -> bool {
+        self.voters() == [self.config.me] || self.rollback_counter_of(self.config.me) > rollback_counter + 1
+    }
+
     pub(super) fn rollback_counters_for(&self, peer: NodeId, body: &Body) -> RollbackCounters {
         let me = self.config.me;
         // Followers may have nothing to say to each other, and a replica that has lost its power must learn them again.

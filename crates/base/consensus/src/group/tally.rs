@@ -7,8 +7,9 @@
 //! that we know. While the voters are changing, it waits for the leader's word.
 
 use super::Group;
-use protocol::message::replication::Body;
-use protocol::{Context, NodeId, Position};
+use super::library::to_message;
+use protocol::message::replication::{Body, Raft, Status, Transfer};
+use protocol::{Context, NodeId, Position, Time};
 use raft::StateRole;
 
 impl Group {
@@ -20,13 +21,67 @@ impl Group {
             return;
         }
         self.announced = last;
-        if self.raft.state != StateRole::Leader && !self.config.followers_announce {
-            return;
+        if self.raft.state == StateRole::Leader || self.config.followers_announce {
+            self.announce(context);
         }
+    }
+
+    fn announce(&self, context: &mut Context) {
         for &voter in self.voters() {
             if voter != self.config.me && Some(voter) != self.leader() {
-                self.send(voter, Body::Synced(last), context);
+                self.send(voter, Body::Synced(self.announced), context);
             }
+        }
+    }
+
+    /// Readers wait for an entry that one follower has, and that neither knows to be committed. If that lasts while the
+    /// leader is silent, the followers make up for its lost messages and their own. Returns when to call again.
+    pub(super) fn settle_among_followers(&mut self, context: &mut Context) -> Time {
+        let is_open = |it: Position| it.term == self.term() && it.index > self.committed();
+        let ahead = self.peers.iter().find(|(id, peer)| {
+            Some(**id) != self.leader()
+                && is_open(peer.synced)
+                && self.term_at(peer.synced.index) != Some(self.term())
+        });
+        if !self.config.followers_announce
+            || self.raft.state != StateRole::Follower
+            || ahead.is_none() && !is_open(self.announced)
+        {
+            return Time::NEVER;
+        }
+        if context.now >= self.timers.settle_at {
+            if let Some((&peer, _)) = ahead {
+                self.send(peer, Body::Probe { copy_after: Some(self.committed()) }, context);
+            }
+            if is_open(self.announced) {
+                self.announce(context);
+            }
+            self.put_off_settling(context.now);
+        }
+        self.timers.settle_at
+    }
+
+    pub(super) fn put_off_settling(&mut self, now: Time) {
+        self.timers.settle_at = now + self.config.timing.heartbeat + self.distance;
+    }
+
+    /// A log that ends in our term is a prefix of the leader's. So a piece of it is as good as a late message from that.
+    pub(super) fn take_from_follower(&mut self, from: NodeId, status: &Status, piece: Transfer) {
+        if self.raft.state == StateRole::Follower
+            && self.config.followers_announce
+            && status.last.term == self.term()
+            && matches!(piece, Transfer::Entries { .. })
+            && !self.disk_is_behind()
+        {
+            let queued = self.raft.msgs.len();
+            self.raft.handle_append_entries(&to_message(
+                from,
+                self.config.me,
+                self.term(),
+                Raft::Transfer(piece),
+            ));
+            self.raft.msgs.truncate(queued);
+            self.settle(None);
         }
     }
 

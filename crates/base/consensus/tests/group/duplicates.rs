@@ -168,7 +168,10 @@ fn forced_after(is_old: bool, commits: impl FnOnce(&mut World)) -> World {
 
 #[test]
 fn a_replica_with_commits_that_an_override_lost_never_takes_part() {
-    let mut world = forced(true);
+    let mut world = forced_after(true, |world| {
+        world.commit("paid");
+        world.commit("paid too");
+    });
     world.process(0).paused = false;
     world.run(500);
     world.restart_on(0, world.disks[0].clone());

@@ -19,6 +19,8 @@ pub struct Process {
     pub group: Group,
     context: Context,
     pub paused: bool,
+    /// The commit index on its disk, until its first turn.
+    to_replay: u64,
 }
 
 /// A second machine that stands for the same replica.
@@ -38,8 +40,9 @@ pub struct Packet {
 }
 
 pub struct World {
-    /// Commits that may have been lost. A disk that has them still applies them, until it hears of that.
-    forgotten: Vec<Position>,
+    /// Commits that may have been lost. A process begins by replaying those that its disk knows of, as it must, since
+    /// it has yet to hear from anybody. No replica may apply one at any other time.
+    forgotten: Vec<(Position, Bytes)>,
     pub random: SmallRng,
     pub millis: u64,
     pub disks: Vec<MemoryDisk>,
@@ -141,7 +144,7 @@ impl World {
         let config = Config { followers_announce: self.followers_announce, ..tiny(node) };
         let group = Group::open(config, Box::new(self.disks[node].clone())).unwrap();
         let context = Context::new(NodeId(node as u64), self.random.random(), Waker::noop().clone());
-        self.processes[node] = Some(Process { group, context, paused: false });
+        self.processes[node] = Some(Process { to_replay: group.committed(), group, context, paused: false });
     }
 
     pub fn crash(&mut self, node: usize) {
@@ -223,8 +226,7 @@ impl World {
 
     /// For a story that goes beyond the fault model: what was committed so far may be lost.
     pub fn forget_commits(&mut self) {
-        self.forgotten
-            .extend(std::mem::take(&mut self.committed).into_values().map(|(position, _)| position));
+        self.forgotten.extend(std::mem::take(&mut self.committed).into_values());
         self.acknowledged = 0;
     }
 
@@ -378,12 +380,16 @@ impl World {
     }
 
     fn apply(&mut self, node: usize, process: &mut Process) -> Result<(), protocol::Fatal> {
+        let replayed = std::mem::take(&mut process.to_replay);
         let Process { group, context, .. } = process;
         group.poll(context)?;
         while let Some(event) = group.next_event()? {
             match event {
-                Event::Commit { position, .. }
-                    if !group.has_rejoined() && self.forgotten.contains(&position) => {}
+                Event::Commit { position, data }
+                    if position.index <= replayed && self.forgotten.contains(&(position, data.clone())) =>
+                {
+                    assert!(!group.has_rejoined(), "replica {node} takes part with a lost commit");
+                }
                 Event::Commit { position, data } => {
                     let first = self.committed.entry(position.index).or_insert((position, data.clone()));
                     assert_eq!(*first, (position, data), "replica {node} committed something else");

@@ -212,4 +212,6 @@ pub enum FromSequencer {
         sent: Time,
         arrived: Time,
     },
+    /// These of a router's [`Holdings::unknown_cuts`], which are older than its own, are of no second history. Since version 9.
+    KnownCuts(Vec<(NodeId, CutId)>),
 }

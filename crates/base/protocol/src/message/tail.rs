@@ -37,6 +37,13 @@ impl Slice {
     }
 }
 
+/// Tells one batch of a journal's log from any other that a second history puts at its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchDigest {
+    pub position: Position,
+    pub digest: u32,
+}
+
 /// Opens a tail, or renews it (about once a second, and whenever credit runs low).
 ///
 /// A leader keeps one cursor for each router. If `session` is not that cursor's, it starts a new one
@@ -94,6 +101,8 @@ pub enum ToJournal {
         cut: CutId,
     },
     Topology(TopologyUpdate),
+    /// A `Tail`, with the digest of a committed batch. A leader that has another there sends no slice. Since version 9.
+    TailWithDigest(Tail, BatchDigest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,6 +136,14 @@ pub enum FromJournal {
         journal: JournalId,
         session: u64,
         index: u64,
+    },
+    /// A `Slice`, with the digest of its last batch that has entries, of whichever keys. Since version 9.
+    SliceWithDigest {
+        session: u64,
+        slice: Slice,
+        digest: BatchDigest,
+        /// The last that was sent in this session, or 0. A router that has another opens a new session, and shows its own.
+        previous_digest: u32,
     },
 }
 

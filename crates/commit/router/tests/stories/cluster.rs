@@ -91,8 +91,16 @@ impl Cluster {
     }
 
     pub fn with(router_config: router::Config) -> Cluster {
+        Cluster::of(topology(), router_config)
+    }
+
+    pub fn upgraded() -> Cluster {
+        Cluster::of(Topology { cluster_version: ClusterVersion::NEWEST, ..topology() }, Default::default())
+    }
+
+    fn of(seed: Topology, router_config: router::Config) -> Cluster {
         let mut cluster = Cluster {
-            seed: Arc::new(topology()),
+            seed: Arc::new(seed),
             now: Time::ZERO,
             router_config,
             servers: BTreeMap::new(),
@@ -131,6 +139,17 @@ impl Cluster {
             role => return self.listen(me, role),
         };
         self.servers.insert(me, server);
+    }
+
+    /// Puts the `nodes` of another cluster, as they are, in the place of ours. What was on its way to ours is lost.
+    pub fn transplant(&mut self, nodes: &[NodeId], mut other: Cluster) {
+        self.in_flight.retain(|(_, to, _)| !nodes.contains(to));
+        for node in nodes {
+            self.servers.extend(other.servers.remove_entry(node));
+            self.listeners.extend(other.listeners.remove_entry(node));
+            self.frozen.remove(node);
+            self.wakes.insert(*node, self.now);
+        }
     }
 
     fn listen(&mut self, me: NodeId, role: Option<Role>) {

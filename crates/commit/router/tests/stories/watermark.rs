@@ -124,6 +124,29 @@ fn snapshots_go_on_at_whatever_moment_the_sequencers_leader_is_paused() {
 }
 
 #[test]
+fn snapshots_go_on_whichever_messages_about_a_paused_leaders_last_cut_were_lost() {
+    for (steps, losses) in (0..16).flat_map(|steps| (0..3).map(move |losses| (steps, losses))) {
+        let mut cluster = Cluster::start();
+        let leader = cluster.leader(&SEQUENCERS);
+        let followers = Vec::from_iter(SEQUENCERS.into_iter().filter(|replica| *replica != leader));
+        let (one, other) = (followers[0], followers[1]);
+        let links = [(leader, one), (one, other), (other, one)];
+        cluster.severed.extend([&links[..1], &links[1..], &links][losses]);
+        cluster.write(0, &[b"in flight"]);
+        let mut waited = 0..steps;
+        cluster.run_until(|_| waited.next().is_none());
+        cluster.frozen.insert(leader);
+        cluster.run_for(2);
+        cluster.severed.clear();
+        let streamed = cluster.listener(STORAGE[0]).through;
+        cluster.listener(GATEWAY).subscriber.request_snapshot();
+        let millis = cluster.run_until(|cluster| cluster.listener(GATEWAY).snapshot.is_some());
+        assert!(millis < 60, "{millis} ms, paused after {steps} steps with losses {losses}");
+        assert!(cluster.listener(GATEWAY).snapshot.unwrap().1 >= streamed);
+    }
+}
+
+#[test]
 fn a_gateway_whose_only_router_is_cut_off_from_the_sequencers_leader_is_still_served() {
     let mut cluster = Cluster::start();
     let leader = cluster.leader(&SEQUENCERS);

@@ -1,0 +1,75 @@
+//! Machines that are put back with their memory. Two clusters that are treated alike stay alike, so one is an image of the other.
+
+use crate::cluster::*;
+
+fn with_image() -> [Cluster; 2] {
+    [(); 2].map(|()| {
+        let mut cluster = Cluster::upgraded();
+        cluster.sell_for(200);
+        cluster.run_for(10);
+        cluster
+    })
+}
+
+fn has_alarm(cluster: &Cluster) -> bool {
+    SEQUENCERS.iter().any(|replica| cluster.metric(*replica, "sequencer_history_lost") == 1)
+}
+
+#[test]
+fn a_journal_that_fills_its_lost_positions_again_in_the_same_term_is_noticed() {
+    for (lost_millis, later_millis) in [(0, 4), (0, 1000), (20, 8), (20, 24), (20, 1000)] {
+        let [mut cluster, image] = with_image();
+        cluster.sell_for(lost_millis);
+        cluster.write(0, &[b"lost"]);
+        cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+        let streamed = cluster.listener(STORAGE[0]).keys.len();
+        cluster.transplant(&JOURNALS[0], image);
+        for _ in 0..later_millis / 4 {
+            cluster.write(0, &[b"other"]);
+            cluster.run_for(4);
+        }
+        cluster.run_for(3000);
+        assert!(has_alarm(&cluster), "{lost_millis} ms were lost, and {later_millis} followed");
+        assert_eq!(cluster.listener(STORAGE[0]).keys.len(), streamed);
+    }
+}
+
+#[test]
+fn a_journal_that_is_put_back_at_no_loss_raises_no_alarm() {
+    let [mut cluster, image] = with_image();
+    cluster.run_for(20);
+    cluster.transplant(&JOURNALS[0], image);
+    cluster.sell_for(2000);
+    assert!(!has_alarm(&cluster));
+}
+
+#[test]
+fn nor_does_a_leader_that_is_put_back_alone_and_hears_a_router_before_its_followers() {
+    let [mut cluster, image] = with_image();
+    cluster.sell_for(500);
+    let leader = cluster.leader(&JOURNALS[0]);
+    cluster.transplant(&[leader], image);
+    cluster.severed.extend(JOURNALS[0].map(|follower| (follower, leader)));
+    cluster.boot(SHARDS[0][1]);
+    cluster.run_for(2000);
+    assert!(!has_alarm(&cluster));
+    cluster.write(0, &[b"later"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
+}
+
+#[test]
+fn a_new_router_tells_two_histories_of_one_timeline_apart() {
+    let [mut first, mut second] = with_image();
+    first.write(0, &[b"lost"]);
+    first.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+    second.frozen.insert(STORAGE[0]);
+    second.run_for(500);
+    second.write(0, &[b"other"]);
+    second.run_for(100);
+    SHARDS.as_flattened().iter().for_each(|router| second.boot(*router));
+    second.run_for(500);
+    second.transplant(&STORAGE[..1], first);
+    second.run_for(3000);
+    assert!(!second.listener(STORAGE[0]).has(b"other"), "a store has rows of two histories");
+    assert!(has_alarm(&second));
+}
