@@ -9,6 +9,16 @@ use protocol::{Context, JournalId, NodeId, Time, timing};
 use rand::Rng;
 use std::collections::BTreeMap;
 
+/// A journal takes up to four pieces of a large entry in a round trip, and a replay must be faster to catch up.
+const PIECES_IN_FLIGHT: u64 = 8;
+
+/// A request for a piece beyond the one that is [`Pending`]. It is made once, and only for the next cut, whose entries
+/// must all be held at once anyway.
+enum Early {
+    Asked { id: u64 },
+    Answered(Result<Slice, Missing>),
+}
+
 struct Pending {
     /// The same for every try, so that a late answer still counts.
     id: u64,
@@ -16,6 +26,8 @@ struct Pending {
     retry_at: Time,
     /// Somebody has said that the entries are gone.
     trimmed: bool,
+    /// The first try was made [`Early`].
+    is_asked: bool,
 }
 
 #[derive(Default)]
@@ -23,6 +35,8 @@ pub struct Fetcher {
     pending: BTreeMap<JournalId, Pending>,
     /// Which source to begin with: the last that answered.
     first_sources: BTreeMap<JournalId, usize>,
+    /// By the index that they follow.
+    early: BTreeMap<(JournalId, u64), Early>,
     pub slices: u64,
 }
 
@@ -36,17 +50,22 @@ impl Fetcher {
 
     pub fn cancel(&mut self) {
         self.pending.clear();
+        self.early.clear();
     }
 
     /// Asks for one more slice of each journal that falls short of `cut`, unless it is already asked for.
     pub fn want(&mut self, cut: &Cut, merger: &Merger, context: &mut Context) {
         for (journal, _) in merger.lacking(cut) {
-            let id = context.random.random();
+            let (id, is_asked) = match self.early.remove(&(journal, merger.committed(journal))) {
+                Some(Early::Asked { id }) => (id, true),
+                _ => (context.random.random(), false),
+            };
             self.pending.entry(journal).or_insert(Pending {
                 id,
                 tries: 0,
                 retry_at: Time::ZERO,
                 trimmed: false,
+                is_asked,
             });
         }
     }
@@ -59,7 +78,10 @@ impl Fetcher {
         merger: &mut Merger,
     ) -> Option<Result<Slice, Missing>> {
         let Some((&journal, pending)) = self.pending.iter_mut().find(|(_, pending)| pending.id == id) else {
-            return Some(answer);
+            let is_asked = |early: &&mut Early| matches!(early, Early::Asked { id: asked } if *asked == id);
+            let Some(early) = self.early.values_mut().find(is_asked) else { return Some(answer) };
+            *early = Early::Answered(answer);
+            return None;
         };
         match answer {
             Ok(slice) => {
@@ -67,6 +89,7 @@ impl Fetcher {
                 self.pending.remove(&journal);
                 self.slices += 1;
                 merger.add_slice(slice);
+                self.add_early_answers(journal, merger);
             }
             Err(missing) => {
                 pending.trimmed |= missing == Missing::Trimmed;
@@ -79,6 +102,18 @@ impl Fetcher {
         None
     }
 
+    fn add_early_answers(&mut self, journal: JournalId, merger: &mut Merger) {
+        while let Some((&key, early)) =
+            self.early.range((journal, 0)..=(journal, merger.committed(journal))).next()
+            && (key.1 < merger.committed(journal) || matches!(early, Early::Answered(_)))
+        {
+            if let Some(Early::Answered(Ok(slice))) = self.early.remove(&key) {
+                self.slices += 1;
+                merger.add_slice(slice);
+            }
+        }
+    }
+
     pub fn tick(
         &mut self,
         cut: &Cut,
@@ -88,6 +123,7 @@ impl Fetcher {
         context: &mut Context,
     ) -> Result<Time, Gone> {
         self.pending.retain(|journal, _| !merger.holds(*journal, cut));
+        self.early.retain(|(journal, after), _| *after >= merger.committed(*journal));
         let now = context.now;
         for (&journal, pending) in self.pending.iter_mut().filter(|(_, pending)| now >= pending.retry_at) {
             let sources = sources(journal);
@@ -103,7 +139,22 @@ impl Fetcher {
                 through: cut.position(journal),
                 limit_bytes: config.fetch_bytes(cut.positions.len()),
             };
-            context.send(sources[(first + pending.tries) % sources.len()], ToJournal::Fetch(fetch));
+            let source = sources[(first + pending.tries) % sources.len()];
+            if !std::mem::take(&mut pending.is_asked) {
+                context.send(source, ToJournal::Fetch(fetch.clone()));
+            }
+            let next = merger
+                .waiting()
+                .front()
+                .filter(|_| pending.tries == 0 && merger.is_amid_large_entry(journal));
+            let end = next.map_or(0, |next| next.position(journal).index).min(fetch.after + PIECES_IN_FLIGHT);
+            for after in fetch.after + 1..end {
+                self.early.entry((journal, after)).or_insert_with(|| {
+                    let id = context.random.random();
+                    context.send(source, ToJournal::Fetch(Fetch { id, after, ..fetch.clone() }));
+                    Early::Asked { id }
+                });
+            }
             let backoff = Backoff {
                 first: config.retry_interval + timing::transfer_time(config.distance) / 2,
                 longest: config.slice_timeout(),

@@ -72,6 +72,11 @@ impl Merger {
         self.journals.get(&journal).map_or(Position::default(), |held| held.settled)
     }
 
+    /// Whether we hold some pieces of a journal's large entry, and not the last.
+    pub fn is_amid_large_entry(&self, journal: JournalId) -> bool {
+        self.journals.get(&journal).is_some_and(|held| held.finished.index < held.through.index)
+    }
+
     /// Whether we hold all of a journal that `cut` covers.
     pub fn holds(&self, journal: JournalId, cut: &Cut) -> bool {
         self.reaches(journal, cut.position(journal))
