@@ -14,12 +14,14 @@ It locks only the table that it names, and cannot be planned again once it has r
 
 ## Fix
 
-**None yet.**
+It locks each partition when its first row comes. Where keys are locked, a `COPY` into a table with partitions or triggers keeps its data (`copy/input.rs`), so it can be undone and planned again as any write is.
 
 ## Tries and cost
 
 To lock all partitions first was considered and not built. A load into this month's partition would then wait for an index on last year's.
 
+Such a `COPY` holds up to 16 MiB more, routes each row twice, and takes a round trip for each partition. One that meets the change after more data than that still gets 40001, and so does one at `REPEATABLE READ`.
+
 ## Test
 
-`tests/bugs/transactions/a_copy_that_meets_a_partitions_change_goes_on.py`, which is expected to fail.
+`tests/bugs/transactions/a_copy_that_meets_a_partitions_change_goes_on.py`.

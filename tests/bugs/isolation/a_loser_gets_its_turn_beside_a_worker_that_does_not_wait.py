@@ -6,7 +6,6 @@ Cause, from reading: a turn at a row is a hint, which those two ignore. `Losses:
 a turn at the table only after a loss at a new row, so one that always loses at the same row never gets it.
 Seen in 3 of 3 runs. It holds with ON_POSTGRES=1, and with CONTROL=1, where the worker uses a plain `FOR UPDATE`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from _sessions import *
 

@@ -6,7 +6,6 @@ Cause, from reading: `queue_for` (crates/commit/transaction/src/commit.rs) exemp
 but nothing exempts the wait behind a turn at a row, which may last 2 s.
 Seen in 3 of 3 runs. It holds with ON_POSTGRES=1, and with CONTROL=1, where the reader is not serializable and so never loses.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from _sessions import *
 

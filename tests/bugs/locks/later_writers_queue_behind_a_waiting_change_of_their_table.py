@@ -7,7 +7,6 @@ Cause, by reading: a table's lock has eight stripes (crates/sql/context/src/tabl
 A writer whose stripe it has not reached yet passes.
 Seen in 3 of 3 runs. Control: it holds on PostgreSQL.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 

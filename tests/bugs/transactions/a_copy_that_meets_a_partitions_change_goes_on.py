@@ -3,7 +3,6 @@
 Promises: D39, D92.
 Cause: `lock_table` (crates/sql/bulk/src/copy.rs) locks only the table that the COPY names.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

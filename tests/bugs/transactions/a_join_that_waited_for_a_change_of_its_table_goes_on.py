@@ -5,7 +5,6 @@ Promises: D39, D92, and read-committed.md ("A statement whose tables change whil
 Cause, a guess: the join has read the table before it asks for its lock, and that failure does not reach `undo_outdated_statement` as `SchemaChanged`.
 Seen in 3 of 3 runs. It holds with ON_POSTGRES=1. The first case, which has no join, is the control.
 """
-# Expected to fail until its bug is fixed.
 from _sessions import *
 
 WRITES = ("UPDATE stock SET n = 1", "UPDATE stock SET n = sales.n FROM sales WHERE sales.id = stock.id",

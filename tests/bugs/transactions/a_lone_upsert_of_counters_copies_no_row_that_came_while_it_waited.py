@@ -6,7 +6,6 @@ Cause, from reading: `plan_and_run` (crates/sql/session/src/session/run.rs) lets
 only if it has `targets`. An INSERT has none, so its retry reads at a new snapshot.
 Seen in 3 of 3 runs. It holds with ON_POSTGRES=1, and with CONTROL=1, which puts the upsert in a transaction block.
 """
-# Expected to fail until its bug is fixed.
 from _sessions import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Promise: D92 (a new child holds its parent's key) and D39 (40001 only in the lis
 Cause: such a load is staged, and `Validation::check` (crates/sql/executor/src/write/foreign.rs) then uses `Protection::EachParent { wait: None }` in any database.
 Seen every time, with no fault. It holds with ON_POSTGRES=1, and with CONTROL=1, which loads 70 rows.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -16,6 +16,7 @@ mod picking;
 pub(crate) mod queue_entries;
 pub(crate) mod regaining;
 pub(crate) mod request;
+mod stripes;
 pub(crate) mod turn;
 mod waiting;
 
@@ -93,6 +94,18 @@ impl Transaction {
         self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
         Ok(())
+    }
+
+    /// As [`Self::lock`], for keys on which nothing rests that the statement has done so far. Under READ COMMITTED a wait
+    /// then only moves the snapshot.
+    pub async fn lock_and_go_on(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        while self.isolation() == Isolation::ReadCommitted {
+            match self.lock_apart(self.lock(keys, mode, wait)).await {
+                Err(Error::Rerun) => {}
+                locked => return locked,
+            }
+        }
+        self.lock(keys, mode, wait).await
     }
 
     /// Queues for `keys` until they are granted, as [`Self::lock`] would. Until it locks them, which then costs nothing, it may give them back.
@@ -204,11 +217,16 @@ impl Transaction {
     ) -> Result<Option<Key>> {
         loop {
             let times_given_way = self.state().queue_entries.times_given_way;
-            let wanted = self.state().still_to_request(statement, mode, is_write);
+            let mut wanted = self.state().still_to_request(statement, mode, is_write);
+            let gate = self.gate_of(statement);
+            if let Some(gate) = gate {
+                wanted.sort_by_key(|&key| key != gate);
+            }
             let mut rest = &wanted[..];
             while !rest.is_empty() {
                 let topology = self.database.assigned_topology().await?;
-                let keys = by_partition(rest, &topology).next().expect("some keys are left");
+                let next = if Some(rest[0]) == gate { &rest[..1] } else { rest };
+                let keys = by_partition(next, &topology).next().expect("some keys are left");
                 match self.request_lock_among(keys, statement, mode, wait).await? {
                     Waited::Granted(_) => rest = &rest[keys.len()..],
                     Waited::Divided => {}

@@ -2,6 +2,7 @@
 
 mod encoding;
 mod format;
+mod input;
 
 use catalog::{Generated, Privileges, Table};
 use context::client::Client;
@@ -18,14 +19,16 @@ use transaction::{Isolation, Transaction};
 use types::{Error, Value};
 
 use self::format::{Decoder, Format};
+pub use self::input::Input;
 use crate::load::{BATCH_ROWS, Load, Writing};
 
-/// Returns how many rows were copied. The caller begins and ends the statement, and cannot run it again.
+/// Returns how many rows were copied. The caller begins and ends the statement, and can run it again only if its `input` says so.
 pub async fn run(
     context: &Context,
     transaction: &Transaction,
     copy: &ast::CopyStmt,
     client: &mut dyn Client,
+    input: &mut Input,
 ) -> Outcome<u64> {
     refuse([
         (!copy.filename.is_empty(), "COPY with a file or program on the server"),
@@ -34,7 +37,7 @@ pub async fn run(
     let mut format = Format::new(&copy.options, copy.is_from)?;
     if copy.is_from {
         transaction.expect_writes();
-        return copy_in(context, transaction, copy, &mut format, client).await;
+        return copy_in(context, transaction, copy, &mut format, client, input).await;
     }
     let mut table = 0;
     let (program, names): (_, Vec<Value>) = match &copy.query {
@@ -142,6 +145,7 @@ async fn copy_in(
     copy: &ast::CopyStmt,
     format: &mut Format,
     client: &mut dyn Client,
+    input: &mut Input,
 ) -> Outcome<u64> {
     let catalog = context.catalog();
     let binder = Binder::new(context, &catalog);
@@ -187,9 +191,12 @@ async fn copy_in(
         Decoder::new(format, &table.name, places.iter().map(|&place| &table.columns[place]).collect());
     let (mut fields, mut count) = (Vec::new(), 0);
     let _shown = context.show_progress(table.oid, Work::CopyFrom);
-    client.begin_copy_in(places.len(), format.is_binary());
+    let family = layout.family.as_ref().filter(|_| context.locks_keys());
+    let mut locked_leaves = protocol::HashSet::default();
+    let may_wait_for_tables = family.is_some() || is_watched && context.locks_keys();
+    input.begin(client, places.len(), format.is_binary(), may_wait_for_tables);
     loop {
-        let data = load.alongside(async { Ok(client.read_copy_data().await?) }).await?;
+        let data = load.alongside(async { Ok(input.next(client).await?) }).await?;
         context.rights.note_news();
         decoder.feed(data.as_deref())?;
         context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
@@ -201,6 +208,13 @@ async fn copy_in(
             }
             row.resize(layout.width(), Value::Null);
             places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);
+            // A row that has no partition gets its error below.
+            if let Some(Ok(leaf)) = family.map(|family| family.route(&row, context))
+                && locked_leaves.insert(leaf.layout.table.oid)
+            {
+                Box::pin(table_locks::lock_further_partition(context, transaction, leaf.layout.table.oid))
+                    .await?;
+            }
             if let Some(operation) = &operation {
                 memory.add_row(&row)?;
                 count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);

@@ -21,7 +21,7 @@ use executor::{Change, Changes, Execution, Reservation, TableReader, apply, chan
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
 use protocol::TableId;
-use transaction::{Reading, Transaction, Wait};
+use transaction::{Isolation, Reading, Transaction, Wait};
 use types::Value;
 
 pub use self::commit::{check_fit, commit, may_catch_up};
@@ -262,10 +262,14 @@ impl<'a> Load<'a> {
             && table.successor.is_none()
     }
 
+    fn wait(&self) -> Option<Wait> {
+        if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None }
+    }
+
     async fn write(&mut self) -> Outcome<()> {
         let rows: Vec<_> = self.rows.drain(..).map(|row| Change::Row { old: None, new: Some(row) }).collect();
         if !rows.is_empty() {
-            let wait = if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None };
+            let wait = self.wait();
             let changes = vec![Changes { layout: self.layout.clone(), rows }];
             let write = self.transaction.fold_reads_into_writes(apply(self.statement, changes, wait));
             let write = self.statement.keeping_to_its_source(Box::pin(write));
@@ -332,7 +336,11 @@ impl<'a> Load<'a> {
         let are_new_rows_known = copied_after.is_some() || old_rows == Some(OldRows::None);
         ddl::adopt_new_storage(context, transaction, catalog, are_new_rows_known)?;
         change_list::note_load(context, transaction, layout.table.oid, self.count, copied_after);
-        ddl::check_loaded_rows(context, transaction, layout.table.oid).await
+        // The parents of rows that were only copied must stay free.
+        let locks_parents =
+            transaction.isolation() == Isolation::ReadCommitted && old_rows == Some(OldRows::None);
+        ddl::check_loaded_rows(context, transaction, layout.table.oid, self.wait().filter(|_| locks_parents))
+            .await
     }
 }
 

@@ -117,7 +117,15 @@ pub async fn lock_for_writing(context: &Context, transaction: &Transaction, tabl
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
-/// The same for a lock on any rows of these `tables`.
+/// The same for a partition that a statement has not used so far. It fails if that has changed since the statement's catalog.
+pub async fn lock_further_partition(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+    let keys = [key(table, Users::Writers, own_stripe(context))];
+    transaction.lock_and_go_on(&keys, LockMode::SharedWrite, context.lock_wait()).await?;
+    transaction.guard_schema(TableId(table));
+    if transaction.is_outdated() { Err(transaction::Error::SchemaChanged.into()) } else { Ok(()) }
+}
+
+/// As [`lock_for_writing`], for a lock on any rows of these `tables`.
 pub async fn lock_for_row_locks(
     context: &Context,
     transaction: &Transaction,
@@ -168,23 +176,24 @@ async fn take_lock(
     if context.state.borrow().staged.own_objects.contains(&table) {
         return Ok(false);
     }
-    let one = |users| vec![key(table, users, own_stripe(context))];
+    let one = |users| key(table, users, own_stripe(context));
     let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
-    let upkeep = || vec![key(table, Users::Maintainers, 0)];
-    let (keys, how) = match mode {
+    let upkeep = key(table, Users::Maintainers, 0);
+    let (first, mut others, how) = match mode {
         Mode::NoLock | Mode::AccessShareLock => return Ok(false),
-        Mode::RowShareLock => (one(Users::RowLockers), LockMode::Share),
-        Mode::RowExclusiveLock => (one(Users::Writers), LockMode::Share),
-        Mode::ShareUpdateExclusiveLock => (upkeep(), LockMode::Update),
+        Mode::RowShareLock => (one(Users::RowLockers), Vec::new(), LockMode::Share),
+        Mode::RowExclusiveLock => (one(Users::Writers), Vec::new(), LockMode::Share),
+        Mode::ShareUpdateExclusiveLock => (upkeep, Vec::new(), LockMode::Update),
         // This is the other way of sharing a key, which does not go with the writers' own.
-        Mode::ShareLock => ([all(Users::Writers), upkeep()].concat(), LockMode::SharedUpdate),
-        Mode::ShareRowExclusiveLock => ([all(Users::Writers), upkeep()].concat(), LockMode::Update),
+        Mode::ShareLock => (upkeep, all(Users::Writers), LockMode::SharedUpdate),
+        Mode::ShareRowExclusiveLock => (upkeep, all(Users::Writers), LockMode::Update),
         Mode::ExclusiveLock | Mode::AccessExclusiveLock => {
-            ([all(Users::RowLockers), all(Users::Writers), upkeep()].concat(), LockMode::Update)
+            (upkeep, [all(Users::RowLockers), all(Users::Writers)].concat(), LockMode::Update)
         }
     };
-    transaction.lock(&keys, how, wait).await?;
-    Ok(transaction.may_have_missed_sharers(&keys))
+    transaction.lock_stripes(&first, &others, how, wait).await?;
+    others.push(first);
+    Ok(transaction.may_have_missed_sharers(&others))
 }
 
 /// Must come between the grant of a lock that the client has asked for, and the answer.

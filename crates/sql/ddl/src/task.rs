@@ -634,10 +634,20 @@ async fn validate_exclusions(
 }
 
 /// Checks the foreign keys and exclusion constraints of a table whose rows have all just been staged.
-pub async fn check_loaded_rows(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+/// With a `wait`, which is only for READ COMMITTED, their parents are locked.
+pub async fn check_loaded_rows(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+    wait: Option<transaction::Wait>,
+) -> Outcome<()> {
     let layout = layout_of(context, table)?;
     validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), true).await?;
-    let keys = layout.table.foreign_keys.iter().map(|key| Validation::new(key, context.is_deferred(key)));
+    let keys = layout
+        .table
+        .foreign_keys
+        .iter()
+        .map(|key| Validation::new(key, context.is_deferred(key)).locking(wait));
     if keys.len() == 0 { Ok(()) } else { validate_keys(context, transaction, &layout, keys.collect()).await }
 }
 

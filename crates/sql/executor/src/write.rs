@@ -48,7 +48,9 @@ impl Execution<'_> {
         // A delta can be refused at commit, and READ COMMITTED promises that no conflict fails a transaction.
         // The copy of a row in a successor is made from the row's whole value.
         let forbids_deltas = || {
-            self.transaction.isolation() == Isolation::ReadCommitted || write.layout.table.successor.is_some()
+            self.transaction.isolation() == Isolation::ReadCommitted
+                || write.layout.table.successor.is_some()
+                || self.transaction.keeps_losing()
         };
         if write.action.has_deltas() && forbids_deltas() {
             return Box::pin(async { Err(Failure::CounterMatters) });

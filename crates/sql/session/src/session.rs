@@ -6,6 +6,7 @@
 mod advisory;
 mod alarm;
 mod control;
+mod copy;
 mod engine;
 mod exchange;
 mod limits;

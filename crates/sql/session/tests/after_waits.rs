@@ -35,6 +35,57 @@ fn an_insert_copies_no_row_that_came_while_it_waited() {
     }
 }
 
+#[test]
+fn a_lone_statement_with_counters_takes_no_row_that_came_while_it_waited() {
+    let upsert = "INSERT INTO totals SELECT item, sum(n) FROM sales GROUP BY item \
+        ON CONFLICT (item) DO UPDATE SET n = totals.n + excluded.n";
+    let update =
+        "WITH first AS (INSERT INTO totals VALUES (2, 0) ON CONFLICT DO NOTHING) UPDATE sales SET n = n + 1";
+    for (rival, statement, sums) in [
+        ("UPDATE totals SET n = 100", upsert, "102 | 102"),
+        ("INSERT INTO totals VALUES (2, 100)", upsert, "102 | 102"),
+        ("DELETE FROM totals", upsert, "2 | 102"),
+        ("INSERT INTO totals VALUES (2, 100)", update, "100 | 104"),
+    ] {
+        tell(
+            "CREATE TABLE totals (item int PRIMARY KEY, n int); CREATE TABLE sales (item int, n int);
+            INSERT INTO totals VALUES (1, 0); INSERT INTO sales VALUES (1, 1), (2, 1)",
+            &format!(
+                "
+                a BEGIN; INSERT INTO sales VALUES (2, 100); {rival}
+                b {statement} => …
+                a COMMIT
+                b …
+                b SELECT sum(n), (SELECT sum(n) FROM sales) FROM totals /* {rival} */ => {sums}"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_write_that_waited_for_a_key_or_a_parent_keeps_to_its_rows() {
+    for statement in [
+        "WITH gone AS (DELETE FROM orders RETURNING id) INSERT INTO billed SELECT id, 1 FROM gone RETURNING id",
+        "INSERT INTO billed SELECT id, 1 FROM orders FOR UPDATE RETURNING id",
+        "INSERT INTO billed SELECT id, 1 FROM orders FOR UPDATE SKIP LOCKED RETURNING id",
+        "UPDATE orders SET fan = fans.id FROM fans RETURNING orders.id",
+        "UPDATE orders SET fan = (SELECT count(*) FROM orders) RETURNING fan",
+    ] {
+        tell(
+            "CREATE TABLE fans (id int PRIMARY KEY); CREATE TABLE orders (id int PRIMARY KEY, fan int REFERENCES fans);
+            CREATE TABLE billed (id int PRIMARY KEY, fan int REFERENCES fans);
+            INSERT INTO fans VALUES (1); INSERT INTO orders VALUES (1)",
+            &format!(
+                "
+                a BEGIN; SELECT FROM fans FOR UPDATE
+                b {statement} => …
+                a INSERT INTO orders VALUES (2); COMMIT
+                b … => 1"
+            ),
+        );
+    }
+}
+
 const ORDERS: &str = "
     CREATE TABLE orders (id int, year int, fan int, PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
     CREATE TABLE early PARTITION OF orders FOR VALUES FROM (2030) TO (2040);

@@ -3,6 +3,7 @@
 use crate::support::{Connection, World};
 use futures_util::future::{join, join_all};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 const SHOP: &str = "
     CREATE TABLE events (id int PRIMARY KEY, remaining int CHECK (remaining >= 0), held int, note text);
@@ -67,6 +68,59 @@ fn a_turn_at_a_table_makes_no_deadlock_with_those_whom_it_holds_back() {
         "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO reports SELECT count(*) FROM orders;
         UPDATE events SET note = 'counted' WHERE id = 1; END",
     );
+}
+
+/// One client runs `statement` once, while another keeps running `rival`. Returns the codes of the rival's errors.
+fn once_beside(rival: &[&str], statement: &str) -> BTreeSet<String> {
+    let (mut world, is_done, mut errors) = (World::new(), Cell::new(false), BTreeSet::new());
+    let (mut other, mut loser) = (world.set_up(SHOP), world.connect());
+    let rivalry = async {
+        for id in (1..=20).cycle().take_while(|_| !is_done.get()) {
+            for step in rival {
+                let done = other.run(&step.replace("{id}", &id.to_string())).await;
+                errors.extend(done.err().map(|error| error.code.as_str().to_owned()));
+            }
+            other.wait(20).await;
+        }
+    };
+    world.cluster.block_on(join(rivalry, async {
+        loser.run(statement).await.expect(statement);
+        is_done.set(true);
+    }));
+    errors
+}
+
+fn report_of(seconds: f32, ending: &str) -> String {
+    format!(
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO reports SELECT sum(remaining) FROM events;
+        SELECT count(*), pg_sleep({seconds}) FROM orders; {ending}; END"
+    )
+}
+
+#[test]
+fn a_slow_statement_gets_its_turn() {
+    for (rival, statement) in [
+        (DELTA, &*report_of(3.0, "")),
+        (CHECKOUT, &report_of(3.0, "")),
+        (
+            "UPDATE events SET note = random() WHERE id = {id}",
+            "UPDATE events SET held = held + 1 WHERE note IS DISTINCT FROM '' AND (SELECT pg_sleep(3)) IS NOT NULL",
+        ),
+    ] {
+        assert_eq!(once_beside(&[rival], statement), BTreeSet::new(), "{rival}");
+    }
+}
+
+#[test]
+fn whoever_will_not_wait_is_refused_only_a_row_that_the_loser_writes() {
+    for lock in [
+        "BEGIN; SELECT FROM events WHERE id = 1 FOR UPDATE NOWAIT",
+        "BEGIN; SET LOCAL lock_timeout = 50; SELECT FROM events WHERE id = 1 FOR UPDATE",
+    ] {
+        let rival = [&format!("{lock}; {DELTA}"), "COMMIT"];
+        assert_eq!(once_beside(&rival, &report_of(0.3, "")), BTreeSet::new(), "{lock}");
+        assert_eq!(once_beside(&rival, &report_of(0.3, DELTA)), BTreeSet::from(["55P03".into()]), "{lock}");
+    }
 }
 
 #[test]

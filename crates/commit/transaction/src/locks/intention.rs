@@ -263,8 +263,8 @@ impl Transaction {
         unwanted.iter().for_each(|key| self.leave_queue(key));
     }
 
-    /// Returns whether any of its turn was left.
-    pub(crate) fn give_up_turn(&self) -> bool {
+    /// Returns whether any was left of that part of its turn.
+    pub(super) fn give_up_lapsing_turn(&self) -> bool {
         let keys: std::collections::BTreeSet<Key> = {
             let locks = &self.state().intentions.locks;
             locks

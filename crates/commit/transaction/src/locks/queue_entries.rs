@@ -81,6 +81,8 @@ pub struct QueueEntries {
     pub backoffs: u32,
     /// See [`super::advisory`].
     pub presence: Option<Key>,
+    /// That of the [stripes](super::stripes) for which it asked last.
+    pub gate: Option<Box<Key>>,
 }
 
 /// A step that a rollback takes back.

@@ -64,6 +64,8 @@ struct LockWait<'a> {
     /// See [`FIRST_LOOK_AFTER_DELTAS`].
     follows_deltas: bool,
     is_known_to_queue: bool,
+    /// Its time was up when it last asked, so no hint is in its way.
+    passes_hints: bool,
     /// How long it had waited when it began to meet itself in its chain, which may be a deadlock.
     suspicious_from: Option<Duration>,
     /// How long it had waited when it last gave way, or found that it had nothing to give. Unlike the suspicion, this
@@ -154,7 +156,9 @@ impl Transaction {
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         state.queue_entries.has_news = true;
-        state.queue_entries.waited += self.database.now() - began;
+        let waited = self.database.now() - began;
+        state.queue_entries.waited += waited;
+        state.retry.iter_mut().for_each(|retry| retry.note_wait(waited));
         state.queue_entries.is_only_trying = false;
         match &result {
             Ok(Waited::Granted(lease_id)) => {
@@ -165,10 +169,9 @@ impl Transaction {
             Ok(Waited::Changed(news)) => {
                 state.trace.note(format_args!("a row that it wants to lock has changed"));
                 state.queue_entries.note_change(keys[0]);
-                state
-                    .retry
-                    .iter()
-                    .for_each(|retry| retry.note_contested(news.rows.first().map_or(keys[0], |row| &row.0)));
+                state.retry.iter().for_each(|retry| {
+                    retry.note_contested(news.rows.first().map_or(keys[0], |row| &row.0), mode)
+                });
                 self.database.note_contention(keys[0]);
             }
             Err(error) => {
@@ -245,6 +248,7 @@ impl Transaction {
             holds_nothing,
             follows_deltas,
             is_known_to_queue: changes_seen > 0,
+            passes_hints: false,
             suspicious_from: None,
             gave_way_at: None,
             pending,
@@ -272,9 +276,10 @@ impl Transaction {
                     Box::pin(self.database.await_stream_of_checker(&key)).await?;
                     WaitLimit::None
                 }
-                Some(Reply::Blocked { key, .. }) if lock_wait.is_over() => {
+                Some(Reply::Blocked { key, .. }) if lock_wait.passes_hints => {
                     return Err(Error::LockNotAvailable(key));
                 }
+                Some(Reply::Blocked { .. }) if lock_wait.is_over() => WaitLimit::None,
                 Some(Reply::Blocked { key, .. })
                     if backs_off && matches!(self.disorder(&key, statement), Some(Disorder::KeyOrder)) =>
                 {
@@ -287,8 +292,11 @@ impl Transaction {
                     lock_wait.paused = Duration::ZERO;
                     // Whoever is ahead may be waiting for our intents, which no wait-for path would show.
                     self.abandon_early_checks(&mut self.state());
-                    self.leave_other_queues(&mut self.state(), keys);
                     let is_in_cycle = chain.contains(&self.id());
+                    match self.gate_of(statement).is_some_and(|gate| *gate != key) && !is_in_cycle {
+                        true => self.queue_at_stripes(statement, mode),
+                        false => self.leave_other_queues(&mut self.state(), keys),
+                    }
                     match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
                         _ if is_in_cycle && self.end_turn_in_cycle(&key)? => {
                             self.database.set_chain(self.id(), Vec::new())
@@ -355,7 +363,8 @@ impl Transaction {
         let (request, check) =
             (self.enter_queues(checker, keys, mode), self.check_with_lock_request(checker, keys, mode));
         let precedence = lock_wait.suspicious_from.map_or(Precedence::None, |_| Precedence::OverWaiters);
-        let request = LockRequest { passes_hints: lock_wait.wait == Wait::No, precedence, ..request };
+        lock_wait.passes_hints = lock_wait.is_over();
+        let request = LockRequest { passes_hints: lock_wait.passes_hints, precedence, ..request };
         let question = Question::Lock { request, wait, check };
         lock_wait.pending.ask(&self.database, checker, question);
         Ok(())

@@ -80,12 +80,11 @@ impl Execution<'_> {
         locked
     }
 
-    /// The same for the waits of a client's `INSERT` for keys and parents, which are a part of `writing`.
+    /// The same for the waits of a client's write for keys and parents, which are a part of `writing`.
     pub async fn keeping_to_its_source<T>(&self, writing: impl Future<Output = Outcome<T>>) -> Outcome<T> {
         let (transaction, program) = (self.transaction, self.program);
-        let only_inserts =
-            self.caller.is_none() && program.changes_rows && program.nesting.targets.is_empty();
-        let start = match only_inserts && transaction.isolation() == Isolation::ReadCommitted {
+        let is_clients_write = self.caller.is_none() && program.changes_rows;
+        let start = match is_clients_write && transaction.isolation() == Isolation::ReadCommitted {
             true => Some((transaction.working_snapshot().await?, transaction.fresh_starts())),
             false => None,
         };

@@ -395,6 +395,8 @@ pub struct Validation<'a> {
     /// The parents that have been required one by one. `None` once all of their index is required.
     required: Option<Keys>,
     former_parent: Option<Rc<Layout>>,
+    /// Present if the parents are to be locked too.
+    wait: Option<Wait>,
 }
 
 /// How a transaction makes sure that the parents which it has found stay.
@@ -408,12 +410,17 @@ enum Protection {
 
 impl<'a> Validation<'a> {
     pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
-        Validation { key, is_deferred, required: Some(Keys::new()), former_parent: None }
+        Validation { key, is_deferred, required: Some(Keys::new()), former_parent: None, wait: None }
     }
 
     /// Passes over the rows that had no parent even before their parents' table lost some partitions.
     pub fn sparing_orphans_of(self, former_parent: Option<Rc<Layout>>) -> Validation<'a> {
         Validation { former_parent, ..self }
+    }
+
+    /// With a `wait`, it locks as many of the parents as bulk work may, unless the key is deferred. That may move the snapshot.
+    pub fn locking(self, wait: Option<Wait>) -> Validation<'a> {
+        Validation { wait: wait.filter(|_| !self.is_deferred), ..self }
     }
 
     pub async fn check(
@@ -435,6 +442,14 @@ impl<'a> Validation<'a> {
         if let Some(required) = &mut self.required {
             keys.retain(|values| required.insert(values.clone()));
             protection = Protection::EachParent { wait: None };
+        }
+        let has_room = transaction.locks_held() + keys.len() <= transaction::MOST_LOCKS_OF_BULK_WORK;
+        while let Some(wait) = self.wait.filter(|_| has_room && self.required.is_some()) {
+            let verifying = verify(context, transaction, child, key, Side::Child, keys.clone(), Some(wait));
+            match Box::pin(transaction.lock_apart(verifying)).await {
+                Err(failure) if failure.is_rerun() => {}
+                verified => return verified,
+            }
         }
         let put_off = self.is_deferred.then(|| keys.clone());
         match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {

@@ -147,11 +147,12 @@ impl Session {
     pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
         let transaction = self.load_catalog().await?;
         let mut program = self.program(call)?;
+        // The locks come before the samples, which would tie the statement to its tables as they were before its wait.
+        if program.writes && (self.context.locks_keys() || table_locks::are_due(&self.context, &program)) {
+            program = rarely(|| self.plan_under_table_locks(call)).await?;
+        }
         if !program.assumptions.is_empty() {
             program = rarely(|| self.plan_by_cost(call, &transaction)).await?;
-        }
-        if program.writes && (self.context.locks_keys() || table_locks::are_due(&self.context, &program)) {
-            return rarely(|| self.plan_under_table_locks(call)).await;
         }
         Ok((transaction, program))
     }
@@ -173,14 +174,13 @@ impl Session {
     }
 
     /// Plans the statement anew whenever it has had to wait for a table.
-    async fn plan_under_table_locks(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
-        let program = self.edit_catalog(async |session, transaction| {
+    async fn plan_under_table_locks(&mut self, call: Call<'_>) -> Outcome<Rc<Program>> {
+        self.edit_catalog(async |session, transaction| {
             let program = session.program(call)?;
             table_locks::lock_for_statement(&session.context, transaction, &program).await?;
             Ok(program)
-        });
-        let program = program.await?;
-        Ok((self.begin().transaction.clone(), program))
+        })
+        .await
     }
 
     /// For a statement with deltas, which fires no trigger for a row.
@@ -256,11 +256,10 @@ impl Session {
         let mut first_run = self.run_with_deltas.clone().filter(|_| may_pass && is_read_committed);
         if may_pass && is_read_committed && first_run.is_none() && !self.may_run_routines(&program) {
             // With one statement the levels are alike until it has to wait. If its deltas are refused at commit, it is
-            // tried again unseen, and then locks the rows that it has found now.
-            if !program.nesting.targets.is_empty() {
-                self.run_with_deltas = Some(transaction.first_run_at(transaction.snapshot().await?));
-            }
-            transaction.pass_others_with_deltas(self.run_with_deltas.as_ref());
+            // tried again unseen, and then keeps to the rows that it has found or read now.
+            self.run_with_deltas = Some(transaction.first_run_at(transaction.snapshot().await?));
+            let finds_rows = !program.nesting.targets.is_empty();
+            transaction.pass_others_with_deltas(self.run_with_deltas.as_ref().filter(|_| finds_rows));
             self.has_left_level = true;
         }
         if is_alone && !program.writes {
@@ -351,19 +350,23 @@ impl Session {
                     // An error may rest on stale rows as much as a result may.
                     done = transaction.confirm_snapshot().await.map_err(Failure::from).and(done);
                 }
-                let is_outdated =
-                    || done.as_ref().is_err_and(Failure::is_schema_change) || transaction.is_outdated();
-                if program.writes && is_outdated() && transaction.undo_outdated_statement() {
-                    self.context.go_back_to(&mark);
-                    return Err(Failure::PlanOutdated);
+                if program.writes {
+                    self.undo_if_outdated(transaction, done.as_ref().err(), &mark)?;
                 }
                 match (done, &program.without_deltas) {
                     (Err(Failure::CounterMatters), Some(plain)) => {
                         transaction.restart_statement();
-                        if self.context.isolation_level() == Isolation::ReadCommitted {
-                            // It may have left that level for the sake of its deltas.
+                        if self.is_off_its_level(transaction) {
                             transaction.set_isolation(Isolation::ReadCommitted);
                         }
+                        program = plain;
+                    }
+                    (Err(failure), Some(plain))
+                        if failure.is_rerun() && self.is_off_its_level(transaction) =>
+                    {
+                        // It has waited, and the newer snapshot would show it rows that came meanwhile.
+                        transaction.set_isolation(Isolation::ReadCommitted);
+                        transaction.set_first_run(self.run_with_deltas.clone());
                         program = plain;
                     }
                     (Err(failure), _) if failure.is_rerun() => {}
@@ -379,6 +382,28 @@ impl Session {
             }
         });
         self.within_statement(transaction, work).await
+    }
+
+    /// Fails with [`Failure::PlanOutdated`] if the run that began at `mark` has met a change of schema, and could be undone.
+    #[inline]
+    pub(super) fn undo_if_outdated(
+        &self,
+        transaction: &Transaction,
+        failure: Option<&Failure>,
+        mark: &context::Mark,
+    ) -> Outcome<()> {
+        let is_outdated = failure.is_some_and(Failure::is_schema_change) || transaction.is_outdated();
+        if is_outdated && transaction.undo_outdated_statement() {
+            self.context.go_back_to(mark);
+            return Err(Failure::PlanOutdated);
+        }
+        Ok(())
+    }
+
+    /// Whether `transaction` has left READ COMMITTED for the sake of its deltas.
+    fn is_off_its_level(&self, transaction: &Transaction) -> bool {
+        self.context.isolation_level() == Isolation::ReadCommitted
+            && transaction.isolation() != Isolation::ReadCommitted
     }
 
     /// Runs `work` as a statement: it is what a rerun undoes, and it heeds the statement's limits.

@@ -42,6 +42,7 @@ impl Session {
         let is_unused = self.is_between_transactions() && self.portals.iter().all(|portal| portal.committed);
         let Some(open) = &mut self.open else { return };
         open.has_paused = true;
+        open.transaction.note_pause();
         open.is_snapshot_spent = true;
         if is_unused {
             return self.rollback();

@@ -4,7 +4,6 @@ use std::hash::BuildHasher;
 use std::pin::pin;
 use std::rc::Rc;
 
-use bulk::copy;
 use context::failure::{Failure, Outcome};
 use context::{Context, settings};
 use ddl::Occasion;
@@ -122,17 +121,7 @@ impl Session {
             }
             Syntax::ConstraintsSetStmt(set) => self.set_constraints(set).await?,
             Syntax::CopyStmt(statement) => {
-                self.run_portals_ahead().await?;
-                self.load_catalog().await?;
-                if statement.is_from && (self.context.locks_keys() || self.context.has_temporary_schema()) {
-                    self.edit_catalog(async |session, transaction| {
-                        copy::lock_table(&session.context, transaction, statement).await
-                    })
-                    .await?;
-                }
-                let transaction = self.load_catalog().await?;
-                let copying = pin!(copy::run(&self.context, &transaction, statement, sink));
-                let rows = self.within_statement(&transaction, copying).await;
+                let rows = self.copy(statement, sink).await;
                 if statement.is_from {
                     // It has waited for the client, whose next statement may have come with the last of the data.
                     self.context.rights.set_behind(true);
