@@ -28,10 +28,17 @@ class Wire:
     async def connect(cls, url, **parameters):
         self, parts = cls(), urlsplit(url)
         self.reader, self._transport = await asyncio.open_connection(parts.hostname, parts.port)
+        await self.secure(parts.hostname)
         parameters = dict(user=parts.username, database=parts.path[1:]) | parameters
         self.send(message(b"", struct.pack(">I", 3 << 16) + "".join(f"{name}\0{value}\0" for name, value in parameters.items()).encode() + b"\0"))
         await self.answers([])
         return self
+
+    async def secure(self, host):
+        """Comes before the login."""
+
+    def heed(self, tag, body):
+        """Gets each message that is no part of an answer."""
 
     def send(self, data):
         if self.is_closed():
@@ -79,6 +86,8 @@ class Wire:
             elif tag == b"Z":
                 self.status = body.decode()
                 break
+            else:
+                self.heed(tag, body)
         if error:
             raise error
         return answers

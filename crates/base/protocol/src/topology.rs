@@ -89,6 +89,9 @@ pub struct Topology {
     /// them may be the only one to know that the other disks are old, so nothing is read or committed. Since version 9.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited: BTreeSet<NodeId>,
+    /// When a seal was last undone. No transaction id from before that can commit. From version 9 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unsealed: Epoch,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -271,6 +274,7 @@ impl Topology {
             stand_ins: BTreeMap::new(),
             standing: Standing::Primary,
             sealed_for: BTreeMap::new(),
+            unsealed: Epoch::default(),
             distance: Duration::ZERO,
             full_disks: Vec::new(),
             awaited: BTreeSet::new(),

@@ -1,7 +1,7 @@
 //! Changes of topology: which are allowed, and what the sequencer fills in.
 
 use protocol::message::cut::Cut;
-use protocol::{Epoch, Generation, NodeId, Role, Slot, Timeline, Topology};
+use protocol::{ClusterVersion, Epoch, Generation, NodeId, Role, Slot, Standing, Timeline, Topology};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A proposal that is older than this many changes of slots is refused.
@@ -102,7 +102,12 @@ pub fn check(
 
 pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
     let has_new_slot_scope = next.slot_scopes().any(|new| current.slot_scopes().all(|old| old != new));
-    next.checkers != current.checkers || has_new_slot_scope
+    next.checkers != current.checkers || has_new_slot_scope || unseals(next, current)
+}
+
+/// The entries that the seal has held up must then be void, since their clients may have been told that they failed.
+fn unseals(next: &Topology, current: &Topology) -> bool {
+    current.standing == Standing::Sealed && next.standing != Standing::Sealed
 }
 
 /// Makes `next` the version that follows `current` from `epoch` on. If it `voids_entries`, it begins a generation in any case.
@@ -112,6 +117,8 @@ pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch:
     next.past_eras.extend(&current.past_eras);
     (next.timeline, next.since) = (timeline, epoch);
     next.spent = current.highest_ids();
+    let is_recorded = unseals(next, current) && current.cluster_version >= ClusterVersion::V9;
+    next.unsealed = if is_recorded { epoch } else { current.unsealed };
     next.generation = match voids_entries || begins_generation(next, current) {
         true => Generation::new(epoch, timeline.nonce, current.cluster_version),
         false => current.generation,

@@ -268,6 +268,7 @@ impl Transaction {
         if self.state().last_generation.is_some_and(|last| last < topology.generation) {
             return Err(Error::Conflict(Key::default()));
         }
+        self.check_public_id(&topology)?;
         self.check_locks_are_known()?;
         let (fate, asked, transaction) = {
             let mut state = self.state();

@@ -397,3 +397,30 @@ impl Stream {
         self.next_limit.min(next_dating).min(self.subscriber.tick(context))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_vouches_for_no_change_of_schema_that_the_subscription_has_yet_to_bring() {
+        let mut stream = Stream::new(NodeId::visitor(1), Arc::new(Topology::empty(1)), &Config::default());
+        let (previous, era, generation, positions, topology, throttled, unwanted, link) = Default::default();
+        let cut = Cut {
+            epoch: Epoch(9),
+            schema_changed: Epoch(7),
+            previous,
+            era,
+            generation,
+            positions,
+            topology,
+            throttled,
+            unwanted,
+            link,
+        };
+        (stream.position, stream.last_cut) = (Some(Epoch(5)), Some((Arc::new(cut), Time::ZERO)));
+        assert_eq!(stream.answer_to(Wants::SchemaThrough(Epoch(9))), None);
+        stream.position = Some(Epoch(7));
+        assert_eq!(stream.answer_to(Wants::SchemaThrough(Epoch(9))), Some(Epoch(9)));
+    }
+}

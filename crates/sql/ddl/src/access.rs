@@ -32,7 +32,16 @@ impl Editor<'_> {
     pub(super) fn require_own(&self, oid: Oid) -> Result<()> {
         let (actor, before) = self.actor();
         self.require(Privileges::NONE, oid)?;
-        before.get(oid).map_or(Ok(()), |object| before.require_ownership(actor, object))
+        let object = before.get(oid).filter(|object| !self.drops_from_own(object.identity().1));
+        object.map_or(Ok(()), |object| before.require_ownership(actor, object))
+    }
+
+    /// Whether the statement is a DROP, and `schema` is the actor's.
+    pub(super) fn drops_from_own(&self, schema: Oid) -> bool {
+        let (actor, before) = self.actor();
+        self.is_dropping
+            && matches!(before.get(schema), Some(Object::Schema(_)))
+            && before.acts_as(actor, before.owner(schema))
     }
 
     /// To lock a view is to lock what it reads, with the rights by which it would read that.
@@ -71,7 +80,7 @@ impl Editor<'_> {
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))
         {
             match (old, self.catalog.get(old.oid())) {
-                _ if self.cascaded.contains(&old.oid()) => {}
+                _ if self.cascaded.contains(&old.oid()) || self.drops_from_own(old.identity().1) => {}
                 (Object::Table(table), Some(Object::Table(new)))
                     if self.tasks.is_empty() && is_emptied(table, new) =>
                 {

@@ -111,7 +111,7 @@ impl Editor<'_> {
         let (schema, found) =
             self.catalog.find_collation(name, &self.context.search_path()).ok_or_else(missing)?;
         self.require(Privileges::USAGE, schema.oid)?;
-        match self.catalog.acts_as(self.context.role(), found.owner) {
+        match self.catalog.acts_as(self.context.role(), found.owner) || self.drops_from_own(schema.oid) {
             true => Ok((schema.oid, found.clone())),
             false => Err(denied(format!("must be owner of collation {name}"))),
         }

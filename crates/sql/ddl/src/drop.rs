@@ -100,6 +100,7 @@ impl Editor<'_> {
     pub(super) fn drop_objects(&mut self, drop: &ast::DropStmt) -> Result<&'static str> {
         use ast::ObjectType::*;
         let (kind, cascade) = (drop.remove_type(), drop.behavior() == ast::DropBehavior::DropCascade);
+        self.is_dropping = !matches!(kind, ObjectTrigger | ObjectPolicy);
         let tag = match kind {
             _ if is_routine_kind(kind) => return self.drop_routines(drop),
             ObjectTrigger => return self.drop_triggers(drop),

@@ -88,6 +88,8 @@ struct Editor<'a> {
     elsewhere: Difference,
     /// What has been dropped or changed because it depended on something else. As in PostgreSQL, it may be anybody's.
     cascaded: HashSet<Oid>,
+    /// The statement drops objects of schemas, which those schemas' owners may do too.
+    is_dropping: bool,
     /// The new incarnations of sequences that go on from where the old ones stop.
     continued_sequences: HashSet<u64>,
     /// What must be done once the catalog is published.
@@ -330,6 +332,7 @@ impl<'a> Editor<'a> {
             catalog,
             elsewhere: Difference::default(),
             cascaded: HashSet::default(),
+            is_dropping: false,
             continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,

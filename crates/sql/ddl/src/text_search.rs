@@ -143,7 +143,10 @@ impl Editor<'_> {
         let oid = self.search_oid(Type::REGCONFIG, name)?;
         let is_superuser = self.require_superuser("alter it").is_ok();
         let may = |owner| is_superuser || self.catalog.memberships(self.context.role()).contains(&owner);
-        let found = self.catalog.search_configurations().find(|(_, it)| it.oid == oid && may(it.owner));
+        let found = self
+            .catalog
+            .search_configurations()
+            .find(|(schema, it)| it.oid == oid && (may(it.owner) || self.drops_from_own(schema.oid)));
         let found = found
             .ok_or_else(|| denied(format!("must be owner of text search configuration {}", name.name)))?;
         Ok((found.0.oid, found.1.clone()))

@@ -127,7 +127,7 @@ fn a_stall_of_some_seconds_only_delays_an_open_transactions_call() {
     let sequencers = Vec::from_iter(world.cluster.topology().nodes_in(Role::Sequencer));
     sequencers.iter().for_each(|&node| world.cluster.world.pause(node, true));
     let mut drawn = pin!(gateway.ask("SELECT nextval('s')"));
-    let stall = pin!(clock.sleep(Duration::from_secs(5)));
+    let stall = pin!(clock.sleep(Duration::from_millis(9500)));
     let has_waited = matches!(world.cluster.block_on(select(drawn.as_mut(), stall)), Either::Right(_));
     assert!(has_waited, "nothing has shown that the owner is current");
     sequencers.iter().for_each(|&node| world.cluster.world.pause(node, false));

@@ -134,6 +134,7 @@ impl World {
             stand_ins: BTreeMap::new(),
             standing: Default::default(),
             sealed_for: Default::default(),
+            unsealed: Default::default(),
             distance: Default::default(),
             full_disks: Vec::new(),
             nodes: [(ROUTER, router)].into(),

@@ -3,6 +3,7 @@
 //! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
 //! "aborted". The two conflict like any two writes, so the answer is final either way.
 //! Anybody may ask about an id that is reserved but has not been handed out. It is then "aborted" too, and is never used.
+//! A sealed cluster can write nothing. Its "aborted" is final because no earlier id commits once the seal is undone.
 //!
 //! A standby or a restored cluster has its source's rows but not its outcomes, so it must not take the source's ids for its
 //! own. Each cluster therefore records the blocks of ids that it reserves, and answers for no other id. It numbers them from
@@ -13,7 +14,7 @@ use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, 
 use bytes::Bytes;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange, Node, TableId, limits, timing};
+use protocol::{ClusterVersion, Epoch, Key, KeyRange, Node, Standing, TableId, Topology, limits, timing};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -96,6 +97,12 @@ impl Transaction {
         }
     }
 
+    /// An attempt under an older topology is void anyway.
+    pub(crate) fn check_public_id(&self, topology: &Topology) -> Result<()> {
+        let lapsed = self.public_id_if_assigned().filter(|&id| self.database.has_lapsed(id, topology));
+        lapsed.map_or(Ok(()), |id| Err(Error::Conflict(key_of(id))))
+    }
+
     /// Whether this cluster is known to have reserved `id`.
     async fn is_reserved(&self, id: u64) -> Result<bool> {
         let block = block_of(id);
@@ -139,6 +146,10 @@ impl Database {
         block_of(id).checked_sub(origin).filter(|_| block_of(id) != 0).map(Epoch)
     }
 
+    fn has_lapsed(&self, id: u64, topology: &Topology) -> bool {
+        self.reserved_at(id) < Some(topology.unsealed)
+    }
+
     /// What became of a transaction, asked at any gateway. `None` if it was over a day ago, or in another cluster.
     pub async fn outcome(&self, id: u64) -> Result<Option<Outcome>> {
         let Some(reserved_at) = self.reserved_at(id) else { return Ok(None) };
@@ -166,6 +177,11 @@ impl Database {
                 Err(Error::LockNotAvailable(_)) => return Ok(Some(Outcome::InProgress)),
                 locked => locked?,
             }
+            let topology = self.topology();
+            if topology.standing == Standing::Sealed && topology.cluster_version >= ClusterVersion::V9 {
+                let is_final = reserved_at < topology.since && topology.since <= snapshot;
+                return if is_final { Ok(Some(Outcome::Aborted)) } else { Err(Error::Rerun) };
+            }
             transaction.put(key_of(id), record(false))?;
             transaction.commit().await.map(|_| Some(Outcome::Aborted))
         })
@@ -175,8 +191,12 @@ impl Database {
     async fn next_public_id(&self, now: Epoch) -> Result<u64> {
         let origin = self.origin_of_ids();
         loop {
+            let topology = self.topology();
             let usable = |block: &mut Range<u64>| {
-                block.next().filter(|&id| now.since(Epoch(block_of(id) - origin)) < BLOCK_LIFETIME)
+                block
+                    .next()
+                    .filter(|&id| now.since(Epoch(block_of(id) - origin)) < BLOCK_LIFETIME)
+                    .filter(|&id| !self.has_lapsed(id, &topology))
             };
             if let Some(id) = self.public_ids(usable) {
                 // A block may lapse after its first id, so blocks differ in where they begin to count.

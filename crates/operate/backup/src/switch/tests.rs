@@ -144,3 +144,21 @@ fn an_undo_heeds_the_heir_of_a_backup_that_was_not_demoted() {
         assert!(matches!(commit(database).await, Err(Error::Sealed)));
     });
 }
+
+#[test]
+fn what_a_sealed_cluster_calls_aborted_does_not_commit_after_an_undo() {
+    with_backup(async |database, stream| {
+        let open = database.begin(transaction::Isolation::Snapshot);
+        let next = open.public_id().await.unwrap() + 1;
+        seal_cluster(database, stream.archive, SLOT).await.unwrap();
+        assert_eq!(database.outcome(next).await, Ok(Some(transaction::Outcome::Aborted)));
+        let sealed = database.topology().generation;
+        undo(database, false).await.unwrap();
+        assert!(database.topology().generation > sealed, "entries that the seal held up may commit");
+        assert!(matches!(open.commit().await, Err(transaction::Error::Conflict(_))));
+        let later = database.begin(transaction::Isolation::Snapshot);
+        assert_ne!(later.public_id().await.unwrap(), next);
+        later.commit().await.unwrap();
+        assert_eq!(database.outcome(next).await, Ok(Some(transaction::Outcome::Aborted)));
+    });
+}

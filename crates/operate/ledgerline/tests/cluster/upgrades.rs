@@ -35,28 +35,24 @@ fn check_directories(ending: &str) {
         Vec::from_iter(names.filter_map(|name| Some(name.to_str()?.strip_suffix(&suffix)?.to_owned())));
     assert!(!releases.is_empty());
     for release in releases {
-        // The check cannot be repeated, so if a busy machine fails one of its statements, all begins again.
-        let found = eventually("a run without 40001", || {
-            let directory = unpack(&format!("{release}-{ending}"));
-            let data = directory.path().join("data");
-            let cluster = Cluster::up(&data, "");
-            assert!(formats_of(&data).iter().all(|format| *format > 7), "format 7's release is not shut out");
-            let outcome = Command::new(recorded("check")).args([&cluster.urls[0], &release]).outcome();
-            let (Ok(answers) | Err(answers)) = outcome;
-            cluster.verify();
-            cluster.command("upgrade").succeeds();
-            assert_eq!(cluster.status()["cluster_version"], FORMAT_VERSION);
+        let directory = unpack(&format!("{release}-{ending}"));
+        let data = directory.path().join("data");
+        let cluster = Cluster::up(&data, "");
+        assert!(formats_of(&data).iter().all(|format| *format > 7), "format 7's release is not shut out");
+        let outcome = Command::new(recorded("check")).args([&cluster.urls[0], &release]).outcome();
+        let (Ok(found) | Err(found)) = outcome;
+        cluster.verify();
+        cluster.command("upgrade").succeeds();
+        assert_eq!(cluster.status()["cluster_version"], FORMAT_VERSION);
 
-            // What this release has added to the old files must be readable too.
-            let receipts = "SELECT count(*) FROM receipts";
-            let count =
-                query(&cluster.urls[0], &format!("INSERT INTO receipts (note) VALUES ('new'); {receipts}"));
-            drop(cluster);
-            let cluster = Cluster::up(&data, "");
-            assert_eq!(query(&cluster.urls[0], receipts), count);
-            cluster.verify();
-            Some(answers).filter(|answers| !answers.contains("40001"))
-        });
+        // What this release has added to the old files must be readable too.
+        let receipts = "SELECT count(*) FROM receipts";
+        let count =
+            query(&cluster.urls[0], &format!("INSERT INTO receipts (note) VALUES ('new'); {receipts}"));
+        drop(cluster);
+        let cluster = Cluster::up(&data, "");
+        assert_eq!(query(&cluster.urls[0], receipts), count);
+        cluster.verify();
         let expected = fs::read_to_string(recorded(&format!("{release}-{ending}.answers"))).unwrap();
         let difference = found.lines().zip(expected.lines()).find(|(found, expected)| found != expected);
         assert!(found == expected.trim(), "release {release} first differs in {difference:?}:\n{found}");

@@ -269,3 +269,18 @@ impl Buffer {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_has_no_key_twice() {
+        let keys = |is_unique| {
+            let records = [b"b", b"a", b"b"].map(|key| Record { key, value: b"", is_unique, place: None });
+            Batch::of(&records, 0).map(|batch| Vec::from_iter(batch.rows.iter().map(|it| it.key.to_vec())))
+        };
+        assert_eq!(keys(false), Ok(vec![b"a".to_vec(), b"b".to_vec()]));
+        assert_eq!(keys(true), Err(b"b"[..].into()));
+    }
+}

@@ -11,8 +11,22 @@ pub fn follows(known: &[Expr], needed: &Expr) -> bool {
         || match needed.op {
             Op::And => needed.arguments.iter().all(|part| follows(known, part)),
             Op::Or => needed.arguments.iter().any(|part| follows(known, part)),
-            _ => false,
+            _ => spelt_out(needed).is_some_and(|parts| parts.iter().all(|part| follows(known, part))),
         }
+}
+
+/// The comparisons that `test` stands for, if it compares something with all of a few constants, as `NOT IN` does.
+fn spelt_out(test: &Expr) -> Option<Vec<Expr>> {
+    /// As in PostgreSQL.
+    const MOST_ITEMS: usize = 100;
+    let (Op::Quantified { test: op, all: true, .. }, [subject, list]) = (&test.op, &test.arguments[..])
+    else {
+        return None;
+    };
+    let is_plain = matches!(**op, Op::Compare(_)) && subject.ty.element().is_none();
+    let (items, ty) = (list.as_constant()?.non_null().filter(|_| is_plain)?.elements(), list.ty.element()?);
+    let compare = |item| Expr::test(Op::clone(op), vec![subject.clone(), Expr::constant(item, ty)]);
+    (items.len() <= MOST_ITEMS).then(|| items.into_iter().map(compare).collect())
 }
 
 fn implies(known: &Expr, needed: &Expr) -> bool {
@@ -21,6 +35,7 @@ fn implies(known: &Expr, needed: &Expr) -> bool {
         (Op::And, ..) => follows(&known.arguments, needed),
         (Op::Or, ..) => known.arguments.chunks(1).all(|alternative| follows(alternative, needed)),
         _ if holds_for_each_value(known, needed) => true,
+        _ if let Some(parts) = spelt_out(known) => parts.iter().any(|part| implies(part, needed)),
         (Op::Quantified { test, all: false, .. }, Op::Not, [is_null]) if is_null.op == Op::IsNull => {
             matches!(**test, Op::Compare(_)) && known.arguments[0].is_same(&is_null.arguments[0])
         }

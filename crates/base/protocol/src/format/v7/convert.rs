@@ -84,6 +84,7 @@ impl TryFrom<v7::Topology> for Topology {
             stand_ins: Default::default(),
             standing: Default::default(),
             sealed_for: Default::default(),
+            unsealed: Default::default(),
             distance: Default::default(),
             full_disks: Vec::new(),
             lineage: Default::default(),
