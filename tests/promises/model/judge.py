@@ -189,7 +189,7 @@ class Judge:
                 self.txns[one["id"]],
             )
         for one in self.r["final"]:
-            self.require("D1" if one["when"] == "restarted" else "B7", one["tables"] == self.final[one["db"]], "the final tables differ", one["at"], one["db"])
+            self.require("D1" if one["when"] == "after a restart of everything" else "B7", one["tables"] == self.final[one["db"]], "the final tables differ", one["at"], one["db"])
         for one in self.r["verify"]:
             self.require("B7", one["agreed"], "verify failed", one)
         for one in self.r["fault"] + self.r["relapse"] + self.r["verify"]:

@@ -53,6 +53,7 @@ pub fn restore_table(
         let living = Schema::of(database, &cluster.visit(living_catalog)?.1)?.catalog;
         let is_same_cluster = snapshot.cluster() == cluster.topology.cluster;
         let catalogs = Catalogs { old: &schema.catalog, living: &living, is_same_cluster };
+        table.visible().try_for_each(|(_, column)| catalogs.check_type_of(column))?;
         let script =
             ["BEGIN".to_owned(), catalogs.definition(&table, &name), format!("COPY {name} FROM STDIN")];
         let schema = catalogs.with_living_labels(&table)?;

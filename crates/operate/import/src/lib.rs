@@ -37,6 +37,8 @@ use crate::habits::Habits;
 use crate::steps::{Import, Memory};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
+/// Then a gateway's machine counts as lost, and another is tried.
+const TARGET_SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long an import that has begun goes on trying while one side is down.
 const OUTAGE_LIMIT: Duration = Duration::from_secs(600);
@@ -178,7 +180,8 @@ impl Arguments {
         let mut outcome = Err(anyhow::anyhow!("no target is given"));
         for url in self.to.iter().cycle().skip(turn % self.to.len()).take(self.to.len()) {
             let opening = async {
-                let mut target = within(CONNECT_LIMIT, Connection::open(&with_settings(url))).await?;
+                let url = with_settings(url).with_silence_limit(TARGET_SILENCE_LIMIT);
+                let mut target = within(CONNECT_LIMIT, Connection::open(&url)).await?;
                 // The check reports a setting that the target lacks.
                 self.habits.adopt(&mut target).await.map(|_| target)
             };

@@ -359,6 +359,18 @@ impl Context {
         held.confirm(target, past.loads(self.database)?.iter().map(|load| load.began)).await.map(|()| target)
     }
 
+    /// At READ COMMITTED, clients count on their next statement to see all that came before it.
+    pub async fn current_lsn(&self, transaction: &Transaction) -> Outcome<Lsn> {
+        match self.isolation.get() {
+            "read committed" | "read uncommitted"
+                if transaction.isolation() != transaction::Isolation::ReadCommitted =>
+            {
+                Ok(lsn_after(transaction.snapshot().await?))
+            }
+            _ => self.services.current_lsn().await,
+        }
+    }
+
     /// Of two sessions that mark a slot and then ask, at least one sees the other.
     fn mark_slot<'a>(&'a self, name: &'a str) -> Mark<'a> {
         let was_ours = self.activity.slots.borrow_mut().insert(name.into(), None).is_some();

@@ -1,5 +1,6 @@
 //! From a URL to a session: the socket, TLS and authentication.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +15,11 @@ use tokio_rustls::rustls::pki_types::ServerName;
 
 use crate::certificates::configure;
 use crate::url::{Tls, Url};
-use crate::wire::{Stream, Wire, server_error};
+use crate::wire::{Stream, Watch, Wire, server_error};
 use crate::{Error, Result};
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// So many that the caller's own time limit comes first.
+/// So many that the URL's limit comes first.
 const MOST_PROBES: u32 = 120;
 
 pub(crate) async fn open(url: &Url) -> Result<Wire> {
@@ -35,28 +36,31 @@ pub(crate) async fn open(url: &Url) -> Result<Wire> {
 }
 
 /// Like libpq, it never encrypts a Unix socket. A connection that is made on a conveyor must be used on one.
-async fn connect(url: &Url, encrypted: bool) -> Result<Box<dyn Stream>> {
+async fn connect(url: &Url, encrypted: bool) -> Result<Wire> {
     if let Some(path) = url.socket_path() {
         let socket = local::connect(path).await?;
-        return Ok(if conveyor::exists() {
+        let socket: Box<dyn Stream> = if conveyor::exists() {
             Box::new(Port::new(socket)?)
         } else {
             Box::new(local::Stream::new(socket)?)
-        });
+        };
+        return Ok(Wire::new(socket, None));
     }
     let socket = TcpStream::connect((url.host.as_str(), url.port)).await?;
     socket.set_nodelay(true)?;
-    if url.keepalives {
+    let mut watch = None;
+    if let Some(limit) = url.silence_limit {
+        watch = Some(Watch { socket: socket.as_fd().try_clone_to_owned()?, limit });
         let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
         SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(MOST_PROBES))?;
     }
     let socket: Box<dyn Stream> =
         if conveyor::exists() { Box::new(Port::new(socket.into_std()?)?) } else { Box::new(socket) };
-    if encrypted { encrypt(socket, url).await } else { Ok(socket) }
+    Ok(Wire::new(if encrypted { encrypt(socket, url).await? } else { socket }, watch))
 }
 
 async fn start(url: &Url, encrypted: bool) -> Result<Wire> {
-    let mut wire = Wire::new(connect(url, encrypted).await?);
+    let mut wire = connect(url, encrypted).await?;
     let parameters = [("user", url.user.as_str()), ("database", &url.database), ("client_encoding", "UTF8")];
     frontend::startup_message(
         parameters.into_iter().chain(url.settings.iter().copied()),

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 /// `postgresql://user:password@host:port/database?sslmode=verify-full&sslrootcert=FILE`, or for a Unix
 /// socket `postgresql://user@:port/database?host=/DIRECTORY`.
@@ -18,7 +19,8 @@ pub struct Url {
     /// If the URL says.
     tls: Option<Tls>,
     pub(crate) root_certificate: Option<PathBuf>,
-    pub(crate) keepalives: bool,
+    /// For how long the server's machine may answer no packet.
+    pub(crate) silence_limit: Option<Duration>,
     pub(crate) allows_md5: bool,
     /// For the first message of a session.
     pub(crate) settings: Vec<(&'static str, &'static str)>,
@@ -61,7 +63,7 @@ impl FromStr for Url {
             database: decode(if database.is_empty() { user } else { database }),
             tls: None,
             root_certificate: None,
-            keepalives: false,
+            silence_limit: None,
             allows_md5: false,
             settings: Vec::new(),
         };
@@ -96,7 +98,13 @@ impl Url {
     /// A machine that loses its power closes no connection. With these, a client that is waiting for an answer
     /// learns of it within a second of the machine's return. A server that merely hangs is still waited for.
     pub fn with_keepalives(self) -> Url {
-        Url { keepalives: true, ..self }
+        // So long that the caller's own time limit comes first.
+        self.with_silence_limit(Duration::from_secs(120))
+    }
+
+    /// The same, and a connection ends once that machine has been silent for so long.
+    pub fn with_silence_limit(self, limit: Duration) -> Url {
+        Url { silence_limit: Some(limit), ..self }
     }
 
     /// For a PostgreSQL whose passwords are older than SCRAM. Ledgerline never asks for it.

@@ -1,5 +1,8 @@
 //! Messages on a stream.
 
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -14,8 +17,26 @@ const USUAL_BYTES: usize = 128;
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
+/// A TCP socket, which is shut down once its peer's machine has been silent for `limit`.
+pub(crate) struct Watch {
+    pub socket: OwnedFd,
+    pub limit: Duration,
+}
+
+async fn watched<T>(watch: &Option<Watch>, exchange: impl Future<Output = T>) -> T {
+    let Some(watch) = watch else { return exchange.await };
+    let mut exchange = std::pin::pin!(exchange);
+    loop {
+        match tokio::time::timeout(watch.limit / 10, exchange.as_mut()).await {
+            Ok(outcome) => return outcome,
+            Err(_) => runtime::hang_up_if_vanished(watch.socket.as_fd(), watch.limit),
+        }
+    }
+}
+
 pub(crate) struct Wire {
     stream: Box<dyn Stream>,
+    watch: Option<Watch>,
     pub outgoing: BytesMut,
     incoming: Vec<u8>,
     /// So much of `incoming` has been handed out.
@@ -23,8 +44,8 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub fn new(stream: Box<dyn Stream>) -> Wire {
-        Wire { stream, outgoing: BytesMut::new(), incoming: Vec::new(), taken: 0 }
+    pub fn new(stream: Box<dyn Stream>, watch: Option<Watch>) -> Wire {
+        Wire { stream, watch, outgoing: BytesMut::new(), incoming: Vec::new(), taken: 0 }
     }
 
     pub fn add_to(&self, working_set: &mut conveyor::WorkingSet) {
@@ -34,9 +55,9 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> Result<()> {
-        self.stream.write_all(&self.outgoing).await?;
+        watched(&self.watch, self.stream.write_all(&self.outgoing)).await?;
         self.outgoing.clear();
-        Ok(self.stream.flush().await?)
+        Ok(watched(&self.watch, self.stream.flush()).await?)
     }
 
     /// The next message's tag and body.
@@ -55,7 +76,7 @@ impl Wire {
             }
             self.incoming.drain(..std::mem::take(&mut self.taken));
             self.incoming.reserve(READ_BYTES);
-            if self.stream.read_buf(&mut self.incoming).await? == 0 {
+            if watched(&self.watch, self.stream.read_buf(&mut self.incoming)).await? == 0 {
                 return Err(Error::Connection(std::io::ErrorKind::UnexpectedEof.into()));
             }
         }

@@ -99,7 +99,9 @@ impl Transaction {
 
     /// An attempt under an older topology is void anyway.
     pub(crate) fn check_public_id(&self, topology: &Topology) -> Result<()> {
-        let lapsed = self.public_id_if_assigned().filter(|&id| self.database.has_lapsed(id, topology));
+        let lapsed = self
+            .public_id_if_assigned()
+            .filter(|&id| self.database.reserved_at(id) < Some(topology.unsealed));
         lapsed.map_or(Ok(()), |id| Err(Error::Conflict(key_of(id))))
     }
 
@@ -146,10 +148,6 @@ impl Database {
         block_of(id).checked_sub(origin).filter(|_| block_of(id) != 0).map(Epoch)
     }
 
-    fn has_lapsed(&self, id: u64, topology: &Topology) -> bool {
-        self.reserved_at(id) < Some(topology.unsealed)
-    }
-
     /// What became of a transaction, asked at any gateway. `None` if it was over a day ago, or in another cluster.
     pub async fn outcome(&self, id: u64) -> Result<Option<Outcome>> {
         let Some(reserved_at) = self.reserved_at(id) else { return Ok(None) };
@@ -191,13 +189,10 @@ impl Database {
     async fn next_public_id(&self, now: Epoch) -> Result<u64> {
         let origin = self.origin_of_ids();
         loop {
-            let topology = self.topology();
-            let usable = |block: &mut Range<u64>| {
-                block
-                    .next()
-                    .filter(|&id| now.since(Epoch(block_of(id) - origin)) < BLOCK_LIFETIME)
-                    .filter(|&id| !self.has_lapsed(id, &topology))
-            };
+            let unsealed = self.topology().unsealed;
+            let is_live = |reserved_at| reserved_at >= unsealed && now.since(reserved_at) < BLOCK_LIFETIME;
+            let usable =
+                |block: &mut Range<u64>| block.next().filter(|&id| is_live(Epoch(block_of(id) - origin)));
             if let Some(id) = self.public_ids(usable) {
                 // A block may lapse after its first id, so blocks differ in where they begin to count.
                 if (id + block_of(id)).is_multiple_of(SWEEP_EVERY) {

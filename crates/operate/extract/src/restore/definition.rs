@@ -16,6 +16,10 @@ fn qualified(schema: &str, name: &str) -> String {
     [schema, name].map(quote_identifier).join(".")
 }
 
+fn user_type<'a>(catalog: &'a Catalog, column: &Column) -> Option<&'a UserType> {
+    catalog.user_type(column.ty.element_or_self().user_id()?)
+}
+
 impl Catalogs<'_> {
     /// Its columns and its primary key. Defaults, constraints, triggers and rights would act on the living data.
     pub fn definition(&self, table: &Table, name: &str) -> String {
@@ -88,6 +92,32 @@ impl Catalogs<'_> {
             Some((schema, found)) => qualified(&schema.name, &found.name),
             None => qualified("pg_catalog", &collation.built_in().name()),
         }
+    }
+
+    /// Fails unless the type that is found for `column` can take its values as they are. They arrive as text, field by field.
+    pub fn check_type_of(&self, column: &Column) -> Result<()> {
+        let Some(old) = user_type(self.old, column) else { return Ok(()) };
+        let name = |catalog: &Catalog, it: &UserType| qualified(catalog.schema_name(it.schema), &it.name);
+        let wanted = self.newest(|catalog| Some(name(catalog, catalog.user_type(old.oid)?)));
+        let living = self.living.user_types().find(|it| Some(name(self.living, it)) == wanted);
+        ensure!(
+            living.is_none_or(|living| self.has_same_fields(old, living)),
+            "the type {} has other fields here than in the backup. Restore the table into a database whose type is like the old one",
+            old.name
+        );
+        Ok(())
+    }
+
+    fn has_same_fields(&self, old: &UserType, living: &UserType) -> bool {
+        let Definition::Composite(fields) = &old.definition else { return true };
+        let is_alike = |(old, new): (&Column, &Column)| {
+            let has_same_type = match (user_type(self.old, old), user_type(self.living, new)) {
+                (Some(first), Some(second)) => self.has_same_fields(first, second),
+                _ => old.ty == new.ty,
+            };
+            old.name == new.name && has_same_type && [old.modifier, NO_MODIFIER].contains(&new.modifier)
+        };
+        fields.len() == living.parts().len() && fields.iter().zip(living.parts()).all(is_alike)
     }
 
     /// The old catalog, with the labels that the table's enums have now. A value keeps its rank through a rename.

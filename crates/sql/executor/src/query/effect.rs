@@ -154,7 +154,7 @@ impl Execution<'_> {
                 Box::pin(context.notify(self.transaction, channel, payload)).await?;
                 "".into()
             }
-            Effect::CurrentLsn => services.current_lsn().await?.into(),
+            Effect::CurrentLsn => context.current_lsn(self.transaction).await?.into(),
             Effect::CreateSlot | Effect::AdvanceSlot | Effect::DropSlot => {
                 Box::pin(self.manage_slot(effect, arguments)).await?
             }
