@@ -37,7 +37,7 @@ with postgres() as p, cluster() as c:
                 assert cut_over.poll() is None, "the source was never closed"
             # The pause only holds the cut-over until the rule is in place.
             send(signal.SIGSTOP, moving.process.pid)
-            verdict = "reject with tcp reset" if os.environ.get("CONTROL") else "drop"
+            verdict = "reject with tcp reset" if os.environ.get("CONTROL") else f"drop; tcp sport {port} drop"
             rules = f"table inet lost {{ chain in {{ type filter hook input priority 0; tcp dport {port} {verdict}; }}; }}"
             subprocess.run(["nft", rules], check=True)
             send(signal.SIGCONT, moving.process.pid)

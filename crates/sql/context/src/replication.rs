@@ -361,13 +361,9 @@ impl Context {
 
     /// At READ COMMITTED, clients count on their next statement to see all that came before it.
     pub async fn current_lsn(&self, transaction: &Transaction) -> Outcome<Lsn> {
-        match self.isolation.get() {
-            "read committed" | "read uncommitted"
-                if transaction.isolation() != transaction::Isolation::ReadCommitted =>
-            {
-                Ok(lsn_after(transaction.snapshot().await?))
-            }
-            _ => self.services.current_lsn().await,
+        match self.is_stricter_than_named() {
+            true => Ok(lsn_after(transaction.snapshot().await?)),
+            false => self.services.current_lsn().await,
         }
     }
 
