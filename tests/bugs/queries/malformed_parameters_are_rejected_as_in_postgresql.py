@@ -1,5 +1,6 @@
-"""S5: a few parameters that PostgreSQL rejects are taken: three malformed binary values, and two whose types it cannot tell.
+"""S5: a parameter that is unused, or that gets its type only after an `IS NULL`, is taken, where PostgreSQL cannot tell its type.
 
+The three malformed binary values are rejected by now.
 Promise: D50, D251 (lead L10).
 Cause: `parse_binary` (crates/sql/types/src/binary.rs) checks neither a numeric's scale, an array's flags nor a name's length.
 A parameter that nothing gives a type is taken for text.

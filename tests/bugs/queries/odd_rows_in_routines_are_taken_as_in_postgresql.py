@@ -1,6 +1,6 @@
-"""S5: the fields of a variable that is declared like a composite column cannot be named, and a few odd rows cannot be given to it or returned from a function with outputs. Conversely, a few `INTO` lists and `%TYPE` declarations pass that PostgreSQL rejects. No value is wrong.
+"""S5: a few odd rows cannot be returned from a function with outputs. Conversely, a few `INTO` lists and `%TYPE` declarations pass that PostgreSQL rejects. No value is wrong.
 
-Seen on 4f9b8974.
+Seen on 4f9b8974. The first two of these are mended:
 
 - Only a variable that names its row type itself has fields. `(v).id` reads one all the same.
 - PostgreSQL pads or cuts a row that has too few or too many fields for such a variable.

@@ -1,7 +1,7 @@
-"""S5: a few missing forms of functions get 42883, and rare spellings of intervals 22007, where an answer or 0A000 is due. Conversely, `avg` of huge floats and a pattern that PostgreSQL finds too complex have their correct answer, and no error.
+"""S5: `avg` of huge floats and a pattern that PostgreSQL finds too complex have their correct answer, and no error.
 
 Seen on fd00f39a, and documented since 95cb781. These are examples, and there are more of each kind.
-No fix has been tried.
+The missing forms of functions and the spellings of intervals are mended. To fail these two would only take right answers away.
 """
 # Expected to fail until its bug is fixed.
 from rig import *

@@ -53,14 +53,11 @@ impl Entries {
         let was = layout_as_defined(context, before, old).ok()?;
         let is = layout_as_defined(context, view, table).ok()?;
         // Even a new label counts, since it may be written, and then be renamed.
-        let is_relabelled = |oid| {
-            let [old, new] = [before, view].map(|it| it.user_type(oid).map(|it| it.labels()));
-            old != new
-        };
+        let is_redefined = |ty, _| is_redefined([before, view], ty, true);
         let sound = is.indexes.iter().filter(|new| {
             // One that cannot be bound now, perhaps only for want of time, has not been compared.
             let mut known = was.indexes.iter().filter(|old| old.storage == new.storage);
-            !is_broken(new) && known.any(|old| are_alike(old, new, &is_relabelled))
+            !is_broken(new) && known.any(|old| are_alike(old, new, &is_redefined))
         });
         Some(sound.map(|index| index.storage.0).collect())
     }
@@ -114,34 +111,50 @@ pub fn is_broken(index: &IndexLayout) -> bool {
     index.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
 }
 
+/// Whether a type, or any within it, has other labels or fields in the second catalog. A label that has only been added
+/// matters to whatever `lists_labels`.
+pub fn is_redefined(catalogs: [&Catalog; 2], ty: Type, lists_labels: bool) -> bool {
+    let Some(oid) = ty.user_id() else { return false };
+    let [old, new] = catalogs.map(|it| it.user_type(oid).map_or(&[][..], |it| it.labels()));
+    let [old_fields, new_fields] = catalogs.map(|it| {
+        let fields = it.get(oid).and_then(Object::fields).into_iter().flatten();
+        Vec::from_iter(governor::paced(fields).map(|it| (it.ty, &it.name, it.modifier)))
+    });
+    lists_labels && old != new
+        || old.iter().any(|label| !new.contains(label))
+        || old_fields != new_fields
+        || new_fields.iter().any(|field| is_redefined(catalogs, field.0, lists_labels))
+}
+
 /// Whether two forms of an index give every row the same entry. One that is broken gives none, and can wait.
-pub fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+pub fn are_alike(old: &IndexLayout, new: &IndexLayout, is_redefined: &dyn Fn(Type, bool) -> bool) -> bool {
     is_broken(new)
         || old.collations == new.collations
             && old.is_unsteady == new.is_unsteady
             && (!new.reads_times || old.calendar() == new.calendar())
-            && compute_alike(&old.keys, &new.keys, is_relabelled)
-            && compute_alike(&old.predicate, &new.predicate, is_relabelled)
+            && compute_alike(&old.keys, &new.keys, is_redefined)
+            && compute_alike(&old.predicate, &new.predicate, is_redefined)
 }
 
-fn compute_alike(old: &[Expr], new: &[Expr], is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+fn compute_alike(old: &[Expr], new: &[Expr], is_redefined: &dyn Fn(Type, bool) -> bool) -> bool {
     let is_alike = |(old, new): (&Expr, &Expr)| {
         let is_same_step = match (&old.op, &new.op) {
             (Op::Constant(old), Op::Constant(new)) => old.is_identical(new),
             (Op::Domain(_), Op::Domain(_)) => true,
             (Op::Inline(old), Op::Inline(new)) => {
                 let [old_body, new_body] = [old, new].map(|it| std::slice::from_ref(&it.body));
-                old.routine.strict == new.routine.strict && compute_alike(old_body, new_body, is_relabelled)
+                old.routine.strict == new.routine.strict && compute_alike(old_body, new_body, is_redefined)
             }
             (old, new) => old == new,
         };
-        // Within a function that only claims to be immutable, a value may be turned into its label, or back.
-        let mut types = new.arguments.iter().chain([new]).filter_map(|it| it.ty.user_id());
-        let shows_label = new.op.volatility() != Volatility::Immutable && types.any(is_relabelled);
+        // Within a function that only claims to be immutable, a step may go by the labels or the fields of a type.
+        let lists_labels = matches!(&new.op, Op::Call(function) if function.name.starts_with("enum_"));
+        let shows_change = new.op.volatility() != Volatility::Immutable
+            && new.arguments.iter().chain([new]).any(|it| is_redefined(it.ty, lists_labels));
         is_same_step
-            && !shows_label
+            && !shows_change
             && old.ty == new.ty
-            && compute_alike(&old.arguments, &new.arguments, is_relabelled)
+            && compute_alike(&old.arguments, &new.arguments, is_redefined)
     };
     old.len() == new.len() && governor::paced(old.iter().zip(new)).all(is_alike)
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Conditions, Holder, Index, Object, Oid, Sql, Table};
-use context::stale::{are_alike, is_broken, layout_as_defined, may_vary};
+use context::stale::{are_alike, is_broken, is_redefined, layout_as_defined, may_vary};
 use executor::catalog_change::author_settings;
 use executor::{checks_of_copies, is_carried, successor_values};
 use introspection::CatalogView;
@@ -19,7 +19,7 @@ use parser::{Syntax, ast, expression_text, parse_expression, refuse};
 use planner::bind::{Binder, Resolver, Subject};
 use planner::expression::Expr;
 use planner::plan::IndexLayout;
-use types::{Error, Result};
+use types::{Error, Result, Type};
 
 use super::task::given_up;
 use super::{Editor, Task};
@@ -43,18 +43,29 @@ impl Editor<'_> {
 
     /// Makes drafts again of the expressions that concern a column whose type is about to change. As in PostgreSQL,
     /// their literals keep their types, and their functions and operators are chosen anew.
-    pub(super) fn redraft_around(&self, table: &mut Table, place: usize, ty: types::Type) -> Result<()> {
-        let (old, binder) = (table.clone(), self.binder());
-        for ((holder, known), sql) in old.sql().zip(table.sql_mut()) {
+    pub(super) fn redraft_around(&self, table: &mut Table, place: usize, ty: Type) -> Result<()> {
+        // The statement may have retyped another column. If the two only fit together, their expression stays a draft.
+        if table.sql().any(|(_, sql)| sql.is_redraft) {
+            _ = self.resolver()?.table(table);
+        }
+        let (old, binder, mut readers) = (table.clone(), self.binder(), Vec::new());
+        for (number, ((holder, known), sql)) in old.sql().zip(table.sql_mut()).enumerate() {
+            readers.extend((known.names_column(place) || known.is_redraft).then_some(number));
             let subject =
                 if let Holder::Trigger(_) = holder { Subject::Trigger(&old) } else { Subject::Table(&old) };
             if holder == Holder::Default(place) || known.names_column(place) {
                 let mut text = binder.print_with_types(known, subject, place, ty);
-                if ty == types::Type::CITEXT && text.contains(" SIMILAR TO ") {
+                if ty == Type::CITEXT && text.contains(" SIMILAR TO ") {
                     text = without_similar_to(&text)?;
                 }
                 *sql = Sql::redraft(&text);
             }
+        }
+        let was = old.columns[place].ty;
+        if was != ty
+            && !matches!((was, ty), (Type::TEXT | Type::VARCHAR, Type::TEXT | Type::VARCHAR | Type::CITEXT))
+        {
+            self.cast_strings(table, &readers)?;
         }
         // A default that is a bare string was read as the old type, and is cast from that.
         if let Some(sql) = &mut table.columns[place].default
@@ -63,6 +74,21 @@ impl Editor<'_> {
         {
             let old_type = CatalogView::of(self.context).name_for_cast(old.columns[place].ty);
             *sql = Sql::draft(&format!("{}::{old_type}", sql.text));
+        }
+        Ok(())
+    }
+
+    /// Has the strings in the drafts with these `numbers` among a table's SQL say which types they have now.
+    fn cast_strings(&self, table: &mut Table, numbers: &[usize]) -> Result<()> {
+        let (object, resolver, names) =
+            (Object::from(table.clone()), self.resolver()?, CatalogView::of(self.context));
+        let (drafts, mut edited) = (object.sql(), table.sql_mut());
+        for &number in numbers {
+            let (holder, draft) = drafts[number];
+            // One that cannot be bound has no meaning to keep, and is judged when it is resolved.
+            if let Ok(text) = resolver.with_casts(&object, holder, draft, |ty| names.name_for_cast(ty)) {
+                *edited[number] = Sql::redraft(&text);
+            }
         }
         Ok(())
     }
@@ -148,7 +174,9 @@ impl Editor<'_> {
                 .iter()
                 .zip(&was.indexes)
                 .filter(|(known, _)| known.oid == index.oid && known.ready);
-            keeps_rows && !layout.is_unsteady && known.any(|(_, known)| are_alike(known, layout, &|_| false))
+            keeps_rows
+                && !layout.is_unsteady
+                && known.any(|(_, known)| are_alike(known, layout, &|_, _| false))
         };
         let indexes = new
             .indexes
@@ -216,16 +244,12 @@ impl Editor<'_> {
             // Two changes could otherwise mend it between them, and neither would refill it.
             self.elsewhere.note_mentions(&Object::Table(new.clone()), &self.catalog);
         }
-        let is_relabelled = |oid| {
-            let [old, new] =
-                [before, &self.catalog].map(|it| it.user_type(oid).map_or(&[][..], |it| it.labels()));
-            old.iter().any(|label| !new.contains(label))
-        };
+        let is_redefined = |ty, lists_labels| is_redefined([before, &self.catalog], ty, lists_labels);
         let has_changed = |(index, layout): &(&Index, &IndexLayout)| {
             let kept = old.indexes.iter().position(|known| known.storage == index.storage);
             kept.is_some_and(|place| {
                 let known = &was.indexes[place];
-                (may_vary(index) || known.is_unsteady) && !are_alike(known, layout, &is_relabelled)
+                (may_vary(index) || known.is_unsteady) && !are_alike(known, layout, &is_redefined)
             })
         };
         let changed: Vec<_> =

@@ -59,8 +59,27 @@ impl Editor<'_> {
             enabled: true,
             comment: replaced.and_then(|old| old.comment),
         };
+        if create.replace && create.row {
+            self.drop_namesakes_in_partitions(table.oid, &trigger.name)?;
+        }
         self.switch_copies(table.oid, trigger.oid, true);
         self.add_trigger(table, trigger).map(|()| "CREATE TRIGGER")
+    }
+
+    /// Makes way for the copies of a trigger that replaces those of its `name`.
+    fn drop_namesakes_in_partitions(&mut self, table: Oid, name: &str) -> Result<()> {
+        for partition in Vec::from_iter(self.catalog.family(table).into_iter().skip(1).cloned()) {
+            let is_replaced = |it: &Trigger| {
+                it.name == name && it.constraint.is_none() && !partition.inherited.contains_key(&it.oid)
+            };
+            if let Some(place) = partition.triggers.iter().position(is_replaced) {
+                self.require_own(partition.oid)?;
+                let mut partition = Table::clone(&partition);
+                partition.triggers.remove(place);
+                self.cascade_to(partition);
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn truncate_with_triggers(

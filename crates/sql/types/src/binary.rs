@@ -11,6 +11,8 @@ use crate::{
 
 const JSONB_VERSION: u8 = 1;
 
+/// The most that the scale field of a numeric can say.
+const MAX_SCALE: u16 = 0x3fff;
 /// What the sign field of a numeric can say.
 const NEGATIVE: u16 = 0x4000;
 const NAN: u16 = 0xc000;
@@ -74,6 +76,11 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::BIT | Type::VARBIT => crate::bits::read(input)?,
         _ if ty.subtype().is_some() => crate::range::read(ty, input, environment)?,
         _ if ty.composite_id().is_some() => crate::composite::read(ty, input, environment)?,
+        Type::NAME => {
+            let whole = utf8(std::mem::take(input))?;
+            let name = Some(parse_text(ty, whole, environment)?).filter(|name| name.text() == whole);
+            name.ok_or_else(|| Error::new(code::NAME_TOO_LONG, "identifier too long"))?
+        }
         Type::HSTORE => return Err(Error::unsupported("hstore in binary")),
         Type::JSONB | Type::JSONPATH if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
@@ -90,6 +97,9 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
 fn read_numeric(input: &mut &[u8]) -> Result<Numeric> {
     let mut word = || take(input).map(u16::from_be_bytes);
     let (count, weight, sign, scale) = (word()?, word()? as i16, word()?, word()?);
+    if scale > MAX_SCALE {
+        return Err(malformed());
+    }
     let mut mantissa = BigInt::ZERO;
     for _ in 0..count {
         mantissa = mantissa * 10_000 + Some(word()?).filter(|&group| group < 10_000).ok_or_else(malformed)?;
@@ -112,9 +122,8 @@ fn read_array(
     lower_bound: i64,
     environment: &dyn Environment,
 ) -> Result<Value> {
-    let (dimensions, _has_nulls, oid) =
-        (take_i32(input)? as usize, take_i32(input)?, take_i32(input)? as u32);
-    if dimensions > array::MAX_DIMENSIONS {
+    let (dimensions, has_nulls, oid) = (take_i32(input)? as usize, take_i32(input)?, take_i32(input)? as u32);
+    if dimensions > array::MAX_DIMENSIONS || !matches!(has_nulls, 0 | 1) {
         return Err(malformed());
     }
     if oid != element.oid() {

@@ -228,6 +228,7 @@ pub mod code {
     pub const INVALID_NAME: &str = "42602";
     pub const DUPLICATE_COLUMN: &str = "42701";
     pub const AMBIGUOUS_COLUMN: &str = "42702";
+    pub const NAME_TOO_LONG: &str = "42622";
     pub const AMBIGUOUS_PARAMETER: &str = "42P08";
     pub const AMBIGUOUS_ALIAS: &str = "42P09";
     pub const UNDEFINED_COLUMN: &str = "42703";

@@ -52,3 +52,12 @@ fn a_vector_takes_no_null_and_no_second_dimension() {
         assert!(cast.apply(array, &Fixed::default()).is_err());
     }
 }
+
+#[test]
+fn malformed_binary_values_are_rejected() {
+    let code = |ty, bytes: &[u8]| parse_binary(ty, bytes, &Fixed::default()).unwrap_err().code;
+    assert_eq!(code(Type::INT4.array().unwrap(), &[0, 7, 23].map(u32::to_be_bytes).concat()), "22P03");
+    assert_eq!(code(Type::NUMERIC, &[1, 0, 0, 0x4001, 1].map(u16::to_be_bytes).concat()), "22P03");
+    assert_eq!(code(Type::NAME, &[b'x'; 64]), "42622");
+    assert!(parse_binary(Type::NAME, &[b'x'; 63], &Fixed::default()).is_ok());
+}

@@ -153,7 +153,8 @@ impl<'a> Activation<'a> {
                 Err(_) => binder.column_named(&parts.iter().map(String::as_str).collect::<Vec<_>>())?,
             },
         };
-        Ok(Variable { ty, modifier, collation, domain, ..plain })
+        let fields = ty.composite_id().and_then(|oid| row_type(catalog.get(oid)?));
+        Ok(Variable { ty, modifier, collation, domain, fields, ..plain })
     }
 
     pub fn get(&self, reference: Reference) -> Value {
@@ -163,17 +164,23 @@ impl<'a> Activation<'a> {
         }
     }
 
-    pub fn assign(&mut self, reference: Reference, given: Typed) -> Result<()> {
+    pub fn assign(&mut self, reference: Reference, mut given: Typed) -> Result<()> {
         let ((ty, modifier), context) = (self.scope().type_of(reference), self.caller.context);
         let domain = self.scope().declaration(reference).domain;
         let (variable, old) = (&mut self.variables[reference.variable], &self.values[reference.variable]);
-        let composite = given.ty.composite_id();
+        if let (None, Some(fields), Value::Record(row)) = (reference.field, &variable.fields, &given.value)
+            && ty.composite_id().is_some()
+            && given.ty.is_record()
+        {
+            given = Typed { value: reshape(row, fields, context)?, ty };
+        }
+        let composite = ty.composite_id().or(given.ty.composite_id());
         let value = in_domain(convert(given, ty, modifier, context)?, domain, context)?;
         let value = match (reference.field, &variable.fields, value) {
             (Some(place), Some(fields), value) => {
                 let mut row = if old.is_null() { vec![Value::Null; fields.len()] } else { values_of(old) };
                 row[place] = value;
-                Value::new_record(record(fields, row).record().into())?
+                in_domain(Value::new_record(record(fields, row).record().into())?, variable.domain, context)?
             }
             (None, Some(fields), Value::Record(given)) if variable.has_fixed_fields => {
                 reshape(&given, fields, context)?

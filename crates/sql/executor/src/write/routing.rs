@@ -36,7 +36,8 @@ fn key_in(leaf: &Leaf, row: &[Value]) -> Key {
 }
 
 fn operation(leaf: &Leaf, event: Event, assigned: &[usize]) -> Operation {
-    let assigned = assigned.iter().filter_map(|&place| leaf.own_place(place)).collect();
+    let assigned =
+        leaf.layout.with_generated(assigned.iter().filter_map(|&place| leaf.own_place(place)).collect());
     Operation { layout: leaf.layout.clone(), event, assigned }
 }
 

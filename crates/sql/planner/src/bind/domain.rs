@@ -2,11 +2,12 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, Domain, Meaning, Object, Oid, Table, UserType};
+use catalog::{Check, Column, Domain, Meaning, Object, Oid, Rules, Sql, Table, UserType};
 use parser::{Name, ast, refuse, syntax_error};
-use types::{Function, Kind, Result, Type};
+use types::{Collation, Function, Kind, Result, Type};
 
 use super::Binder;
+use super::collation::Derived;
 use crate::plan::expression::{DomainTest, Expr, Op, Slot};
 
 /// What a value must pass to enter a domain. All roles share it.
@@ -129,8 +130,35 @@ impl Binder<'_> {
         // A check that casts to its own domain would be bound for ever.
         refuse([(self.stored_depth > MOST_NESTED_DOMAINS, "a domain whose checks use domains so deeply")])?;
         let mut binder = self.over_table(&as_table(ty, domain));
-        let bind = |check: &catalog::Check| Ok((check.name.clone(), binder.check(&check.expression)?));
+        let bind =
+            |check: &Check| Ok((check.name.clone(), binder.check_of_domain(domain, &check.expression, 0)?));
         domain.checks.iter().map(bind).collect()
+    }
+
+    /// One of the checks of the `table` that this binder is over, which may be a copy of a domain's.
+    pub(super) fn check_of(&mut self, table: &Table, check: &Check) -> Result<Expr> {
+        let Some(place) = check.from_domain.map(|it| it.column) else { return self.check(&check.expression) };
+        let is_model =
+            |own: &Check| own.name == check.name && own.expression.moved(|_| place) == check.expression;
+        match self.catalog.domains(table.columns[place].domain).find(|it| it.1.checks.iter().any(is_model)) {
+            Some((_, domain)) => self.check_of_domain(domain, &check.expression, place),
+            None => self.check(&check.expression),
+        }
+    }
+
+    /// Its `VALUE`, which is in `slot`, has the collation of the base type, whatever the domain or a column declares.
+    fn check_of_domain(&mut self, domain: &Domain, sql: &Sql, slot: Slot) -> Result<Expr> {
+        let declared = self.slots[slot].collation;
+        if sql.resolution.as_ref().is_some_and(|it| it.rules != Rules::OfVersion8) {
+            self.slots[slot].collation =
+                Derived::of_column(match self.catalog.domains(domain.base.domain).next() {
+                    Some((_, inner)) => inner.base.collation,
+                    None => (domain.base.ty.element_or_self() == Type::NAME).then_some(Collation::C),
+                });
+        }
+        let test = self.check(sql);
+        self.slots[slot].collation = declared;
+        test
     }
 
     /// `pg_typeof`, if the argument's type is not the one that its values have.

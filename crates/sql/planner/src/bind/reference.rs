@@ -357,7 +357,7 @@ impl Binder<'_> {
         let location = location.int() as i32;
         // An interval is read by the fields and the precision of its column, which may change.
         if !self.may_be_read_otherwise(ty) && (ty != Type::INTERVAL || modifier == types::NO_MODIFIER) {
-            self.with_notes(location, |notes, start| notes.plain_literals.insert(start));
+            self.with_notes(location, |notes, start| notes.plain_literals.entry(start).or_default().push(ty));
             return;
         }
         // An earlier release gave a plain time its one value itself. Within anything else it was read by each session,
@@ -378,7 +378,7 @@ impl Binder<'_> {
             let mut readings = governor::paced(&notes.meanings)
                 .filter(|it| it.0 == start && matches!(it.1, Meaning::Literal { .. }));
             readings.next().is_some_and(|first| {
-                notes.plain_literals.contains(&start) || readings.any(|other| other != first)
+                notes.plain_literals.contains_key(&start) || readings.any(|other| other != first)
             })
         };
         self.with_notes(location, has_two) == Some(true)

@@ -4,7 +4,7 @@
 //! function's or a type's. The next has nothing left to edit, and gives the references.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -13,7 +13,7 @@ use catalog::{
     View, literal_value,
 };
 use parser::{Syntax, Tokens, ast, malformed, node, parse, refuse, replace_spans, statement_text, unpack};
-use types::{Category, Error, Result, code, quote_identifier, quote_literal};
+use types::{Category, Error, Result, Type, code, quote_identifier, quote_literal};
 
 use super::query::column_name;
 use super::{Binder, Query};
@@ -42,8 +42,8 @@ pub(super) struct Notes {
     pub results: Vec<(usize, bool, catalog::Results)>,
     /// For each column of those calls: where they start, its slot, and the field that it is.
     pub result_fields: Vec<(usize, Slot, Meaning)>,
-    /// The strings that are read as some type which needs no reference.
-    pub plain_literals: BTreeSet<usize>,
+    /// The strings that are read as types which need no reference, with those types.
+    pub plain_literals: BTreeMap<usize, Vec<Type>>,
     /// The strings that another session would read otherwise.
     pub unsteady_literals: BTreeSet<usize>,
 }
@@ -193,6 +193,36 @@ impl Resolver<'_> {
             self.apply(&resolving, sql)?;
         }
         Err(malformed())
+    }
+
+    /// The text of the draft `sql`, which `holder` has, with a cast after each string that gets its type from what is around it.
+    pub fn with_casts(
+        &self,
+        object: &Object,
+        holder: Holder,
+        sql: &Sql,
+        name_of: impl Fn(Type) -> String,
+    ) -> Result<String> {
+        let resolving = self.pass([sql].into_iter());
+        self.binder_for(&resolving).bind_part(object, holder)?;
+        let (notes, tokens) =
+            (resolving.notes_for(sql).ok_or_else(malformed)?.take(), Tokens::of(&sql.text)?);
+        let mut edits = Vec::new();
+        for (start, types) in governor::paced(notes.plain_literals) {
+            // The grammar makes strings of some words, and the field of EXTRACT can have no cast.
+            let (before, rest) = sql.text.split_at(start);
+            let is_quoted = rest.starts_with('\'') || rest.starts_with("E'");
+            if let Some(ty) = super::declared::common(types.into_iter())
+                && ty.array().or(ty.element()).is_some()
+                && is_quoted
+                && !before.ends_with("extract (")
+                && let end = tokens.name(start)?.end
+                && !sql.text[end..].starts_with("::")
+            {
+                edits.push((end..end, format!("::{}", name_of(ty))));
+            }
+        }
+        Ok(replace_spans(&sql.text, edits))
     }
 
     fn pass<'s>(&self, drafts: impl Iterator<Item = &'s Sql>) -> Rc<Resolving> {
@@ -360,7 +390,7 @@ impl Notes {
         // A reference would give all uses of a string one type. If it means the same to everybody, it can do without.
         let stays_text = |(start, meaning): &(usize, Meaning)| {
             matches!(meaning, Meaning::Literal { .. })
-                && self.plain_literals.contains(start)
+                && self.plain_literals.contains_key(start)
                 && !self.unsteady_literals.contains(start)
         };
         let field = |(start, number, meaning)| {

@@ -159,7 +159,8 @@ impl Binder<'_> {
     }
 
     fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Result<Expr> {
-        let collation = self.input_collation(&arguments)?;
+        // A standard body has been bound before any call.
+        let collation = self.input_collation(&arguments)?.filter(|_| routine.standard_body.is_none());
         self.callees.borrow_mut().push(routine.clone());
         if let Some(inline) = self.inline(&routine, collation)? {
             return Ok(Expr::new(Op::Inline(Rc::new(inline)), arguments, routine.result));

@@ -88,7 +88,7 @@ impl Binder<'_> {
             }
             (Object::Table(table), Holder::Check(oid)) => {
                 let check = table.checks.iter().find(|check| check.oid == oid).ok_or_else(malformed)?;
-                self.over_table(table).check(&check.expression).map(one)
+                self.over_table(table).check_of(table, check).map(one)
             }
             (Object::Table(table), Holder::Index(oid)) => {
                 let index = table.indexes.iter().find(|index| index.oid == oid).ok_or_else(malformed)?;
@@ -265,13 +265,14 @@ impl Binder<'_> {
                     settings: None,
                     reads_times: false,
                     is_unsteady: false,
+                    reads_clock: false,
                 };
                 is_computed.then_some(layout).ok_or(error)
             })?);
             note_calls(Holder::Index(index.oid));
         }
-        let check = |catalog::Check { oid, expression, .. }: &catalog::Check| {
-            let test = self.check(expression).or_else(|error| broken(error, expression, Type::BOOL));
+        let check = |check @ catalog::Check { oid, expression, .. }: &catalog::Check| {
+            let test = self.check_of(table, check).or_else(|error| broken(error, expression, Type::BOOL));
             test.inspect(|_| note_calls(Holder::Check(*oid)))
         };
         let checks = table.checks.iter().map(check).collect::<Result<_>>()?;
@@ -350,6 +351,13 @@ impl Binder<'_> {
             let asks = keys.iter().chain(&predicate).any(|part| asks_about_session(part, &pinned));
             refuse([(asks, "an index whose function asks about the session")])?;
         }
+        let reads_clock = settings
+            .as_ref()
+            .is_some_and(|it| keys.iter().chain(&predicate).any(|part| self.reads_clock(part, it)));
+        refuse([(
+            reads_clock && self.is_checking && !self.is_lenient() && index.kind != catalog::IndexKind::Plain,
+            "a unique index or an exclusion constraint whose function asks for the time",
+        )])?;
         let inverted =
             keys.iter().zip(&index.keys).filter(|_| index.encoding == catalog::IndexEncoding::Inverted);
         let mut orders = Vec::from_iter((0..keys.len()).map(|place| index.stored_order(place)));
@@ -380,6 +388,7 @@ impl Binder<'_> {
             is_unsteady: reads_times && settings.is_none(),
             settings,
             reads_times,
+            reads_clock,
         })
     }
 
@@ -390,6 +399,25 @@ impl Binder<'_> {
             op => {
                 op.volatility() != Volatility::Immutable
                     && part.arguments.iter().chain([part]).any(|it| self.has_moment(it.ty))
+            }
+        })
+    }
+
+    /// Whether its value may depend on when it is computed.
+    fn reads_clock(&self, expr: &Expr, settings: &PinnedSettings) -> bool {
+        expr.any(&mut |part| match &part.op {
+            Op::Inline(inline) => self.reads_clock(&inline.body, settings),
+            Op::Call(function) if function.name == "age" => part.arguments.len() == 1,
+            op if op.volatility() == Volatility::Immutable || part.reads(|_| true) => false,
+            _ => {
+                let [now, later] = [settings, &settings.later()].map(|settings| {
+                    part.compute(
+                        &[],
+                        &Pinned { session: self.context, settings, catalog: Some(self.catalog) },
+                    )
+                    .ok()
+                });
+                now != later
             }
         })
     }

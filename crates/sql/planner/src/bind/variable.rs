@@ -104,9 +104,7 @@ impl Scope<'_> {
             let is_named = variable.name == names[0] || number == Some(place + 1) && place < self.numbered;
             match *names {
                 [_] if is_named => Some((meant, None)),
-                [_, field] if is_named && self.variables[meant].ty == Type::RECORD => {
-                    Some((meant, Some(field)))
-                }
+                [_, field] if is_named && self.variables[meant].ty.is_record() => Some((meant, Some(field))),
                 [label, name] if variable.qualifier == label && variable.name == name => Some((meant, None)),
                 [label, name, field] if variable.qualifier == label && variable.name == name => {
                     Some((meant, Some(field)))
@@ -194,7 +192,7 @@ impl<'a> Binder<'a> {
         let scope = self.variables().filter(|_| self.relation(name).is_err())?;
         // What stands where a schema would is the label of a block.
         let parts: Vec<_> = name.schema.into_iter().chain([name.name]).collect();
-        let reference = scope.resolve(&parts).ok()?.filter(|it| scope.type_of(*it).0 == Type::RECORD)?;
+        let reference = scope.resolve(&parts).ok()?.filter(|it| scope.type_of(*it).0.is_record())?;
         Some(self.refer_to(reference))
     }
 

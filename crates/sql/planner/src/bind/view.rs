@@ -66,7 +66,8 @@ impl Binder<'_> {
                     let mut readers = outputs.iter_mut().map(|output| &mut output.value).chain(filters);
                     readers.try_for_each(|reader| substitute(reader, &values))?;
                 }
-                Node::Sort { .. } => {}
+                // As in PostgreSQL, the write takes its own locks in place of the view's.
+                Node::Sort { .. } | Node::Lock(_) => {}
                 _ => return Err(not_updatable(view)),
             }
             plan = plan.inputs.remove(0);

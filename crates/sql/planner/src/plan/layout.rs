@@ -73,6 +73,8 @@ pub struct IndexLayout {
     /// They do, and its author's settings are unknown. An entry may then be left over.
     /// Its `settings` are those of its [first writer](Index::first_writer), or else each writer uses its own.
     pub is_unsteady: bool,
+    /// Its entries go by the time at which it was made, where a query goes by the present.
+    pub reads_clock: bool,
 }
 
 /// What a row puts in one index.
@@ -102,7 +104,9 @@ impl IndexLayout {
 
     /// Whether a session with this calendar would compute the same entries. If not, they cannot answer its queries.
     pub fn suits(&self, calendar: Option<&Calendar>) -> bool {
-        !self.reads_times || !self.is_unsteady && calendar.is_some() && self.calendar().as_ref() == calendar
+        !self.reads_clock
+            && (!self.reads_times
+                || !self.is_unsteady && calendar.is_some() && self.calendar().as_ref() == calendar)
     }
 
     /// The key, or the start of the keys, with these leading values. There must be at least one, and the
@@ -155,10 +159,18 @@ impl IndexLayout {
 }
 
 impl Layout {
-    /// The `places` of columns that are set, with the generated columns that follow from those.
+    /// The `places` of columns that are set, with the generated columns that follow from those. As in PostgreSQL, that is
+    /// all of them if the table has a trigger that could set any, even one that does not fire.
     pub fn with_generated(&self, mut places: Vec<usize>) -> Vec<usize> {
+        let may_set_any = |it: &catalog::Trigger| {
+            it.for_each_row
+                && it.timing == catalog::Timing::Before
+                && it.events.contains(&catalog::Event::Update)
+        };
         for (place, value) in &self.generated {
-            places.extend(value.reads(|slot| places.contains(&slot)).then_some(*place));
+            let follows =
+                self.table.triggers.iter().any(may_set_any) || value.reads(|slot| places.contains(&slot));
+            places.extend(follows.then_some(*place));
         }
         places
     }

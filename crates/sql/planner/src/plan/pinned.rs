@@ -52,6 +52,12 @@ impl PinnedSettings {
             })
     }
 
+    /// The same, but at another day and hour.
+    pub fn later(&self) -> PinnedSettings {
+        const DAY_AND_HOUR_MICROS: i64 = 25 * 3600 * 1_000_000;
+        PinnedSettings { time: self.time + 2 * DAY_AND_HOUR_MICROS, ..self.clone() }
+    }
+
     pub fn calendar(&self) -> Calendar {
         (self.time_zone.clone(), self.styles.date_order)
     }

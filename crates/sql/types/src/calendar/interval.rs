@@ -26,10 +26,11 @@ pub(crate) enum Unit {
 }
 
 impl Unit {
+    /// As in PostgreSQL, only the first ten letters count.
     pub fn named(name: &str) -> Option<Unit> {
-        Some(match name {
-            "us" | "usec" | "usecs" | "microsecond" | "microseconds" => Unit::Micros(1),
-            "ms" | "msec" | "msecs" | "millisecond" | "milliseconds" => Unit::Micros(1000),
+        Some(match name.get(..10).unwrap_or(name) {
+            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecon" => Unit::Micros(1),
+            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecon" => Unit::Micros(1000),
             "s" | "sec" | "secs" | "second" | "seconds" => Unit::Micros(SECOND),
             "m" | "min" | "mins" | "minute" | "minutes" => Unit::Micros(MINUTE),
             "h" | "hr" | "hrs" | "hour" | "hours" => Unit::Micros(HOUR),
@@ -40,7 +41,7 @@ impl Unit {
             "y" | "yr" | "yrs" | "year" | "years" => Unit::Months(12),
             "dec" | "decs" | "decade" | "decades" => Unit::Months(120),
             "c" | "cent" | "century" | "centuries" => Unit::Months(1200),
-            "mil" | "mils" | "millennium" | "millenniums" | "millennia" => Unit::Months(12_000),
+            "mil" | "mils" | "millennium" | "millennia" => Unit::Months(12_000),
             _ => return None,
         })
     }

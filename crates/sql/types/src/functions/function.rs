@@ -65,7 +65,7 @@ impl Function {
         TABLE.resolve(name, arguments, false).map_err(|failure| {
             let types: Vec<_> = arguments.iter().map(Type::to_string).collect();
             let call = format!("function {name}({})", types.join(", "));
-            if functions::is_missing(name) {
+            if functions::is_missing(name) || failure.is_for_missing_form(name, arguments) {
                 return Error::unsupported(call);
             }
             failure.error(format!("{call} does not exist"), format!("{call} is not unique"))
@@ -129,6 +129,7 @@ impl Function {
                 || arguments.contains(&Type::INET)
                 || arguments.contains(&Type::CIDR)
                 || is_like_on_bytes
+                || failure.is_for_missing_form(name, arguments)
             {
                 return Error::unsupported(format_args!("the operator {call}"));
             }
@@ -271,6 +272,7 @@ impl Accumulator<'_> {
 
 static TABLE: LazyLock<Table> = LazyLock::new(|| Table::of(functions::define));
 static ORDERED_SETS: LazyLock<Table> = LazyLock::new(|| Table::of(functions::ordered_sets::define));
+static MISSING_FORMS: LazyLock<Table> = LazyLock::new(|| Table::of(functions::define_missing_forms));
 static ASSIGNMENTS: LazyLock<Table> = LazyLock::new(|| Table::of(functions::assignments::define));
 
 /// Every built-in, by name.
@@ -504,6 +506,10 @@ enum Failure {
 }
 
 impl Failure {
+    fn is_for_missing_form(&self, name: &str, arguments: &[Type]) -> bool {
+        matches!(self, Failure::Missing) && MISSING_FORMS.resolve(name, arguments, false).is_ok()
+    }
+
     fn error(self, missing: String, ambiguous: String) -> Error {
         const HINT: &str = "You might need to add explicit type casts.";
         match self {

@@ -71,6 +71,29 @@ pub(crate) fn is_missing(name: &str) -> bool {
         || Extension::providing(name).is_some() && Function::kind_of(name).is_none()
 }
 
+/// The forms that PostgreSQL has of our functions and operators, and that we lack. They are refused too.
+fn define_missing_forms(table: &mut Table) {
+    for signature in [
+        "+,-(_aclitem, aclitem) _aclitem",
+        "age(xid) int4",
+        "bit_length(bytea) int4",
+        "bpchar(bpchar, int4, bool) bpchar",
+        "generate_subscripts(anyarray, int4, bool) int4",
+        "interval(interval, int4) interval",
+        "isfinite(interval) bool",
+        "length(bytea, name) int4",
+        "like(bytea, bytea) bool",
+        "numeric(numeric, int4) numeric",
+        "position(bytea, bytea) int4",
+        "time(time, int4) time",
+        "timestamp(date, time) timestamp",
+        "timestamp(timestamp, int4) timestamp",
+        "varchar(varchar, int4, bool) varchar",
+    ] {
+        table.scalar(signature, |_, _| unreachable!("a call of it is refused"));
+    }
+}
+
 fn comparisons(table: &mut Table) {
     // Within a family the representation is shared, so neither side needs a cast that would hide an index.
     let families: [&[Type]; 3] =

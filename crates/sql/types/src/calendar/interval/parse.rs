@@ -95,12 +95,15 @@ impl Sum {
             [('H', Unit::Micros(HOUR)), ('M', Unit::Micros(MINUTE)), ('S', Unit::Micros(SECOND))];
         let mut sum = Sum::default();
         for (part, units) in [(date, &date_units[..]), (time, &time_units[..])] {
-            for term in part.split_inclusive(char::is_alphabetic) {
+            for term in part.split_inclusive(|it: char| it.is_alphabetic() && !matches!(it, 'e' | 'E')) {
                 if term.ends_with(|last: char| last.is_ascii_digit()) {
                     return Err(Fault::Other(Error::unsupported("an ISO 8601 interval without designators")));
                 }
                 let found = units.iter().find_map(|&(letter, unit)| Some((term.strip_suffix(letter)?, unit)));
                 let (amount, unit) = found.ok_or(Fault::Syntax)?;
+                if amount.contains(['e', 'E']) && amount.parse::<f64>().is_ok() {
+                    return Err(Fault::Other(Error::unsupported("an exponent in an ISO 8601 interval")));
+                }
                 let unsigned = amount.strip_prefix('-');
                 let Amount { whole, .. } = Amount::parse(unsigned.is_some(), unsigned.unwrap_or(amount))?;
                 // PostgreSQL reads these amounts as floats, whose fraction is less exact if the whole part is large.
