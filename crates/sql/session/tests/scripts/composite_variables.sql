@@ -10,9 +10,10 @@ CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $$DECLARE v held.seat%TYPE;
 SELECT f();
 --> f:text
 --> (a,3)3(a,3,1){"(a,3)"}
-CREATE FUNCTION g() RETURNS text LANGUAGE plpgsql AS $$DECLARE v held.seat%TYPE := '(b,7)'; s text := v.label; BEGIN v := ROW('c'); s := s || v; FOREACH v IN ARRAY ARRAY[('a'::text, 1, 2)] LOOP s := s || v; END LOOP; v := NULL; RETURN concat(s, v.id); END$$;
+CREATE FUNCTION g() RETURNS text LANGUAGE plpgsql AS $$DECLARE v held.seat%TYPE := '(b,7)'::seat; s text := v.label; BEGIN v := ROW('c'); s := s || v; FOREACH v IN ARRAY ARRAY[('a'::text, 1, 2)] LOOP s := s || v; END LOOP; v := NULL; RETURN concat(s, v.id); END$$;
 --> CREATE FUNCTION
 SELECT g();
---> ERROR 42804
+--> g:text
+--> b(c,)(a,1)
 DO $$DECLARE v held.seat%TYPE; BEGIN v.label := 'long'; END$$;
 --> ERROR 22001
