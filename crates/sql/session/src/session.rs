@@ -363,11 +363,17 @@ impl Session {
         {
             return self.conclude(Err(error.into())).map_err(|error| in_characters(error, text));
         }
-        let mark = self.context.mark();
+        let (mark, was_fresh) = (self.context.mark(), self.open.as_ref().map(|open| open.is_fresh));
         let mut done = self.run_script(text, client).await;
         if done.as_ref().is_err_and(|failure| self.start_afresh_after(failure)) {
             // Its literals were read under the stale catalog too.
             self.context.go_back_to(&mark);
+            let open = self.open.as_mut().expect("it has just been given a new transaction");
+            open.is_fresh = was_fresh.unwrap_or(true);
+            if was_fresh.is_none() {
+                // The mark has the mode of the transaction before.
+                self.context.state.borrow_mut().read_only = open.before.read_only;
+            }
             done = self.run_script(text, client).await;
         }
         (self.is_in_script, self.script_time) = (false, None);

@@ -915,3 +915,30 @@ fn large_writes_heed_the_bounds_of_partitions_and_deferred_constraints() {
     ];
     check(&mut world, &mut session, &steps);
 }
+
+#[test]
+fn a_locking_cursor_skips_the_rows_that_were_changed_before_and_after_a_spill() {
+    for (before, within) in [(LOAD, ""), ("", LOAD)] {
+        let (mut world, mut batch, _) = start();
+        world.ask(&mut batch, &format!("ALTER TABLE t ADD note text; {before}"));
+        world.ask(
+            &mut batch,
+            &format!("BEGIN; {within}; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE"),
+        );
+        let spill = "UPDATE t SET note = repeat('x', 4000) WHERE id = 900 + {}";
+        check(&mut world, &mut batch, &[("FETCH c", "1"), ("DELETE FROM t WHERE id = 2", "DELETE 1")]);
+        for id in 0..20 {
+            check(&mut world, &mut batch, &[(&spill.replace("{}", &id.to_string()), "UPDATE 1")]);
+        }
+        check(
+            &mut world,
+            &mut batch,
+            &[
+                ("DELETE FROM t WHERE id = 3", "DELETE 1"),
+                ("FETCH c", "4"),
+                ("UPDATE t SET note = repeat('y', 100)", "UPDATE 998"),
+                ("FETCH c", "ERROR 0A000"),
+            ],
+        );
+    }
+}

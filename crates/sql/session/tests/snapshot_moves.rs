@@ -182,3 +182,19 @@ fn a_serializable_commit_passes_a_change_only_if_its_reads_would_have_gone_the_s
         );
     }
 }
+
+#[test]
+fn a_statement_that_starts_afresh_keeps_its_transactions_mode() {
+    tell_at(
+        "READ COMMITTED",
+        WALLETS,
+        "
+        a INSERT INTO wallets VALUES (2, 0)
+        a INSERT INTO wallets VALUES (3, 0)
+        a INSERT INTO wallets VALUES (4, 0)
+        a BEGIN READ ONLY; COMMIT
+        a INSERT INTO wallets VALUES (4, 0)         => ERROR 23505
+        a SET default_transaction_read_only = on
+        a INSERT INTO wallets VALUES (5, 0)         => ERROR 25006",
+    );
+}

@@ -10,6 +10,12 @@ pub struct RowVersion {
     write: Option<Write>,
 }
 
+impl RowVersion {
+    pub fn key(&self) -> &Key {
+        &self.key
+    }
+}
+
 impl Transaction {
     pub fn version_of(&self, key: Key) -> RowVersion {
         RowVersion { write: self.state().writes.get(&key).cloned(), key }

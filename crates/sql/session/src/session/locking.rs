@@ -83,6 +83,31 @@ impl Locking {
         self.candidates.bytes
     }
 
+    /// The keys of each row that has yet to be fetched.
+    pub fn keys_ahead(&self) -> impl Iterator<Item = &[Key]> {
+        self.candidates.rows[self.passed..].iter().map(|row| &row.keys[..])
+    }
+
+    /// For each of those, whether the transaction has changed it.
+    pub fn replaced_rows(&self, transaction: &Transaction) -> Vec<bool> {
+        let is_replaced = |key| transaction.has_replaced_since(&self.past, key);
+        self.keys_ahead().map(|keys| keys.iter().any(is_replaced)).collect()
+    }
+
+    /// See [`Rest::follow_spill`](super::rest::Rest::follow_spill). Its rows cannot be made again after that.
+    pub fn follow_spill(
+        &mut self,
+        replaced: &[bool],
+        new_key: impl Fn(&Key) -> Key,
+        transaction: &Transaction,
+    ) {
+        let ahead = self.candidates.rows.split_off(self.passed);
+        for (Candidate { keys, row }, _) in ahead.into_iter().zip(replaced).filter(|it| !it.1) {
+            self.candidates.rows.push(Candidate { keys: keys.iter().map(&new_key).collect(), row });
+        }
+        self.past = transaction.past();
+    }
+
     /// Locks and returns the next rows. They are fewer than `most` only at the end.
     pub async fn fetch(
         &mut self,

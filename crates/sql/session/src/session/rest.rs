@@ -16,6 +16,7 @@ use executor::{Execution, Reservation};
 use futures_util::future::LocalBoxFuture;
 use parser::refuse;
 use planner::plan::Program;
+use protocol::{Key, TableId};
 use transaction::{Past, RowVersion, Transaction};
 use types::{Error, Value, code};
 
@@ -205,6 +206,49 @@ impl Rest {
         Ok(())
     }
 
+    /// For each row ahead of a locking cursor, whether the transaction has changed it.
+    pub fn replaced_rows(&self, transaction: &Transaction) -> Vec<bool> {
+        if let Some(Sequel::Locking(locking)) = self.sequel.as_deref() {
+            return locking.replaced_rows(transaction);
+        }
+        self.locked.iter().map(|versions| versions.iter().any(|it| transaction.has_replaced(it))).collect()
+    }
+
+    /// After a spill, the write set no longer tells which rows had been `replaced`, and a row may have a `new_key`.
+    pub fn follow_spill(
+        &mut self,
+        replaced: &[bool],
+        new_key: impl Fn(&Key) -> Key,
+        transaction: &Transaction,
+    ) {
+        if let Some(Sequel::Locking(locking)) = self.sequel.as_deref_mut() {
+            return locking.follow_spill(replaced, new_key, transaction);
+        }
+        let [mut of_rows, mut of_locked] = [replaced.iter(), replaced.iter()];
+        self.rows.retain(|_| of_rows.next() != Some(&true));
+        self.locked.retain(|_| of_locked.next() != Some(&true));
+        for version in self.locked.iter_mut().flatten() {
+            *version = transaction.version_of(new_key(version.key()));
+        }
+    }
+
+    /// A statement that rewrites a table does not tell which of its rows it has changed.
+    fn check_storage_of_locked_rows(&self, context: &Context) -> Outcome<()> {
+        if !context.state.borrow().staged.has_rows() {
+            return Ok(());
+        }
+        let next = match self.sequel.as_deref() {
+            Some(Sequel::Locking(locking)) => Vec::from_iter(locking.keys_ahead().take(1).flatten()),
+            _ => self.locked.iter().take(1).flatten().map(RowVersion::key).collect(),
+        };
+        let catalog = context.catalog();
+        let is_in_use =
+            |key: &Key| catalog.tables().any(|it| key.table() == Some(TableId(it.indexes[0].storage)));
+        let what =
+            "fetching from a cursor with FOR UPDATE or FOR SHARE after one statement has rewritten its table";
+        Ok(refuse([(!next.into_iter().all(is_in_use), what)])?)
+    }
+
     fn check_settings(&self, context: &Context) -> Outcome<()> {
         let differ =
             self.settings.as_ref().is_some_and(|then| !then.give_the_answers_of(&context.settings()));
@@ -222,6 +266,7 @@ impl Rest {
         transaction: Option<&Transaction>,
     ) -> Outcome<()> {
         self.check_settings(context)?;
+        self.check_storage_of_locked_rows(context)?;
         let total = Cell::new(0);
         let mut memory = Reservation::new(&total, context);
         if let (Some(Sequel::Locking(locking)), Some(transaction), 1..) =
