@@ -3,7 +3,6 @@
 Seen on fd00f39a. On 4f9b8974 it failed without any reset. The second loss takes back all time that bytes had excused
 (`Pending::is_late` in crates/commit/transaction/src/read/lookups.rs). A fix must still end a read whose answer is always broken off.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 from _machines import *

@@ -11,6 +11,7 @@ mod departures;
 mod few_rows;
 mod following;
 pub(crate) mod found_rows;
+mod gaps;
 pub(crate) mod lease;
 mod left_behind;
 mod long_holders;

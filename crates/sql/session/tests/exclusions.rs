@@ -38,6 +38,33 @@ fn bookings_of_other_venues_or_beyond_a_neighbour_do_not_meet() {
 }
 
 #[test]
+fn bookings_between_the_same_neighbours_meet_only_if_they_overlap() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; INSERT INTO bookings VALUES (1, '[10,15)')
+        b BEGIN; INSERT INTO bookings VALUES (1, '[15,20)'), (1, '[1,2)')
+        c BEGIN; INSERT INTO bookings VALUES (1, '[5,6)'), (1, '[19,30)')
+        d BEGIN; INSERT INTO bookings VALUES (1, '[2,10)')
+        a COMMIT
+        b COMMIT
+        c COMMIT => ERROR 40001
+        d COMMIT",
+    );
+}
+
+#[test]
+fn a_booking_fails_if_another_reaches_it_across_a_neighbour_that_has_gone() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; INSERT INTO bookings VALUES (1, '[70,80)')
+        b UPDATE bookings SET nights = '[40,90)'
+        a COMMIT => ERROR 40001",
+    );
+}
+
+#[test]
 fn where_keys_are_locked_a_rival_waits_and_no_commit_fails() {
     tell_at(
         "READ COMMITTED",

@@ -3,10 +3,10 @@
 //! An oracle knows who was told of which lock, and when. Two conflicting holders that both commit never overlap. With no
 //! fault no others do either, no lock is lost, and none is refused unless somebody else may have had it.
 
-use crate::support::{Connection, World};
+use crate::support::{Connection, Transcript, World};
 use futures_util::future::{Either, join_all, select};
 use protocol::{RangeMap, Role, Time};
-use simulator::{Clock, Dice};
+use simulator::{Clock, Dice, Disturbance, Effect};
 use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
@@ -45,6 +45,8 @@ struct Client<'a> {
     dice: Dice,
     clock: Clock,
     has_faults: bool,
+    /// It also locks rows by way of `COPY`, triggers and procedures.
+    is_indirect: bool,
     /// Those of its open transaction, with how many there were at its savepoint.
     open: Vec<Request>,
     savepoint: Option<usize>,
@@ -54,6 +56,9 @@ struct Client<'a> {
 impl Client<'_> {
     async fn run(mut self) {
         for _ in 0..TRANSACTIONS {
+            if self.is_indirect && self.dice.percent(20) {
+                self.call_procedure().await;
+            }
             let mut goes_on = self.say("BEGIN").await.is_ok();
             for _ in 0..self.dice.between(1..=5) {
                 goes_on = goes_on && self.step().await;
@@ -63,12 +68,16 @@ impl Client<'_> {
         }
     }
 
-    /// The lines of the answer, or the SQLSTATE.
+    /// The lines of the answer, or the SQLSTATE. A `COPY` has its data in a comment.
     async fn say(&mut self, statement: &str) -> Result<Vec<String>, String> {
         let sent = self.clock.now();
         self.open.iter_mut().flat_map(|it| &mut it.held).for_each(|held| held.1 = sent);
-        self.connection.run(statement).await.map_err(|error| {
-            let is_known = ["40001", "40P01", "55P03"].contains(&error.code.as_str());
+        let mut transcript = Transcript::default();
+        transcript.copy_input.extend(statement.split_once("-- ").map(|(_, data)| format!("{data}\n").into()));
+        let done = self.connection.session.simple(statement, &mut transcript).await;
+        done.map(|()| transcript.lines).map_err(|error| {
+            let is_known = ["40001", "40P01", "55P03"].contains(&error.code.as_str())
+                || error.code == "40003" && statement.starts_with("CALL");
             assert!(
                 is_known && (self.has_faults || !error.message.contains("lost")),
                 "{statement}: {error:?}"
@@ -83,7 +92,7 @@ impl Client<'_> {
         let (row, advisory) = (Target::Row(number), Target::Advisory(number));
         let select = |clause| format!("SELECT true FROM jobs WHERE id = {number} {clause}");
         let call = |function| format!("SELECT {function}({number})::text <> 'false'");
-        match self.dice.between(0..=12) {
+        match self.dice.between(0..=if self.is_indirect { 18 } else { 12 }) {
             0 => self.lock(row, select("FOR UPDATE")).await,
             1 => self.lock(row, select("FOR SHARE")).await,
             2 => self.lock(row, select("FOR UPDATE NOWAIT")).await,
@@ -100,7 +109,37 @@ impl Client<'_> {
                 self.lock(row, format!("DECLARE c CURSOR FOR {query}; FETCH c; CLOSE c")).await
             }
             10 => self.lock_beside_handler(number).await,
-            _ => self.use_savepoint().await,
+            11 | 12 => self.use_savepoint().await,
+            13 | 14 => self.lock(row, format!("COPY claims (job) FROM STDIN; SELECT true -- {number}")).await,
+            15 | 16 => {
+                let update =
+                    format!("UPDATE claims SET job = {number} WHERE client = {} RETURNING true", self.number);
+                self.lock(row, update).await
+            }
+            _ => {
+                self.lock(row, format!("UPDATE jobs SET note = slowly() WHERE id = {number} RETURNING true"))
+                    .await
+            }
+        }
+    }
+
+    /// Each of its two transactions locks a row. It must leave both free, even if it fails.
+    async fn call_procedure(&mut self) {
+        let rows = [(); 2].map(|()| self.dice.between(1..=NUMBERS));
+        let Ok(now) = self.say("SELECT clock_timestamp()").await else { return };
+        let statement = format!("CALL one_by_one({}, {}, '{}')", rows[0], rows[1], now[1]);
+        let requests = rows.map(|row| self.request(Target::Row(row), &statement));
+        let answer = self.say(&statement).await.unwrap_or_default();
+        // It tells how long after its start it was granted each, which it then held for 10 ms.
+        let ages = answer.iter().find_map(|line| {
+            let (first, second) = line.split_once(" | ")?;
+            Some([first.parse().ok()?, second.parse().ok()?].map(Duration::from_micros))
+        });
+        assert!(ages.is_some() || answer.is_empty(), "{answer:?}");
+        for (place, request) in requests.into_iter().enumerate() {
+            let granted = ages.map(|ages| request.asked + ages[place]);
+            let held = granted.map(|granted| (granted, granted + Duration::from_millis(10)));
+            self.end(Request { held, is_committed: held.is_some(), ..request });
         }
     }
 
@@ -191,7 +230,25 @@ fn judge(requests: &[Request], has_faults: bool, seed: u64) {
     assert!(granted > TRANSACTIONS, "seed {seed}: only {granted} locks were held to a commit");
 }
 
-fn run(seed: u64, has_faults: bool) {
+const INDIRECT_WAYS: &str = "
+    CREATE TABLE claims (client int UNIQUE, job int); INSERT INTO claims SELECT generate_series(0, 9);
+    CREATE FUNCTION slowly() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_sleep(0.01); RETURN (SELECT 'x' FROM claims WHERE client = 9);
+    END $$;
+    CREATE FUNCTION claim() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE jobs SET note = slowly() WHERE id = NEW.job; RETURN NEW;
+    END $$;
+    CREATE TRIGGER claim BEFORE INSERT OR UPDATE ON claims FOR EACH ROW EXECUTE FUNCTION claim();
+    CREATE FUNCTION hold(job int, began timestamptz) RETURNS int LANGUAGE plpgsql AS $$ DECLARE age interval; BEGIN
+        UPDATE jobs SET note = 'y' WHERE id = job; age := clock_timestamp() - began;
+        PERFORM pg_sleep(0.01); RETURN extract(epoch FROM age) * 1000000;
+    END $$;
+    CREATE PROCEDURE one_by_one(INOUT one int, INOUT other int, began timestamptz) LANGUAGE plpgsql AS $$ BEGIN
+        one := hold(one, began); COMMIT; other := hold(other, began);
+    END $$";
+
+/// Where locks are also taken indirectly, the checkers' stream lags too.
+fn run(seed: u64, has_faults: bool, is_indirect: bool) {
     let (mut world, mut dice, ended) = (World::new(), Dice::new(seed), RefCell::default());
     world.set_up(&format!(
         "CREATE TABLE jobs (id int PRIMARY KEY, note text);
@@ -202,6 +259,9 @@ fn run(seed: u64, has_faults: bool) {
             RETURN true;
         END $$"
     ));
+    if is_indirect {
+        world.set_up(INDIRECT_WAYS);
+    }
     if seed.is_multiple_of(2) {
         world.set_up("ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'");
     }
@@ -214,6 +274,7 @@ fn run(seed: u64, has_faults: bool) {
             dice,
             clock,
             has_faults,
+            is_indirect,
             open: Vec::new(),
             savepoint: None,
             ended: &ended,
@@ -222,7 +283,17 @@ fn run(seed: u64, has_faults: bool) {
     let mut clients = pin!(join_all((0..CLIENTS).map(client).map(Client::run)));
     let pause = Duration::from_millis(700);
     while let Either::Right(_) = world.cluster.block_on(select(&mut clients, pin!(clock.sleep(pause)))) {
-        if has_faults && dice.percent(50) {
+        if is_indirect && dice.percent(50) {
+            let [from, to] =
+                [Role::Router, Role::Checker].map(|role| world.cluster.topology().nodes_in(role).collect());
+            let effect = Effect::Slow { by: Duration::from_millis(60) };
+            world.cluster.world.network.disturb(Disturbance {
+                from,
+                to,
+                effect,
+                until: clock.now() + pause / 2,
+            });
+        } else if has_faults && dice.percent(50) {
             world.cluster.restart(Role::Checker);
         } else {
             let partitions = dice.between(1..=3);
@@ -234,10 +305,17 @@ fn run(seed: u64, has_faults: bool) {
 
 #[test]
 fn with_no_fault_a_lock_has_one_holder_and_a_free_one_is_granted() {
-    (0..SEEDS).for_each(|seed| run(seed, false));
+    (0..SEEDS).for_each(|seed| run(seed, false, false));
 }
 
 #[test]
 fn two_holders_do_not_both_commit_while_checkers_fail() {
-    (0..SEEDS).for_each(|seed| run(seed, true));
+    (0..SEEDS).for_each(|seed| run(seed, true, false));
+}
+
+#[test]
+fn the_locks_of_copies_triggers_and_procedures_have_one_holder_while_checkers_lag_and_fail() {
+    for has_faults in [false, true] {
+        (0..SEEDS).for_each(|seed| run(seed, has_faults, true));
+    }
 }

@@ -2,6 +2,10 @@
 
 use crate::support::World;
 use crate::support::story::{tell, tell_at};
+use futures_util::future::{join, select};
+use std::collections::BTreeSet;
+use std::future::poll_fn;
+use std::pin::pin;
 
 const POSTGRESQL: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';";
 
@@ -123,6 +127,40 @@ fn a_procedure_frees_its_first_locks_and_invites_no_retry_after_a_commit() {
         a CALL twice()                              => ERROR 40003
         a SELECT balance FROM wallets               => 2",
     );
+}
+
+#[test]
+fn a_session_that_is_terminated_at_any_moment_is_told_57p01_only_if_nothing_was_committed() {
+    const DEPOSIT: &str = "UPDATE wallets SET balance = 101";
+    let mut answers = BTreeSet::new();
+    for ending in ["SELECT pg_advisory_unlock_all()", "COMMIT; SELECT pg_sleep(0.02)"] {
+        for millis in 0..40 {
+            let mut world = World::new();
+            let (mut admin, mut victim) = (world.set_up(WALLETS), world.connect());
+            let pid = world.ask(&mut victim, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)");
+            let (termination, request) =
+                (victim.session.termination(), format!("SELECT pg_sleep(0.005); {DEPOSIT}; {ending}"));
+            let told = async move {
+                let answer = pin!(victim.run(&request));
+                let terminated = poll_fn(|task| termination.poll(task).map(Err));
+                select(answer, terminated)
+                    .await
+                    .factor_first()
+                    .0
+                    .err()
+                    .map(|error| error.code.as_str().to_owned())
+            };
+            let (told, _) = world.cluster.block_on(join(told, async {
+                admin.wait(millis).await;
+                admin.ask(&format!("SELECT pg_terminate_backend({pid}), pg_sleep(0.1)")).await
+            }));
+            let is_committed = world.ask(&mut admin, "SELECT balance FROM wallets") == "101";
+            assert_eq!(is_committed, told.as_deref() != Some("57P01"), "{ending}, after {millis} ms");
+            answers.extend(told);
+        }
+    }
+    // A termination that a commit holds back cancels the statement after it.
+    assert_eq!(Vec::from_iter(answers), ["40003", "57014", "57P01"]);
 }
 
 #[test]

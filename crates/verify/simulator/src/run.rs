@@ -62,6 +62,8 @@ pub enum Scenario {
     Venues,
     /// That on-sale, among promoters who share a table under row security
     Tenants,
+    /// That on-sale, among deposits by `COPY`, cursors, routines and procedures, at both meanings of READ COMMITTED
+    Deposits,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// Three zones: spares, maintenance, slow disks, crash loops and restarts, after which all must be whole and spread
@@ -119,6 +121,7 @@ pub fn simulate_like(
                 | Scenario::Scores
                 | Scenario::Venues
                 | Scenario::Tenants
+                | Scenario::Deposits
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Upkeep => run.go_through_upkeep(),
@@ -186,6 +189,7 @@ impl Run {
             | Scenario::Scores
             | Scenario::Venues
             | Scenario::Tenants
+            | Scenario::Deposits
             | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
@@ -237,6 +241,7 @@ impl Run {
                 Scenario::Scores => Some(Rc::new(Sale::among_scores())),
                 Scenario::Venues => Some(Rc::new(Sale::among_venues())),
                 Scenario::Tenants => Some(Rc::new(Sale::among_tenants())),
+                Scenario::Deposits => Some(Rc::new(Sale::among_deposits())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,

@@ -76,15 +76,28 @@ struct Connection {
     prepared: protocol::HashSet<String>,
 }
 
+fn startup(database: &str) -> [(String, String); 2] {
+    [("user", "ledgerline"), ("database", database)].map(|(name, it)| (name.into(), it.into()))
+}
+
 impl Connection {
     fn open(engine: Rc<Engine>) -> Connection {
-        let startup =
-            [("user", "ledgerline"), ("database", "ledgerline")].map(|(name, it)| (name.into(), it.into()));
+        Connection::to(engine, "ledgerline", 1)
+    }
+
+    fn to(engine: Rc<Engine>, database: &str, process_id: i32) -> Connection {
         Connection {
-            session: Session::new(engine, 1, &startup).expect("the settings are valid"),
+            session: Session::new(engine, process_id, &startup(database)).expect("the settings are valid"),
             inbox: Inbox::default(),
             prepared: Default::default(),
         }
+    }
+
+    /// Logs in, and so has the database's settings.
+    async fn enter(engine: Rc<Engine>, database: &str, process_id: i32) -> Result<Connection> {
+        let mut connection = Connection::to(engine, database, process_id);
+        connection.session.enter_database(&startup(database), None).await?;
+        Ok(connection)
     }
 
     async fn simple(&mut self, text: &str) -> Result<Rows> {

@@ -104,6 +104,11 @@ fn policies_hold_while_rows_change_hands() {
 }
 
 #[test]
+fn no_deposit_is_lost_and_every_answer_is_true() {
+    check(Scenario::Deposits, 0..6);
+}
+
+#[test]
 fn stamps_and_rival_indexes_keep_the_books() {
     check(Scenario::Gates, 0..12);
 }

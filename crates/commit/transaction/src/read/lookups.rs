@@ -41,6 +41,9 @@ const CROWDED_TIMEOUT: u32 = 5;
 /// Many answers of this size fill a link too, so each counts as a piece. The driver tells of the pieces of long ones.
 const SMALLEST_PIECE_BYTES: usize = 4 << 10;
 
+/// A long answer may have to begin again this often.
+const MOST_SETBACKS: u8 = 3;
+
 /// Answers arrive between a statement's turns, where no limit on its memory is checked. So beyond this much for one
 /// exchange, they are taken only while the process has room.
 const LARGE_EXCHANGE_BYTES: usize = 16 << 20;
@@ -101,10 +104,10 @@ struct Pending {
     inflow: SharedInflow,
     /// The inflow's time when it `began`.
     inflow_time_before: Duration,
-    /// When the copy of its answer that had come furthest was first lost with its connection.
-    set_back_at: Option<Time>,
-    /// Whether the next attempt was lost too. Then no answer may ever arrive, so bytes excuse no waiting.
-    is_set_back_again: bool,
+    /// How often the copy of its answer that had come furthest was lost with its connection, and when last.
+    setbacks: Option<(u8, Time)>,
+    /// No answer may ever arrive, so bytes excuse no waiting.
+    keeps_breaking_off: bool,
     /// The replica in whose window it counts. `None` until it has been sent.
     first_choice: Option<NodeId>,
     waiters: SmallVec<[Sender<Result<Answer>>; 1]>,
@@ -127,7 +130,7 @@ impl Pending {
 
     fn is_late(&self, now: Time) -> bool {
         let arriving = self.inflow.borrow().time - self.inflow_time_before;
-        let excused = if self.is_set_back_again { Duration::ZERO } else { arriving };
+        let excused = if self.keeps_breaking_off { Duration::ZERO } else { arriving };
         self.began.is_some_and(|began| now - began >= self.timeout + excused)
     }
 
@@ -137,11 +140,16 @@ impl Pending {
         if self.asks.iter().any(|ask| ask.bytes > lost) {
             return;
         }
-        match self.set_back_at {
-            None => self.set_back_at = (lost > 0).then_some(now),
+        let count = match self.setbacks {
+            None if lost > 0 => 1,
             // One fault may end several connections.
-            Some(first) => self.is_set_back_again |= now - first >= timing::FAILURE_TIMEOUT,
-        }
+            Some((count, last)) if now - last >= timing::FAILURE_TIMEOUT => count.saturating_add(1),
+            _ => return,
+        };
+        self.setbacks = Some((count, now));
+        // Once an error could no longer come within the timeout, there is less to gain by giving up.
+        let can_fail_in_time = self.began.is_some_and(|began| now - began < self.timeout);
+        self.keeps_breaking_off |= count > if can_fail_in_time { 1 } else { MOST_SETBACKS };
     }
 
     fn is_abandoned(&self) -> bool {
@@ -212,8 +220,8 @@ impl Reads {
             began: None,
             inflow: inflow.clone(),
             inflow_time_before: Duration::ZERO,
-            set_back_at: None,
-            is_set_back_again: false,
+            setbacks: None,
+            keeps_breaking_off: false,
             first_choice: None,
             waiters,
             asks,

@@ -431,6 +431,20 @@ impl ReadSet {
         }
     }
 
+    /// Splits some reads of ranges, so that they leave `key` out. Returns whether any had it.
+    pub fn cut_out(&mut self, key: &Key, is_meant: impl Fn(&Read) -> bool) -> bool {
+        let mut later_parts = Vec::new();
+        for read in self.reads.iter_mut().filter(|read| is_meant(read) && read.target.contains(key)) {
+            let Target::Range(range) = &mut read.target else { continue };
+            let rest =
+                KeyRange { start: key.successor(), end: std::mem::replace(&mut range.end, key.clone()) };
+            later_parts.push(Read { target: Target::Range(rest), ..read.clone() });
+        }
+        let had_any = !later_parts.is_empty();
+        later_parts.into_iter().for_each(|read| self.push(read));
+        had_any
+    }
+
     pub fn give_up(&mut self) {
         self.incomplete = true;
     }

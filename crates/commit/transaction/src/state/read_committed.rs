@@ -96,6 +96,11 @@ impl Statements {
         self.has_moved_on
     }
 
+    /// Whether all that it has done rests on the present snapshot.
+    pub(super) fn are_all_confirmed(&self) -> bool {
+        self.bases.is_empty()
+    }
+
     pub fn has_gone_back(&self) -> bool {
         self.newest.is_some()
     }

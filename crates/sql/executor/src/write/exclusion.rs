@@ -3,6 +3,7 @@
 //! Their index is ordered by the keys that must be equal, which make a *group*, and then by the others. A new entry is
 //! compared with others of its group, and the part of the index that was read for that is required to be unchanged
 //! at commit. So the constraint holds at any isolation level, and writers of different groups never meet.
+//! A rival's entry that has come there meanwhile is [compared at commit](tolerate_rival_entry).
 //!
 //! Invariant: once a check has passed, no two entries clash. If some of a sorted list of ranges overlap, two neighbours do.
 //! So where the only other operator is `&&` of ranges, it is enough to read a new entry's two neighbours.
@@ -19,7 +20,7 @@ use planner::bind::Binder;
 use planner::plan::Layout;
 use protocol::message::read::Scan;
 use protocol::row::Columns;
-use protocol::{HashMap, HashSet, Key, KeyRange, Spread};
+use protocol::{HashMap, HashSet, Key, KeyRange, Spread, TableId};
 use transaction::{LockMode, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
@@ -205,7 +206,6 @@ impl<'a> Excluder<'a> {
         unwritten: Option<&Claims>,
         reading: Reading,
     ) -> Outcome<Option<[Vec<Value>; 2]>> {
-        let index = &self.layout.indexes[self.index];
         let limit = if self.only_neighbours_matter() { 1 } else { PAGE_ENTRIES };
         let scan = |range, reverse| Scan {
             range,
@@ -223,11 +223,7 @@ impl<'a> Excluder<'a> {
                     return Ok(Some([claim.values.clone(), earlier.values.clone()]));
                 }
             }
-            let buckets = index
-                .spread
-                .common_home()
-                .map_or(vec![claim.key.bucket()], |home| Spread::stripes(home).collect());
-            for bucket in buckets {
+            for bucket in self.buckets_of(claim) {
                 let (KeyRange { start, end }, own) =
                     (KeyRange::with_prefix(claim.group.in_bucket(bucket)), claim.key.in_bucket(bucket));
                 let next = if unwritten.is_none() { own.successor() } else { own.clone() };
@@ -261,6 +257,26 @@ impl<'a> Excluder<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Those in which the entries of its group are.
+    fn buckets_of(self, claim: &Claim) -> Vec<u8> {
+        let home = self.layout.indexes[self.index].spread.common_home();
+        home.map_or(vec![claim.key.bucket()], |home| Spread::stripes(home).collect())
+    }
+
+    /// Whether the entry at `key` clashes with any that the transaction has made.
+    fn clashes_with_own(self, key: &Key) -> Result<bool> {
+        let rival = self.read(key.clone())?;
+        for bucket in self.buckets_of(&rival) {
+            for own in self.transaction.keys_put_within(&KeyRange::with_prefix(rival.group.in_bucket(bucket)))
+            {
+                if self.clash(&self.read(own)?, &rival)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Adds the change of a row to those that are `unwritten`.
@@ -385,6 +401,24 @@ impl<'a> Excluder<'a> {
             format!("Key ({names})=({}) conflicts with {which} ({names})=({}).", list(own), list(other))
         })
     }
+}
+
+/// For a commit that was refused for a change of `key`. True if that is a rival's new entry which breaks no exclusion
+/// constraint, so that the commit can be made again.
+pub async fn tolerate_rival_entry(context: &Context, transaction: &Transaction, key: &Key) -> Outcome<bool> {
+    let catalog = context.catalog();
+    let has_key =
+        |index: &catalog::Index| index.exclusion.is_some() && key.table() == Some(TableId(index.storage));
+    let found = catalog.tables().find_map(|table| Some((table, table.indexes.iter().position(has_key)?)));
+    // Where keys are locked, it may be that of a group, and no entry.
+    let Some((table, index)) = found.filter(|_| !context.locks_keys()) else { return Ok(false) };
+    let layout = Binder::new(context, &catalog).layout(table)?;
+    let Some(excluder) = Excluder::new(context, transaction, &layout, index) else { return Ok(false) };
+    // A neighbour that has gone no longer keeps out a range that begins beyond it.
+    let is_new = transaction.get(std::slice::from_ref(key), Reading::Schema).await?[0].is_none();
+    Ok(is_new
+        && excluder.clashes_with_own(key).is_ok_and(|clashes| !clashes)
+        && transaction.tolerate_in_gaps(key))
 }
 
 /// Checks the rows that were put off for the constraint whose index is at this place.

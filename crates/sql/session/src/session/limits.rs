@@ -17,6 +17,9 @@ use super::Session;
 use super::portal::Portal;
 use crate::Canceller;
 
+/// Each that has come beside a transaction's own, under an exclusion constraint, costs its commit another attempt.
+const MOST_RIVAL_ENTRIES: u32 = 256;
+
 /// A session's thread, as its governor sees it.
 struct Thread {
     services: Rc<Services>,
@@ -205,10 +208,24 @@ impl Session {
         let committed = if self.context.state.borrow().staged.has_changed_shares() {
             rarely(|| ddl::commit_within_shares(&self.context, transaction, &stop, wait)).await?
         } else {
+            let mut rivals = 0;
             loop {
                 match transaction.commit_unless(&mut None, &stop, wait).await {
                     Err(transaction::Error::LeaseBroken) => {
                         rarely(|| self.context.confirm_lease(transaction)).await?
+                    }
+                    Err(transaction::Error::Conflict(key))
+                        if rivals < MOST_RIVAL_ENTRIES
+                            && rarely(|| {
+                                self.interruptible(executor::tolerate_rival_entry(
+                                    &self.context,
+                                    transaction,
+                                    &key,
+                                ))
+                            })
+                            .await? =>
+                    {
+                        rivals += 1
                     }
                     committed => break committed,
                 }

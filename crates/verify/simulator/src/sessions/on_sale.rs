@@ -4,6 +4,7 @@
 //! rows. What only SQL knows is checked here, by queries that must find nothing at any snapshot.
 
 mod builds;
+mod deposits;
 mod gates;
 mod loads;
 mod migrations;
@@ -19,7 +20,7 @@ use crate::workload::Client;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, select};
 use session::BulkSizes;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
@@ -83,6 +84,7 @@ enum Errand {
     FollowTheMatch,
     Venues,
     PromoteShows,
+    Deposit,
 }
 
 const ERRANDS: &[Errand] = {
@@ -116,6 +118,7 @@ pub struct Sale {
     scores: scores::Shown,
     guests: rights::Guests,
     engines: Engines,
+    logins: Cell<i32>,
 }
 
 struct Buyer {
@@ -160,6 +163,10 @@ impl Sale {
 
     pub fn among_tenants() -> Sale {
         Sale { speciality: Some(Errand::PromoteShows), ..Sale::default() }
+    }
+
+    pub fn among_deposits() -> Sale {
+        Sale { speciality: Some(Errand::Deposit), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -248,6 +255,9 @@ impl Buyer {
             Err(error) if error.code == "42P01" => {}
             found => return found.map(drop),
         }
+        if self.sale.speciality == Some(Errand::Deposit) {
+            self.open_banks().await?;
+        }
         let special = match self.sale.speciality {
             Some(Errand::Gates) => gates::SCHEMA,
             Some(Errand::FollowTheMatch) => scores::SCHEMA,
@@ -279,6 +289,7 @@ impl Buyer {
             Errand::FollowTheMatch => self.follow_the_match().await,
             Errand::Venues => self.tend_venues().await,
             Errand::PromoteShows => self.promote_shows().await,
+            Errand::Deposit => self.make_deposits().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,
@@ -508,7 +519,7 @@ impl Buyer {
     fn pause_session(&mut self) {
         if matches!(
             self.sale.speciality,
-            Some(Errand::NumberStubs | Errand::VisitOrRevoke | Errand::PromoteShows)
+            Some(Errand::NumberStubs | Errand::VisitOrRevoke | Errand::PromoteShows | Errand::Deposit)
         ) {
             self.connection.session.pause();
         }
