@@ -13,7 +13,7 @@ One full replica of three refuses nothing, since the range can do without it. We
 
 As first written, a disk of 200 MB was below its reserve from the start, and would have taken no row. So the reserve is two thirds of a disk at most. `status` reports the refusal as a problem.
 
-**What is left.** The news takes about two seconds, so a load that is faster than half the reserve in a second can still overrun it.
+**What is left.** The news takes about two seconds, so a load that is faster than half the reserve in a second could still overrun it. Large commits now [ask the stores](loads-that-ended-together-overran-the-disks.md).
 
 **Tests.** `tests/bugs/storage/a_load_that_fills_the_stores_can_be_dropped.py`, and the story `rows_are_refused_while_most_replicas_have_full_disks`, with a mutant.
 

@@ -5,7 +5,6 @@ Cause: a DELETE that outgrows an ordinary write replaces its table with a staged
 `ensure_room` (crates/commit/transaction/src/commit.rs) refuses those rows as it does a load's.
 Seen 2 of 2 times, and once on disks that the table itself had filled. With CONTROL=1 the disks are not filled. This needs `unshare`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 import shutil
 

@@ -7,7 +7,6 @@ nor those under way against the room, so more than the whole reserve can commit 
 It holds if another table can be read all along. The stores of 0.4.0 die too. The fix's journal page admits such a remainder, but no test or known issue does.
 Seen 2 of 3 times: it takes three loads that commit. With CONTROL=1 the same loads run ten seconds apart, and the later ones are refused. This needs `unshare`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes, depends on a race.
 from rig import *
 from _machines import answer_at

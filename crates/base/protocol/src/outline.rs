@@ -14,8 +14,17 @@ const LEAST_EXTENSIONS: usize = 4;
 impl Changes {
     /// `None` if they have no very long row, and so are their own outline.
     pub fn outline(&self) -> Option<Changes> {
-        let (mut changes, mut outline, mut differs) =
-            (self.iter().peekable(), ChangesBuilder::default(), false);
+        Changes::outline_of(|| self.iter())
+    }
+
+    /// The same for changes that are not in one block.
+    pub fn outline_of<'a, I: Iterator<Item = Change<'a>>>(changes: impl Fn() -> I) -> Option<Changes> {
+        let mut extensions = 0;
+        changes().find(|change| {
+            extensions = if change.operation.is_extension() { extensions + 1 } else { 0 };
+            extensions == LEAST_EXTENSIONS
+        })?;
+        let (mut changes, mut outline) = (changes().peekable(), ChangesBuilder::default());
         let mut pieces = Vec::new();
         while let Some(first) = changes.next() {
             pieces.push(first);
@@ -24,11 +33,10 @@ impl Changes {
                 let length: u64 = pieces.drain(..).map(|piece| row_bytes(piece).len() as u64).sum();
                 outline.push(Change { operation: Operation::Put(&length.to_le_bytes()), ..first });
                 outline.push(Change { operation: Operation::Extend(&[]), ..first });
-                differs = true;
             }
             pieces.drain(..).for_each(|piece| outline.push(piece));
         }
-        differs.then(|| outline.finish())
+        Some(outline.finish())
     }
 
     /// The length of all the rows that an outline leaves out. It is zero only if the changes are whole.

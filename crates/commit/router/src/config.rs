@@ -72,6 +72,10 @@ impl Config {
         self.memory_bytes / 4
     }
 
+    pub(crate) fn large_epoch_bytes(&self) -> u64 {
+        self.ring_bytes() / 8
+    }
+
     pub(crate) fn unconsumed_bytes(&self) -> u64 {
         self.memory_bytes / 8
     }

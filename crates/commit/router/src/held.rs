@@ -135,6 +135,10 @@ impl Held {
         self.entries.range(self.merged..).take_while(move |(at, _)| *at <= index).map(|(_, entry)| entry)
     }
 
+    pub fn incoming_bytes(&self) -> u64 {
+        self.unmerged_bytes
+    }
+
     /// Leaves out a large entry that is still arriving, or it would never get the credit to finish.
     pub fn unmerged_bytes(&self) -> u64 {
         let arriving = self.entries.iter().rev().take_while(|(index, _)| *index > self.finished.index);

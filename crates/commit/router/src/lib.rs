@@ -18,6 +18,7 @@ mod held;
 mod live;
 mod majority;
 mod merge;
+mod packed;
 mod proxy;
 mod proxy_bypass;
 mod replay;
@@ -311,6 +312,7 @@ impl Router {
             }
             return Ok(Time::NEVER);
         };
+        live.make_room(sessions, config);
         if let bytes @ 1.. = live.merge(config) {
             replay.keep_pace(bytes);
             *stirred = true;

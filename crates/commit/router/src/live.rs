@@ -4,6 +4,7 @@ use crate::Config;
 use crate::fetch::Fetcher;
 use crate::merge::Merger;
 use crate::run::Run;
+use crate::sessions::Sessions;
 use protocol::message::cut::{Cut, ToSequencer};
 use protocol::{Ancestry, Context, Epoch, JournalId, KeyRange, NodeId, Time, Timeline, limits};
 use std::sync::Arc;
@@ -75,6 +76,16 @@ impl Live {
         }
     }
 
+    /// Forgets a giant that everybody has been sent, once the next is arriving.
+    pub fn make_room(&mut self, sessions: &Sessions, config: &Config) {
+        let Some((giant, has_long_rows)) = self.ring.giant() else { return };
+        // Stores come back for long rows. Only a huge commit has waited for them to do that.
+        let next_bytes = if has_long_rows { config.ring_bytes() / 2 } else { config.large_epoch_bytes() };
+        if self.merger.incoming_bytes() > next_bytes && !sessions.is_any_within(self.ring.after..giant) {
+            self.ring.shrink(config.ring_bytes(), giant);
+        }
+    }
+
     /// Returns how many bytes the ring gained. Even an empty epoch has some.
     pub fn merge(&mut self, config: &Config) -> u64 {
         if !self.merger.can_merge() {
@@ -84,7 +95,7 @@ impl Live {
         let old_bytes = self.ring.size_bytes;
         let spare_bytes = config.tail_window_bytes(self.merger.newest().positions.len()) / 2;
         while self.ring.size_bytes < old_bytes + TURN_BYTES
-            && let Some(merged) = self.merger.merge_next(spare_bytes)
+            && let Some(merged) = self.merger.merge_next(spare_bytes, config)
         {
             self.ring.push(merged, config.ring_bytes() / 2);
         }

@@ -3,13 +3,18 @@
 //! Invariant: an epoch leaves whole, and only once we hold every entry that its cut covers. What a
 //! cut does not cover belongs to a later epoch, so a silent journal holds nobody back.
 
+use crate::Config;
 use crate::held::Held;
+use crate::packed::Packed;
 use crate::run::Merged;
 use protocol::message::cut::Cut;
 use protocol::message::tail::{Fetch, Slice};
 use protocol::{JournalId, KeyRange, Position};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+
+/// A large epoch shares the stretches that are at least this part of what makes it large.
+const SHARED_PART: usize = 512;
 
 pub struct Merger {
     pub range: KeyRange,
@@ -90,6 +95,11 @@ impl Merger {
         self.journals.get(&journal).map_or(0, Held::unmerged_bytes)
     }
 
+    /// Of all entries that are not merged, whole or not.
+    pub fn incoming_bytes(&self) -> u64 {
+        self.journals.values().map(Held::incoming_bytes).sum()
+    }
+
     /// How many entries have come to us and then been replaced by another leader's.
     pub fn replaced_entries(&self) -> u64 {
         self.journals.values().map(|held| held.replaced).sum()
@@ -128,7 +138,7 @@ impl Merger {
 
     /// Merges the next epoch, if we have all of it. Of each journal's merged entries, `spare_bytes`
     /// are kept for [`Self::slice_for_peer`].
-    pub fn merge_next(&mut self, spare_bytes: u64) -> Option<Merged> {
+    pub fn merge_next(&mut self, spare_bytes: u64, config: &Config) -> Option<Merged> {
         if !self.can_merge() {
             return None;
         }
@@ -139,14 +149,20 @@ impl Merger {
         for (journal, held) in &self.journals {
             for entry in held.unmerged_through(cut.position(*journal).index) {
                 if entry.commits_at(cut.epoch, cut.generation) {
-                    changes.extend(entry.changes.iter());
+                    changes.push(&entry.changes);
                     bytes += entry.changes.as_bytes().len();
                 } else {
                     self.void_entries += 1;
                 }
             }
         }
-        let merged = Merged::new(&cut, changes, bytes);
+        let large_bytes = config.large_epoch_bytes() as usize;
+        let packed = if bytes < large_bytes {
+            Packed::copy_of(&changes)
+        } else {
+            Packed::sharing(&changes, large_bytes / SHARED_PART)
+        };
+        let merged = Merged::new(&cut, packed);
         for (journal, held) in &mut self.journals {
             let (old, new) = (self.merged.position(*journal), cut.position(*journal));
             // A journal that has been removed has no position.

@@ -207,7 +207,7 @@ impl Replay {
     fn build(&mut self, sources: &Sources, config: &Config, context: &mut Context) -> Result<Time, Epoch> {
         let State::Building { merger, chunk } = &mut self.state else { return Ok(Time::NEVER) };
         let enough_bytes = chunk.size_bytes + TURN_BYTES;
-        while let Some(merged) = merger.merge_next(0) {
+        while let Some(merged) = merger.merge_next(0, config) {
             chunk.push(merged, u64::MAX);
             if chunk.size_bytes >= enough_bytes {
                 return Ok(context.now);

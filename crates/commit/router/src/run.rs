@@ -2,47 +2,35 @@
 //!
 //! Invariant: a run has every epoch after its start, with every committed change to its range.
 
+use crate::packed::Packed;
 use protocol::message::cut::Cut;
 use protocol::message::stream::Batch;
-use protocol::{Change, Changes, ChangesBuilder, Epoch, KeyRange, Throttled};
+use protocol::{Changes, Epoch, KeyRange, Throttled};
 use std::collections::VecDeque;
 
 pub struct Merged {
     epoch: Epoch,
-    changes: Changes,
-    /// Where each change starts.
-    offsets: Vec<usize>,
+    changes: Packed,
     throttled: Throttled,
     /// The same without its very long rows, if it has any.
     outline: Option<Box<Merged>>,
 }
 
 impl Merged {
-    /// `changes` are in commit order, which the sort keeps within each key.
-    pub fn new(cut: &Cut, mut changes: Vec<Change>, capacity_bytes: usize) -> Merged {
-        changes.sort_by_key(|change| change.key);
-        let mut builder = ChangesBuilder::with_capacity(capacity_bytes);
-        let mut offsets = Vec::with_capacity(changes.len());
-        let mut has_pieces = false;
-        for change in changes {
-            has_pieces |= change.operation.is_extension();
-            offsets.push(builder.offset());
-            builder.push(change);
-        }
-        let changes = builder.finish();
-        let outline = has_pieces.then(|| changes.outline()).flatten();
-        let outline = outline.map(|it| Merged::new(cut, it.iter().collect(), it.as_bytes().len()).into());
-        Merged { epoch: cut.epoch, changes, offsets, throttled: cut.throttled.clone(), outline }
+    pub fn new(cut: &Cut, changes: Packed) -> Merged {
+        let outline = changes.has_pieces.then(|| Changes::outline_of(|| changes.iter())).flatten();
+        let outline = outline.map(|it| Merged::new(cut, Packed::sharing(&[&it], 0)).into());
+        Merged { epoch: cut.epoch, changes, throttled: cut.throttled.clone(), outline }
     }
 
     pub fn size_bytes(&self) -> u64 {
-        (2 * size_of::<Merged>() + self.changes.as_bytes().len() + size_of_val(&self.offsets[..])) as u64
+        (2 * size_of::<Merged>() + self.changes.size_bytes() + size_of_val(&self.changes.offsets[..])) as u64
             + self.outline.as_ref().map_or(0, |outline| outline.size_bytes())
     }
 
     /// The index of the first change, from the index `from` on, whose key is not before `key`.
     fn seek(&self, from: usize, key: &[u8]) -> usize {
-        from + self.offsets[from..].partition_point(|offset| self.changes.key_at(*offset) < key)
+        from + self.changes.offsets[from..].partition_point(|offset| self.changes.key_at(*offset) < key)
     }
 
     /// The offsets between which the changes to each of `ranges` lie. A subscription may have thousands of
@@ -50,7 +38,7 @@ impl Merged {
     fn stretches<'a>(&'a self, mut ranges: &'a [KeyRange]) -> impl Iterator<Item = (usize, usize)> {
         let mut next = 0;
         std::iter::from_fn(move || {
-            let key = self.changes.key_at(*self.offsets.get(next)?);
+            let key = self.changes.key_at(*self.changes.offsets.get(next)?);
             ranges = &ranges[ranges.partition_point(|range| &range.end[..] <= key)..];
             let range = ranges.split_off_first()?;
             let first = self.seek(next, &range.start);
@@ -61,11 +49,11 @@ impl Merged {
 
     /// The first place at or after `offset` that is between two changes.
     fn boundary(&self, offset: usize) -> usize {
-        self.offset(self.offsets.partition_point(|start| *start < offset))
+        self.offset(self.changes.offsets.partition_point(|start| *start < offset))
     }
 
     fn offset(&self, index: usize) -> usize {
-        self.offsets.get(index).copied().unwrap_or(self.changes.as_bytes().len())
+        self.changes.offsets.get(index).copied().unwrap_or(self.changes.size_bytes())
     }
 
     /// The changes to `ranges` after their first `skip` bytes, up to the first that ends past
@@ -80,7 +68,7 @@ impl Merged {
             is_all &= end == last;
             (start < end).then(|| self.changes.between(start..end))
         });
-        (Changes::concatenate(parts), is_all)
+        (Changes::concatenate(parts.flatten()), is_all)
     }
 }
 
@@ -128,6 +116,12 @@ impl Run {
             "an empty run has {} bytes",
             self.size_bytes
         );
+    }
+
+    /// The epoch of the latest giant, if it still has that, and whether it has very long rows.
+    pub fn giant(&self) -> Option<(Epoch, bool)> {
+        let epoch = Some(self.giant.0).filter(|epoch| *epoch > self.after)?;
+        Some((epoch, self.epochs[self.epochs.partition_point(|it| it.epoch < epoch)].outline.is_some()))
     }
 
     pub fn has_next(&self, after: Epoch, span: &KeyRange) -> bool {

@@ -135,6 +135,10 @@ impl Sessions {
         self.cursors.retain(|(owner, _), _| *owner != node);
     }
 
+    pub fn is_any_within(&self, epochs: std::ops::Range<Epoch>) -> bool {
+        self.cursors.values().any(|cursor| epochs.contains(&cursor.place.epoch))
+    }
+
     /// Those that have fallen off the ring.
     pub fn laggards<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = &'a Cursor> + Clone {
         self.cursors.values().filter(|cursor| {

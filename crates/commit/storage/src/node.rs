@@ -15,7 +15,7 @@ use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::load::{GetLoad, KeptRange, Load};
-use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
+use protocol::message::probe::{Finding, Probe, ProbeReply, Question, Room};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
@@ -539,6 +539,23 @@ impl<E: Engine> Storage<E> {
         Some((self.space?.free_bytes + bytes).saturating_sub(self.reserve_bytes))
     }
 
+    fn room_after(&self, snapshot: Epoch) -> Room {
+        let waiting = self.backlog.iter().map(|pending| match pending {
+            Pending::Epoch(it) => it.changes.cost_bytes() + it.omitted_bytes,
+            Pending::Through(_) | Pending::Event(_) => 0,
+        });
+        let unflushed_bytes = waiting.sum::<u64>() + self.store.index.log_bytes() as u64;
+        let yielding_bytes = self.store.index.history_bytes().saturating_sub(LEAST_HISTORY_BYTES);
+        let free_bytes = |space: Space| (space.free_bytes + yielding_bytes).saturating_sub(unflushed_bytes);
+        let usual_bytes = 2 * self.config.write_buffer_bytes + self.config.most_foreseen_bytes / 2;
+        Room {
+            free_bytes: self.space.map_or(u64::MAX, free_bytes),
+            reserve_bytes: self.reserve_bytes,
+            is_behind: self.store.ahead.as_ref().map_or(self.store.applied(), |it| it.through) < snapshot,
+            is_loaded: unflushed_bytes > usual_bytes as u64,
+        }
+    }
+
     fn stored_bytes(&self) -> u64 {
         let keys = self.store.held().union(self.store.gaps().keys());
         keys.ranges().iter().map(|keys| self.store.index.size_bytes(keys, &self.store.engine)).sum()
@@ -664,6 +681,10 @@ impl<E: Engine> Node for Storage<E> {
             Message::Probe(probe) if probe.question == Question::Durable => {
                 let finding = self.vouch(from, &probe, context);
                 context.send(from, ProbeReply { id: probe.id, finding });
+            }
+            Message::Probe(Probe { id, snapshot, question: Question::Room, .. }) => {
+                context
+                    .send(from, ProbeReply { id, finding: Some(Finding::Room(self.room_after(snapshot))) });
             }
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot };

@@ -388,7 +388,9 @@ impl Reader {
             (Subject::Probe(Question::RowLog(question)), _) => {
                 self.read_row_log(asker, &question, store, context)?;
             }
-            (Subject::Probe(_), None) | (Subject::Probe(Question::Durable), _) => asker.tell(None, context),
+            (Subject::Probe(_), None) | (Subject::Probe(Question::Durable | Question::Room), _) => {
+                asker.tell(None, context)
+            }
         }
         Ok(())
     }

@@ -145,7 +145,11 @@ impl Round {
                     interview.questions.pop_front();
                 }
             }
-            Finding::Changed(_) | Finding::Forgotten(_) | Finding::RowLog(_) | Finding::Durable(_) => {
+            Finding::Changed(_)
+            | Finding::Forgotten(_)
+            | Finding::RowLog(_)
+            | Finding::Durable(_)
+            | Finding::Room(_) => {
                 return false;
             }
         }

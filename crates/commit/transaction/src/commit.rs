@@ -9,27 +9,22 @@ mod early;
 mod entry;
 pub(crate) mod grants;
 pub(crate) mod journals;
+mod lanes;
 pub(crate) mod machine;
 pub(crate) mod outcome;
 pub(crate) mod read_write_set;
+mod room;
 
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
-use crate::state::buffer::Write;
 use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
-use protocol::message::check::{QueueMode, Refusal};
-use protocol::{Epoch, Key, Node, NodeId, Operation, TableId, rarely};
+use protocol::message::check::QueueMode;
+use protocol::{Epoch, Key, NodeId, TableId, rarely};
 use std::future::poll_fn;
-use std::hash::BuildHasher;
 use std::task::{self, Poll};
-
-/// How many large commits each checker's partition lets be under way at once.
-const LANES_OF_A_PARTITION: u64 = 4;
-/// How many batches of loads may be under way at once, for each journal.
-const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_PARTITION;
 
 /// A serializable commit fails if the rows that it has read keep changing, however harmlessly.
 const MOST_COMPARISONS: u32 = 4;
@@ -73,7 +68,7 @@ impl Transaction {
     ) -> Result<Option<Epoch>> {
         let epoch = self.make_attempts(lock_holder, stop, wait).await.inspect_err(|error| {
             // Its caller may go on to stage the rows, in commits that need lanes of their own.
-            self.lane().inspect(|lane| self.leave_queue(lane));
+            self.leave_lanes(&self.lanes());
             match error {
                 Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
                 _ => {}
@@ -146,13 +141,20 @@ impl Transaction {
         if self.isolation() == Isolation::Serializable && !self.has_changed_schema() {
             machine.comparisons = MOST_COMPARISONS;
         }
-        let (lane, mut give_up, mut hurry_until) = (self.lane(), None, None);
+        let (lanes, mut give_up, mut hurry_until) = (self.lanes(), None, None);
         loop {
             self.database.ensure_unsealed()?;
             self.ensure_room()?;
             self.check_rows_of_deltas().await?;
+            if !lanes.is_empty() {
+                let waited = rarely(|| unless_stopped(stop, self.enter_lanes(&lanes))).await?;
+                [&mut give_up, &mut hurry_until]
+                    .into_iter()
+                    .flatten()
+                    .for_each(|time: &mut protocol::Time| *time = *time + waited);
+            }
             let may_hurry = hurry_until.is_none_or(|time| self.database.now() < time);
-            let fate = self.attempt_in_lane(lane.as_ref(), &machine, may_hurry).await?;
+            let fate = self.attempt_in_lanes(&lanes, &machine, may_hurry).await?;
             let was_cut_short = matches!(fate, Fate::CutShort);
             let step = machine.step(fate, &self.state().writes);
             let has_dropped_holder =
@@ -194,72 +196,6 @@ impl Transaction {
                 return Err(machine.obstacle);
             }
         }
-    }
-
-    /// Storage must apply whatever commits, and stops if it cannot. SQL's own tables may always be written, or
-    /// nothing could be dropped. A delta counts, since storage writes its whole row again.
-    fn ensure_room(&self) -> Result<()> {
-        let topology = self.database.topology();
-        if topology.full_disks.is_empty() {
-            return Ok(());
-        }
-        let state = self.state();
-        let puts = state
-            .writes
-            .iter()
-            .filter(|(_, write)| matches!(write, Write::Put(_) | Write::Add { .. }))
-            .map(|(key, _)| key.clone());
-        let keys = puts.chain(
-            state
-                .loaded
-                .iter()
-                .filter(|it| matches!(it.operation, Operation::Load(_)))
-                .map(|it| it.key.into()),
-        );
-        keys.filter(|key| key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS))
-            .find_map(|key| topology.machines_too_full_for(&key))
-            .map_or(Ok(()), |machines| Err(Error::DisksFull(machines.join(", ").into())))
-    }
-
-    async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine, may_hurry: bool) -> Result<Fate> {
-        if let Some(lane) = lane {
-            // The commit is right without it, and will find out for itself if a checker is gone.
-            _ = rarely(|| self.queue_for_key(lane, QueueMode::Exclusive, Wait::Forever)).await;
-        }
-        let fate = self.attempt(machine.validation.covers_reads(), machine.voids, may_hurry).await?;
-        if let Fate::Refused(Refusal::Changed(key) | Refusal::Locked(key) | Refusal::Pending(key)) = &fate {
-            self.database.note_contention(key);
-        }
-        if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Locked(_) | Refusal::TooOld)) =
-            (lane, &fate)
-        {
-            // We may have to wait for the row, and whoever has it may be waiting for this lane. Or we have to read all rows
-            // again, and if those behind us waited for that, their snapshots would grow too old in turn.
-            self.leave_queue(lane);
-        }
-        Ok(fate)
-    }
-
-    /// The key that a large commit locks before it makes an attempt. Too many at once would all
-    /// miss their deadlines and be made again, whereas a lock request can wait for any time at no cost.
-    fn lane(&self) -> Option<Key> {
-        let state = self.state();
-        let large_bytes = self.database.config().large_commit_bytes;
-        if state.writes.bytes() + state.loaded.as_bytes().len() <= large_bytes {
-            return None;
-        }
-        let chance = foldhash::fast::FixedState::default().hash_one(state.id);
-        if state.writes.bytes() <= large_bytes {
-            // Checkers never see a load's rows, so it is journals that its batches queue for.
-            let lanes = LANES_OF_A_JOURNAL * self.database.topology().journals.len().max(1) as u64;
-            let lane = chance % lanes;
-            return Some(Key::new(Key::bucket_for(&lane.to_be_bytes()), TableId::LANES, &lane.to_be_bytes()));
-        }
-        // The partition of a key taken at random, so that partitions are queued for as much as they are used.
-        let mut keys = state.writes.iter().map(|(key, _)| &key[..]);
-        let key = keys.nth(chance as usize % keys.len())?;
-        let bucket = self.database.topology().checkers.get(key).0.start.bucket();
-        Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_PARTITION) as u8]))
     }
 
     async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {

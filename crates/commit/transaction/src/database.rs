@@ -87,6 +87,8 @@ pub struct Config {
     pub commit_timeout: Duration,
     /// A commit that writes more than this waits for a lane.
     pub large_commit_bytes: usize,
+    /// One that writes more than this also waits until storage has digested those before it.
+    pub huge_commit_bytes: usize,
     /// Checkers are sent a summary of more reads than this, and are asked about a refresh in parts of this size.
     pub most_exact_reads: usize,
     /// A longer row is sent to its journal in pieces of this size.
@@ -123,6 +125,7 @@ impl Default for Config {
             least_deadline: Duration::from_millis(40),
             commit_timeout: Duration::from_secs(5),
             large_commit_bytes: 256 << 10,
+            huge_commit_bytes: 16 << 20,
             most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
             renew_locks_every: timing::STALL,
@@ -165,6 +168,7 @@ struct Parts {
     new_sleepers: Vec<(Duration, Sender<()>)>,
     sleepers: BTreeMap<(Time, u64), Sender<()>>,
     public_ids: Range<u64>,
+    room_is_ample_until: Time,
     counters: Counters,
     /// The source of every number that must not repeat.
     last_number: u64,
@@ -249,6 +253,7 @@ impl Database {
             new_sleepers: Vec::new(),
             sleepers: BTreeMap::new(),
             public_ids: 0..0,
+            room_is_ample_until: Time::ZERO,
             counters: Counters::default(),
             last_number: 0,
             now: Time::ZERO,
@@ -583,6 +588,10 @@ impl Database {
 
     pub(crate) fn public_ids<T>(&self, with: impl FnOnce(&mut Range<u64>) -> T) -> T {
         with(&mut self.parts().public_ids)
+    }
+
+    pub(crate) fn room_is_ample_until<T>(&self, with: impl FnOnce(&mut Time) -> T) -> T {
+        with(&mut self.parts().room_is_ample_until)
     }
 
     pub(crate) fn count(&self, change: impl FnOnce(&mut Counters)) {

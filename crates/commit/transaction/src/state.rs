@@ -115,6 +115,8 @@ pub(crate) struct State {
     class: Class,
     /// It is the gateway's own, and a client's transaction may be waiting for it.
     pub is_internal: bool,
+    /// See [`Transaction::note_freeing_room`].
+    pub frees_room: bool,
     /// See [`Transaction::commit_only_in`].
     pub last_generation: Option<protocol::Generation>,
     pub snapshot: Option<Epoch>,

@@ -48,6 +48,8 @@ pub struct Stage<'a> {
     pub is_holding_back: bool,
     /// While this is set the rows are no copies, so consumers are sent them, in the order in which they are pushed.
     pub are_rows_new: bool,
+    /// The rows are what a `DELETE` leaves of a table, so full disks take them for as long as they can.
+    pub frees_room: bool,
     /// How many have been pushed.
     rows: u64,
     buffer: Buffer,
@@ -75,6 +77,7 @@ impl<'a> Stage<'a> {
             indexes,
             is_holding_back: false,
             are_rows_new: false,
+            frees_room: false,
             rows: 0,
             buffer: Buffer::default(),
             source: None,
@@ -212,7 +215,7 @@ impl<'a> Stage<'a> {
             };
             let lease =
                 services.lease(storages.collect(), self.context.catalog().wraparound, purpose).await?;
-            self.pipeline = Some(Pipeline::new(services, lease));
+            self.pipeline = Some(Pipeline::new(services, lease, self.frees_room));
         }
         self.unwatched_bytes +=
             self.buffer.bytes().saturating_sub(kept_bytes).max(services.stride().batch_bytes);

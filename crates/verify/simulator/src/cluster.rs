@@ -171,6 +171,10 @@ impl Cluster {
         }
     }
 
+    pub fn rows_of(&self, node: NodeId) -> storage::memory::Disk {
+        self.disks[&node].rows().expect("it is a storage node").clone()
+    }
+
     /// Simulated time, which passes only inside [`Self::block_on`].
     pub fn clock(&self) -> Clock {
         self.world.clock.clone()

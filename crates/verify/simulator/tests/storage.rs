@@ -7,6 +7,7 @@ use protocol::{Join, Key, Node, NodeId, Role, TableId, Topology};
 use simulator::Cluster;
 use std::sync::Arc;
 use std::time::Duration;
+use storage::engine::{Space, reserve_bytes};
 use transaction::{Database, Isolation, Result};
 
 /// A wide cluster's first and last buckets are on different nodes.
@@ -98,4 +99,35 @@ fn read_on_after_a_move_and_a_restart(begins_tentatively: bool) {
     cluster.restart(Role::Storage);
     pass_millis(&mut cluster, 1_000);
     assert_eq!(cluster.block_on(reader.get(&[key(FIRST)], Columns::ALL)), Ok(vec![Some(row(1))]));
+}
+
+/// Has written 100 KB, which is huge for a cluster [`with_free_bytes`].
+fn loader(database: &Database, number: u8) -> transaction::Transaction {
+    let transaction = database.begin(Isolation::Snapshot);
+    for bucket in 0..100 {
+        transaction.put(Key::new(bucket, TableId::FIRST_FOR_USERS, &[number]), vec![0; 1000].into()).unwrap();
+    }
+    transaction
+}
+
+fn with_free_bytes(free_bytes: u64) -> (Cluster, Database) {
+    let mut cluster = Cluster::start_adjusted(|settings| {
+        (settings.gateway.large_commit_bytes, settings.gateway.huge_commit_bytes) = (1000, 10_000);
+    });
+    let database = cluster.add_gateway();
+    for node in replicas(&database, FIRST) {
+        cluster.rows_of(node).set_space(Space { total_bytes: 1 << 40, free_bytes, saved_bytes: 0 });
+    }
+    pass_millis(&mut cluster, 2000);
+    (cluster, database)
+}
+
+#[test]
+fn a_commit_that_is_larger_than_the_room_is_refused_unless_it_frees_room() {
+    let (mut cluster, database) = with_free_bytes(reserve_bytes(0) + 50_000);
+    let refusal = cluster.block_on(loader(&database, 0).commit());
+    assert!(matches!(refusal, Err(transaction::Error::DisksFull(_))), "{refusal:?}");
+    let copy = loader(&database, 1);
+    copy.note_freeing_room();
+    cluster.block_on(copy.commit()).unwrap();
 }

@@ -33,6 +33,8 @@ pub enum Question {
     RowLog(ReadLog),
     /// Which keys a crash would leave whole, as of `snapshot` or later. The asker is about to delete its own copy.
     Durable,
+    /// Whether it can take a large commit after `snapshot`. From version 9 on.
+    Room,
 }
 
 /// A place in the order of all changes, which is by epoch and then by key. It means the same to every replica.
@@ -67,6 +69,20 @@ pub enum Finding {
     Forgotten(Vec<KeyRange>),
     RowLog(LogPage),
     Durable(Vec<KeyRange>),
+    Room(Room),
+}
+
+/// What a store could take besides all that it has been sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// Of its disk, once it has flushed and its old versions have given way.
+    pub free_bytes: u64,
+    /// How much of that compaction needs.
+    pub reserve_bytes: u64,
+    /// It has yet to be sent some commits up to the probe's snapshot.
+    pub is_behind: bool,
+    /// Earlier commits take far more memory than its write buffers have.
+    pub is_loaded: bool,
 }
 
 /// What some changes were to, and what is there at the probe's snapshot.

@@ -150,6 +150,11 @@ impl<S> Index<S> {
         self.tree.memory_bytes() < self.cache_bytes / 16
     }
 
+    /// Whether the tree can keep no more rows, since it could evict none of them until a large epoch has been flushed.
+    pub fn is_swamped(&self) -> bool {
+        self.is_cache_full() && self.unflushed_bytes() > self.cache_bytes / 2
+    }
+
     /// Whether the newest version of `key` is in memory.
     pub fn knows(&self, key: &[u8]) -> bool {
         let block = self.tree.block(key);

@@ -151,6 +151,7 @@ impl<E: Engine> Store<E> {
 
     pub(super) fn write_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<()> {
         let (stamp, caches_loads) = (Stamp::of(epoch), self.index.has_room_for_loads());
+        let is_swamped = self.index.is_swamped();
         // Where a bucket has very many changes, they are as a rule neighbours, and one stands for all.
         let stride = if changes.as_bytes().len() > limits::FULL_BUFFER_BYTES { 8 } else { 1 };
         let stored = changes.iter().filter(|change| change.operation.is_stored());
@@ -164,7 +165,7 @@ impl<E: Engine> Store<E> {
                 let stored = self.held.union(self.gaps.keys()).within(Some(table));
                 stored.ranges().iter().try_for_each(|keys| self.empty(keys, stamp))?;
             }
-            let bypasses = matches!(operations[..], [Operation::Load(_)]) && !caches_loads;
+            let bypasses = is_swamped || matches!(operations[..], [Operation::Load(_)]) && !caches_loads;
             self.write(key, operations, stamp, if bypasses { Caching::Bypass } else { Caching::Keep })?;
         }
         Ok(())

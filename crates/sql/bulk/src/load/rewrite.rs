@@ -69,6 +69,7 @@ pub async fn rewrite_table(
     let (catalog, layout) = with_new_storage(context, table).await?;
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
     stage.watch(old_storage);
+    stage.frees_room = matches!(write.action, Action::Delete);
     let execution = Execution::new(context, transaction, &query, parameters);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     let (assigned, mut keys, mut scratch) = (write.assigned(), Vec::new(), Vec::new());

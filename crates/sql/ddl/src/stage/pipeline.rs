@@ -49,17 +49,22 @@ pub struct Pipeline<'a> {
     in_flight: BTreeMap<u64, Rc<Batch>>,
     commits: FuturesUnordered<LocalBoxFuture<'a, Result<u64, Fault>>>,
     sent: u64,
+    frees_room: bool,
 }
 
 impl<'a> Pipeline<'a> {
-    pub fn new(services: &'a Services, lease: Rc<Lease>) -> Pipeline<'a> {
-        Pipeline { seen: Seen::new(services.bulk.filter_bytes), ..Pipeline::of_writes(services, lease) }
+    pub fn new(services: &'a Services, lease: Rc<Lease>, frees_room: bool) -> Pipeline<'a> {
+        Pipeline {
+            seen: Seen::new(services.bulk.filter_bytes),
+            frees_room,
+            ..Pipeline::of_writes(services, lease)
+        }
     }
 
     /// For batches that are made [of writes](Batch::of_writes), and so have no key to look for.
     pub fn of_writes(services: &'a Services, lease: Rc<Lease>) -> Pipeline<'a> {
         let (in_flight, commits) = Default::default();
-        Pipeline { services, lease, seen: Seen::new(1), in_flight, commits, sent: 0 }
+        Pipeline { services, lease, seen: Seen::new(1), in_flight, commits, sent: 0, frees_room: false }
     }
 
     /// Starts to commit `batch`, once there is room for it.
@@ -74,7 +79,9 @@ impl<'a> Pipeline<'a> {
         self.sent += 1;
         let (services, lease, batch, number) = (self.services, self.lease.clone(), Rc::new(batch), self.sent);
         self.in_flight.insert(number, batch.clone());
-        let step = async move { commit(services, &lease, &batch, suspects).await.map(|()| number) };
+        let frees_room = self.frees_room;
+        let step =
+            async move { commit(services, &lease, &batch, suspects, frees_room).await.map(|()| number) };
         self.commits.push(Box::pin(services.step_and_rest(step)));
         Ok(())
     }
@@ -121,12 +128,16 @@ async fn commit(
     lease: &Lease,
     batch: &Batch,
     mut suspects: Vec<Key>,
+    frees_room: bool,
 ) -> Result<(), Fault> {
     // To read it is to wait until its storage has applied all earlier commits, so a load never runs ahead of storage.
     let first_key =
         batch.rows.iter().find(|change| change.operation.is_stored()).map(|change| Key::from(change.key));
     let write = async |transaction: &Transaction| {
         transaction.expect_writes();
+        if frees_room {
+            transaction.note_freeing_room();
+        }
         let (leased, found, caught_up) = futures_util::future::join3(
             lease.require(transaction),
             transaction.get(&suspects, Reading::Untracked),

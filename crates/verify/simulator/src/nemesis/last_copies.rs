@@ -83,12 +83,12 @@ impl Run {
         if *same_keys != keys || !now.all_replicas().all(|id| range.replicas.contains(&id)) {
             return;
         }
-        let first = self.rows_of(range.replicas[0]);
+        let first = self.cluster.rows_of(range.replicas[0]);
         let rows = first.copy().open().commit().and_then(|rows| rows.first_keys(&keys, 64));
         let mut rows = rows.expect("no disk is damaged");
         self.dice.shuffle(&mut rows);
         // The second row is, if possible, one that the second replica has yet to flush.
-        let second = self.rows_of(range.replicas[1]).copy().open().commit().expect("it is in memory");
+        let second = self.cluster.rows_of(range.replicas[1]).copy().open().commit().expect("it is in memory");
         if let Some(place @ 1..) = rows.iter().rposition(|key| second.get(key).is_ok_and(|row| row.is_none()))
         {
             rows.swap(1, place);
@@ -102,7 +102,7 @@ impl Run {
         let (mut unflushed, epoch) = (Vec::new(), self.cluster.oracle.borrow().newest_epoch());
         for (index, id) in range.replicas.into_iter().enumerate() {
             let key = &rows[index.min(rows.len() - 1)];
-            if !self.rows_of(id).corrupt_key(key.clone(), file.clone()) {
+            if !self.cluster.rows_of(id).corrupt_key(key.clone(), file.clone()) {
                 self.stage.count("rows_damaged_as_they_are_flushed_total");
                 unflushed.push(id);
             }
@@ -122,12 +122,12 @@ impl Run {
         if !unflushed.is_empty() {
             // The first may read these disks before they have the row, and they never will if it is deleted in time.
             self.await_flush_after(epoch, |id| unflushed.contains(&id));
-            unflushed.into_iter().for_each(|id| self.rows_of(id).spare_unwritten_keys());
+            unflushed.into_iter().for_each(|id| self.cluster.rows_of(id).spare_unwritten_keys());
             verifiers.push(verify(self));
         }
         self.await_none("these never get rid of their damage", |run| {
             let topology = run.cluster.topology();
-            topology.nodes_in(Role::Storage).filter(|id| run.rows_of(*id).is_corrupt()).collect()
+            topology.nodes_in(Role::Storage).filter(|id| run.cluster.rows_of(*id).is_corrupt()).collect()
         });
         verifiers.into_iter().for_each(|verifier| self.cluster.world.kill(verifier, true));
         self.await_durable_storage();
@@ -176,10 +176,11 @@ impl Run {
     fn damage_a_saved_snapshot(&mut self, id: NodeId) {
         self.rush();
         self.pass(Duration::from_millis(30));
-        self.rows_of(id).corrupt_saved_snapshot();
+        self.cluster.rows_of(id).corrupt_saved_snapshot();
         self.pass(Duration::from_millis(60));
         let Some(report) = self.cluster.world.report(id) else { return };
-        let restarted = self.open_store(id, &self.rows_of(id).copy()).expect("a sound disk can be opened");
+        let restarted =
+            self.open_store(id, &self.cluster.rows_of(id).copy()).expect("a sound disk can be opened");
         let [said, found] = [report, restarted].map(|report| metric(&report, "storage_durable_epoch"));
         assert!(said <= found, "not durable: {id} says that epoch {said} is, and has {found} on its disk");
     }
@@ -205,7 +206,7 @@ impl Run {
 
     /// Copies of the two disks get bytes that are sound, and that this release cannot decode.
     fn offer_disks_of_a_later_release(&self, store: NodeId, log: NodeId) {
-        let (rows, mut key) = (self.rows_of(store).copy(), Key::end());
+        let (rows, mut key) = (self.cluster.rows_of(store).copy(), Key::end());
         key.extend(&[200]);
         let mut engine = rows.open();
         engine.put(&key, b"new");
@@ -254,10 +255,6 @@ impl Run {
                 .filter(|id| is_awaited(*id) && durable(*id) <= Some(epoch.0))
                 .collect()
         });
-    }
-
-    fn rows_of(&self, id: NodeId) -> storage::memory::Disk {
-        self.cluster.disks[&id].rows().expect("it is a storage node").clone()
     }
 
     fn open_store(&self, id: NodeId, disk: &storage::memory::Disk) -> Result<Report, Fatal> {
