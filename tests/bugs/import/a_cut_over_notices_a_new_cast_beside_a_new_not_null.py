@@ -5,7 +5,6 @@ Promises D78, D122 and D377. No fault. 0.4.0 has the bug too.
 Cause: `is_reprinted` (crates/operate/import/src/catalogs.rs) takes any change of the column on both sides for a change of its type.
 Seen 3 of 3 on d07f1711. It holds with CONTROL=1, which leaves out the NOT NULL.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from _import import Import

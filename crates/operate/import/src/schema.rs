@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use client::{Connection, Url};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{AlterTableStmt, AlterTableType, ConstrType};
+use pg_query::protobuf::{AlterTableStmt, AlterTableType, ConstrType, RawStmt};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::cascades::Owners;
@@ -167,6 +167,13 @@ async fn dump_of(
         superusers: Some(roles::superusers(source).await?).filter(|_| has_rights),
         database_owner: roles::database_owner(source).await?,
     };
+    let dump = pg_dump(url, arguments, has_rights).await?;
+    let limits = fence::sequences::original_limits(source).await?.join(";\n");
+    translate(&format!("{dump}\n{limits};"), &facts)
+}
+
+/// A schema as `pg_dump` writes it, without the importer's own schemas.
+pub async fn pg_dump(url: &Url, arguments: Vec<String>, has_rights: bool) -> Result<String> {
     // Its own `SET`s are not carried over, so it must write its constants as the importer's sessions read them.
     let options = SETTINGS.map(|(name, value)| format!("-c {name}={}", value.replace(' ', "\\ "))).join(" ");
     let mut pg_dump = tokio::process::Command::new("pg_dump");
@@ -189,8 +196,7 @@ async fn dump_of(
         .await
         .context("running pg_dump, which must be installed and no older than the source")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    let limits = fence::sequences::original_limits(source).await?.join(";\n");
-    translate(&format!("{}\n{limits};", String::from_utf8(output.stdout)?), &facts)
+    Ok(without_restriction(&String::from_utf8(output.stdout)?))
 }
 
 /// What the target lacks of the source's relations although none of `refused` creates it, each with the reason.
@@ -237,14 +243,19 @@ fn without_restriction(dump: &str) -> String {
     dump.replace(&format!("\\restrict {key}\n"), "").replace(&format!("\\unrestrict {key}\n"), "")
 }
 
+/// Without the comments before it.
+pub fn text_of<'a>(statement: &RawStmt, dump: &'a str) -> &'a str {
+    let mut text = dump[statement.stmt_location as usize..][..statement.stmt_len as usize].trim_start();
+    while let Some((_, rest)) = text.split_once('\n').filter(|_| text.starts_with("--")) {
+        text = rest.trim_start();
+    }
+    text
+}
+
 fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
-    let dump = without_restriction(dump);
     let mut statements = Vec::new();
-    for raw in pg_query::parse(&dump, 0).context("reading pg_dump's output")?.protobuf.stmts {
-        let mut text = dump[raw.stmt_location as usize..][..raw.stmt_len as usize].trim_start();
-        while let Some((_, rest)) = text.split_once('\n').filter(|_| text.starts_with("--")) {
-            text = rest.trim_start();
-        }
+    for raw in pg_query::parse(dump, 0).context("reading pg_dump's output")?.protobuf.stmts {
+        let text = text_of(&raw, dump);
         let one = |stage| vec![Statement::new(stage, text)];
         let node = raw.stmt.and_then(|node| node.node).context("an empty statement")?;
         let creates = trial::oid_of(&node);

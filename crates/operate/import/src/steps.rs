@@ -13,6 +13,7 @@ use client::{Connection, within};
 
 use crate::accounts::Accounts;
 use crate::catalogs::Beginning;
+use crate::catalogs::dumps::Clauses;
 use crate::follow::TooLarge;
 use crate::mending::Mending;
 use crate::schema::partitions::Rearrangement;
@@ -216,6 +217,7 @@ impl<'a> Import<'a> {
         let has_rights = !arguments.no_roles && sql::value(target, "SHOW is_superuser").await? == "on";
         let mut statements = schema::dump(source, &arguments.from, &tables, None, has_rights).await?;
         let outline = schema::outline(&statements, &tables);
+        let clauses = Clauses::of_source(&statements, &tables)?;
         let accounts = if has_rights { Some(Accounts::missing(source, target).await?) } else { None };
         let about_rights = if let Some(accounts) = &accounts {
             statements.splice(..0, accounts.statements());
@@ -307,6 +309,7 @@ impl<'a> Import<'a> {
         };
         state.create(target).await?;
         beginning.record(target).await?;
+        clauses.record(target).await?;
         if let Some(accounts) = &accounts {
             accounts.record(target).await?;
         }

@@ -5,6 +5,7 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{Import, run_all};
+use crate::catalogs::dumps::Unmatched;
 use crate::catalogs::{self, Differences};
 use crate::mending::{self, Mending};
 use crate::schema::partitions::{self, Rearrangement};
@@ -28,7 +29,7 @@ impl Import<'_> {
         let Mending { done, mut remarks, .. } = self.complete_schema(state).await?;
         if !state.follows {
             let Differences { outdated, missing, others } =
-                catalogs::compare(&mut self.source, &mut self.target).await?;
+                catalogs::compare(&mut self.source, &mut self.target, &Unmatched::default()).await?;
             remarks.extend([outdated, missing, others].concat());
         }
         self.target.run(&writable).await?;
@@ -69,6 +70,7 @@ impl Import<'_> {
         const LIMIT_EXCEEDED: &str = "54000";
         let (arguments, state) = (self.arguments, State::reload(&mut self.target).await?);
         let tables = source::tables(&mut self.source).await?;
+        let unmatched = Unmatched::find(arguments, &mut self.source, &mut self.target, &tables).await?;
         schema::begin(&mut self.target).await?;
         let (mut remarks, mut lacking_rows) = (Vec::new(), Vec::from_iter(state.set_aside()));
         for table in state.carried(&tables) {
@@ -82,7 +84,8 @@ impl Import<'_> {
         let Import { source, target, .. } = self;
         remarks
             .extend(partitions::lone_generations(source).await?.iter().map(|it| format!("{}.", it.remark())));
-        let Differences { outdated, mut missing, others } = catalogs::compare(source, target).await?;
+        let Differences { outdated, mut missing, others } =
+            catalogs::compare(source, target, &unmatched).await?;
         ensure!(
             outdated.is_empty(),
             "the source has changes that the target lacks:{}\nMake them there too, or drop those objects",

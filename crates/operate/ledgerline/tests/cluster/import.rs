@@ -242,6 +242,11 @@ fn a_cut_over_tells_a_changed_check_from_a_reprinted_one() {
     let (source, target) = (&postgres.url, &cluster.urls[0]);
     query(source, "CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a > 0), b numeric CHECK (b::int > 0))");
     query(source, "ALTER TABLE t ADD CONSTRAINT reprinted CHECK (a < 9)");
+    query(
+        source,
+        "CREATE SEQUENCE s; CREATE ROLE stranger;
+         CREATE VIEW bait AS SELECT 1 AS it; ALTER VIEW bait OWNER TO stranger",
+    );
     let mut importer = start(import(&postgres, &cluster, "--follow"));
     await_true(target, IS_FOLLOWING);
     let repeat = |change| {
@@ -258,6 +263,16 @@ fn a_cut_over_tells_a_changed_check_from_a_reprinted_one() {
         import(&postgres, &cluster, "--cut-over --accept-schema-changes").fails_with("an old definition");
         repeat(change);
     }
+    query(
+        source,
+        "CREATE DOMAIN spy AS int; CREATE OR REPLACE VIEW bait AS SELECT cardinality('{1}'::spy[]) AS it;
+         ALTER DOMAIN spy ADD CHECK (current_user = 'stranger' OR nextval('s') > 0)",
+    );
+    import(&postgres, &cluster, "--cut-over --accept-schema-changes").fails_with("an old definition");
+    assert_eq!(query(source, "SELECT is_called FROM s"), "f", "the domain's check has run as the importer");
+    query(source, "CREATE OR REPLACE VIEW bait AS SELECT 1 AS it; DROP DOMAIN spy; ALTER SEQUENCE s START 5");
+    import(&postgres, &cluster, "--cut-over --accept-schema-changes").fails_with("START WITH 5");
+    repeat("ALTER SEQUENCE s START 5");
     import(&postgres, &cluster, "--cut-over --accept-schema-changes").succeeds();
     assert!(importer.0.wait().unwrap().success());
 }
