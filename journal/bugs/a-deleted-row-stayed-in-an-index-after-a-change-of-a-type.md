@@ -12,7 +12,7 @@ A delete computes the key again. Only a renamed label counted as a change of wha
 
 ## Fix
 
-`is_redefined` also takes changed fields, at any depth, and an added label where a step lists the labels. The index is then filled again.
+`is_redefined` also takes changed fields, at any depth, and an added label where a step lists the labels. The index is then filled again. A variant showed that a renamed label was also missed within an anonymous record, as in `ROW($1, 1)::text`.
 
 Cost: such a change now scans the table.
 

@@ -14,7 +14,7 @@ The expression is printed and bound again. Only the literals that have a referen
 
 The printed draft is first bound over the old columns, which tells each string's type, and gets a cast for it. The change then keeps the meaning or fails with 42883, as in PostgreSQL.
 
-With that alone, a `varchar` with `CHECK (state IN ('new', 'paid'))` could not have become an enum. PostgreSQL has a cast to text on such a column, so we print one too. It is a guess from the text: any use but `IS NULL`, in an expression that has a string.
+With that alone, a `varchar` with `CHECK (state IN ('new', 'paid'))` could not have become an enum. PostgreSQL has a cast to text on such a column. That was first guessed from the text, and is now [found exactly](an-implied-cast-was-lost-with-its-columns-type.md).
 
 The first try missed the second column of one `ALTER TABLE`, whose expression was a draft by then. A comparison with PostgreSQL caught it.
 

@@ -1,6 +1,6 @@
 """S5: a few definitions are judged otherwise than in PostgreSQL. A replaced view's column may lose its domain, and an index may cast an array to text.
 
-Conversely, an index on a `bytea` as text gets 42P17, and `LIKE` copies a check as NOT VALID. No row is wrong. 0.4.0 has them too.
+Conversely, an index on a `bytea` as text gets 42P17. That `LIKE` copied a check as NOT VALID is mended. No row is wrong. 0.4.0 has them too.
 Promises: D50, D254, and D97 since PostgreSQL cannot restore such an index.
 Causes: `Cast::volatility` in `types/src/cast.rs` judges these casts otherwise, and `copy_definition` in `ddl/src/like.rs` keeps `validated`.
 That of the view was not traced.

@@ -136,7 +136,7 @@ pub fn are_alike(old: &IndexLayout, new: &IndexLayout, is_redefined: &dyn Fn(Typ
             && compute_alike(&old.predicate, &new.predicate, is_redefined)
 }
 
-fn compute_alike(old: &[Expr], new: &[Expr], is_redefined: &dyn Fn(Type, bool) -> bool) -> bool {
+pub fn compute_alike(old: &[Expr], new: &[Expr], is_redefined: &dyn Fn(Type, bool) -> bool) -> bool {
     let is_alike = |(old, new): (&Expr, &Expr)| {
         let is_same_step = match (&old.op, &new.op) {
             (Op::Constant(old), Op::Constant(new)) => old.is_identical(new),
@@ -150,11 +150,17 @@ fn compute_alike(old: &[Expr], new: &[Expr], is_redefined: &dyn Fn(Type, bool) -
         // Within a function that only claims to be immutable, a step may go by the labels or the fields of a type.
         let lists_labels = matches!(&new.op, Op::Call(function) if function.name.starts_with("enum_"));
         let shows_change = new.op.volatility() != Volatility::Immutable
-            && new.arguments.iter().chain([new]).any(|it| is_redefined(it.ty, lists_labels));
+            && new.arguments.iter().chain([new]).any(|it| may_hold(it, &|ty| is_redefined(ty, lists_labels)));
         is_same_step
             && !shows_change
             && old.ty == new.ty
             && compute_alike(&old.arguments, &new.arguments, is_redefined)
     };
     old.len() == new.len() && governor::paced(old.iter().zip(new)).all(is_alike)
+}
+
+/// Whether `value` has a type that `is_wanted`. An anonymous record may hold anything that it is made from.
+fn may_hold(value: &Expr, is_wanted: &dyn Fn(Type) -> bool) -> bool {
+    is_wanted(value.ty)
+        || value.ty.element_or_self() == Type::RECORD && value.any(&mut |part| is_wanted(part.ty))
 }

@@ -18,6 +18,7 @@ mod doubtful_body;
 mod drop;
 mod exclusion;
 mod extension;
+mod implicit_casts;
 mod like;
 mod materialized;
 mod object;

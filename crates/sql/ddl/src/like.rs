@@ -73,7 +73,7 @@ impl Editor<'_> {
         let Object::Table(source) = &source else { return Ok(Vec::new()) };
         for check in source.own_checks().filter(|check| includes(CONSTRAINTS) && !check.is_tentative) {
             check_constraint_is_new(table, &check.name)?;
-            add_check(table, Check { oid: self.catalog.allocate_oid(), ..check.clone() });
+            add_check(table, Check { oid: self.catalog.allocate_oid(), validated: true, ..check.clone() });
         }
         let mut indexes = source.indexes.clone();
         indexes.retain(|index| includes(INDEXES) && index.kind != IndexKind::RowId && index.ready);

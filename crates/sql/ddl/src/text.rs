@@ -65,7 +65,7 @@ impl Editor<'_> {
         if was != ty
             && !matches!((was, ty), (Type::TEXT | Type::VARCHAR, Type::TEXT | Type::VARCHAR | Type::CITEXT))
         {
-            self.cast_strings(table, &readers)?;
+            self.spell_out_casts(table, &readers)?;
         }
         // A default that is a bare string was read as the old type, and is cast from that.
         if let Some(sql) = &mut table.columns[place].default
@@ -74,21 +74,6 @@ impl Editor<'_> {
         {
             let old_type = CatalogView::of(self.context).name_for_cast(old.columns[place].ty);
             *sql = Sql::draft(&format!("{}::{old_type}", sql.text));
-        }
-        Ok(())
-    }
-
-    /// Has the strings in the drafts with these `numbers` among a table's SQL say which types they have now.
-    fn cast_strings(&self, table: &mut Table, numbers: &[usize]) -> Result<()> {
-        let (object, resolver, names) =
-            (Object::from(table.clone()), self.resolver()?, CatalogView::of(self.context));
-        let (drafts, mut edited) = (object.sql(), table.sql_mut());
-        for &number in numbers {
-            let (holder, draft) = drafts[number];
-            // One that cannot be bound has no meaning to keep, and is judged when it is resolved.
-            if let Ok(text) = resolver.with_casts(&object, holder, draft, |ty| names.name_for_cast(ty)) {
-                *edited[number] = Sql::redraft(&text);
-            }
         }
         Ok(())
     }

@@ -94,7 +94,7 @@ impl Printer<'_> {
             (Meaning::Column(place), Subject::Table(table))
                 if self.sql.text.contains("SELECT ") && self.has_subquery() =>
             {
-                Some(format!("{}.{}", quote_identifier(&table.name), self.column(table, *place, reference)))
+                Some(format!("{}.{}", quote_identifier(&table.name), self.column(table, *place)))
             }
             // A `citext` has its own operators for a pattern that is text.
             (Meaning::Column(place), Subject::Table(table))
@@ -103,10 +103,10 @@ impl Printer<'_> {
             {
                 Some(quote_identifier(&table.columns[*place].name))
             }
-            (Meaning::Column(place), Subject::Table(table)) => Some(self.column(table, *place, reference)),
+            (Meaning::Column(place), Subject::Table(table)) => Some(self.column(table, *place)),
             (Meaning::Column(place), Subject::Trigger(table)) => {
                 let row = split_identifiers(written, '.').into_iter().nth_back(1)?;
-                Some(format!("{row}.{}", self.column(table, *place, reference)))
+                Some(format!("{row}.{}", self.column(table, *place)))
             }
             (Meaning::Row, Subject::Table(table)) => Some(whole_row(table, &table.name, written)),
             (Meaning::Row, Subject::Trigger(table)) => {
@@ -189,20 +189,11 @@ impl Printer<'_> {
         }
     }
 
-    /// What was written for a column of text must go on telling cases apart once the column is a `citext`. And
-    /// since `varchar` has no operators, PostgreSQL has cast such a column to text wherever it meets a string.
-    fn column(&self, table: &Table, place: usize, reference: &Reference) -> String {
+    /// What was written for a column of text must go on telling cases apart once the column is a `citext`.
+    fn column(&self, table: &Table, place: usize) -> String {
         let column = &table.columns[place];
-        let rest = &self.sql.text[reference.span.end..];
-        let stays_text = match (column.ty, self.retyped.filter(|it| it.0 == place).map(|it| it.1)) {
-            (_, None | Some(Type::TEXT | Type::VARCHAR)) => false,
-            (Type::TEXT | Type::VARCHAR, Some(Type::CITEXT)) => true,
-            (Type::VARCHAR, _) => {
-                self.sql.text.contains('\'')
-                    && !["::", " IS NULL", " IS NOT NULL"].iter().any(|it| rest.starts_with(it))
-            }
-            _ => false,
-        };
+        let stays_text =
+            self.retyped == Some((place, Type::CITEXT)) && matches!(column.ty, Type::TEXT | Type::VARCHAR);
         quote_identifier(&column.name) + if stays_text { "::text" } else { "" }
     }
 

@@ -34,3 +34,17 @@ SELECT id FROM prices WHERE is_best(tier) = true;
 --> id:int4
 INSERT INTO prices VALUES (2, 'platinum', '{"total": 1}');
 --> INSERT 0 1
+CREATE FUNCTION paired(tier) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT ROW($1, 1)::text';
+--> CREATE FUNCTION
+CREATE TABLE seats AS SELECT 'gold'::tier AS tier;
+--> SELECT 1
+CREATE UNIQUE INDEX ON seats (paired(tier));
+--> CREATE INDEX
+ALTER TYPE tier RENAME VALUE 'gold' TO 'golden';
+--> ALTER TYPE
+DELETE FROM seats;
+--> DELETE 1
+ALTER TYPE tier RENAME VALUE 'golden' TO 'gold';
+--> ALTER TYPE
+INSERT INTO seats VALUES ('gold');
+--> INSERT 0 1

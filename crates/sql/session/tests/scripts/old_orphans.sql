@@ -86,3 +86,11 @@ SELECT * FROM items;
 --> 3 | 25 | 2
 --> 4 | 11 | 2
 --> 5 | NULL | 3
+-- A new table has no old rows, so its copy of a check is valid.
+ALTER TABLE items ADD CHECK (n < 0) NOT VALID;
+--> ALTER TABLE
+CREATE TABLE copied (LIKE items INCLUDING CONSTRAINTS);
+--> CREATE TABLE
+SELECT convalidated FROM pg_constraint WHERE conrelid = 'copied'::regclass;
+--> convalidated:bool
+--> t

@@ -61,3 +61,16 @@ ALTER TABLE parted DROP CONSTRAINT parted_n_check;
 --> ALTER TABLE
 ALTER TABLE parted ALTER n TYPE text;
 --> ERROR 42883
+-- So does a number or a column that has been cast implicitly.
+CREATE TABLE prices (total numeric CHECK (total / 2 > 1), seats int, code varchar CHECK (length(code) = 2), CHECK (total / (seats + 1) < 2.2));
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON prices ((total / 2));
+--> CREATE INDEX
+ALTER TABLE prices ALTER total TYPE int, ALTER code TYPE int USING code::int;
+--> ALTER TABLE
+INSERT INTO prices VALUES (3, 1, 10), (4, 1, 10), (5, 2, 10);
+--> INSERT 0 3
+INSERT INTO prices VALUES (7, 2, 10);
+--> ERROR 23514
+INSERT INTO prices VALUES (6, 2, 9);
+--> ERROR 23514

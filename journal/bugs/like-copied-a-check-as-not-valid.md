@@ -1,0 +1,21 @@
+# `LIKE` copied a check as not valid
+
+Found by the tester of SQL, a model.
+
+## How it showed
+
+A new table's copy of a `NOT VALID` check was not valid either.
+
+## Cause
+
+The flag was copied.
+
+## Fix
+
+The copy is valid.
+
+The other cases of `stored/a_replaced_view_keeps_its_columns_domains.py` were not tried. Three would reject definitions that work in 0.4.0, and an index on a `bytea` as text would depend on `bytea_output`.
+
+## Test
+
+The end of the script `old_orphans.sql`.
