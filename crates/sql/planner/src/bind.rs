@@ -26,6 +26,7 @@ mod lock;
 mod merge;
 mod object_name;
 mod operator;
+mod pairing;
 mod part;
 mod partition;
 mod policy;

@@ -44,7 +44,8 @@ impl Binder<'_> {
             }
             let kind =
                 if clauses.iter().all(|it| it.is_for_matches) { JoinKind::Inner } else { JoinKind::Left };
-            let rows = source.join(kind, found, condition);
+            let mut rows = source.join(kind, found, condition);
+            binder.once_for_each_pairing(&mut [], &mut rows);
             let write = Write::new(layout, first, Action::Merge(clauses));
             binder.note_triggers(&write)?;
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs: Vec::new() })

@@ -102,39 +102,8 @@ impl Binder<'_> {
         }
     }
 
-    /// Likewise for the conjuncts that read several inputs of the joins of `rows`, but not all: once for each pairing of
-    /// their rows. Those of an inner join's ON count too, since the optimizer tests them above all the joins.
-    fn once_for_each_pairing(&mut self, conjuncts: &mut [Expr], rows: &mut Plan) {
-        let (mut conjuncts, mut inputs) = (Vec::from_iter(conjuncts), Vec::new());
-        take_apart(rows, &mut inputs, &mut conjuncts);
-        let count = inputs.len();
-        conjuncts
-            .retain(|it| it.is_volatile() && !matches!(&it.op, Op::Subquery(it) if it.keeps_all_answers));
-        for conjunct in conjuncts {
-            let mut slots = Slots::new();
-            conjunct.add_slots_to(&mut slots);
-            let (mut read, mut others) = (Vec::new(), Slots::new());
-            for (input, is_nullable) in &mut inputs {
-                let written = input.written();
-                if *is_nullable || written.is_disjoint(&slots) {
-                    others.extend(written)
-                } else {
-                    read.push(input)
-                }
-            }
-            if read.len() > 1
-                && read.len() < count
-                && slots.is_disjoint(&others)
-                && read.iter_mut().all(|input| input.free(&[]).is_disjoint(&others))
-            {
-                let identity = read.into_iter().flat_map(|input| self.identity_of(input)).collect();
-                self.remember_answers(conjunct, identity);
-            }
-        }
-    }
-
     /// Has `conjunct` tested once for each value of the slots `identity`, in each run of this level.
-    fn remember_answers(&mut self, conjunct: &mut Expr, identity: Vec<Slot>) {
+    pub(super) fn remember_answers(&mut self, conjunct: &mut Expr, identity: Vec<Slot>) {
         *conjunct = self.subquery(SubqueryKind::Scalar, Query::default(), conjunct.clone(), Type::BOOL);
         let run = self.level().is_query.then(|| Expr::slot(self.run_of_level(), Type::UNKNOWN));
         conjunct.arguments.extend(identity.into_iter().map(|slot| Expr::slot(slot, Type::UNKNOWN)));
@@ -305,27 +274,6 @@ impl Binder<'_> {
         }
         Query { plan: plan.project(projected), outputs }
     }
-}
-
-/// Finds the `inputs` of some joins, each with whether an outer join may give NULLs for it, and the inner joins' `conjuncts`.
-fn take_apart<'p>(
-    plan: &'p mut Plan,
-    inputs: &mut Vec<(&'p mut Plan, bool)>,
-    conjuncts: &mut Vec<&'p mut Expr>,
-) {
-    governor::work(1);
-    let opened = match &plan.node {
-        Node::Join(join) if join.kind == JoinKind::Inner => 2,
-        Node::Join(join) if join.kind == JoinKind::Left => 1,
-        Node::Filter(own) if !own.iter().any(Expr::is_volatile) => 1,
-        _ => return inputs.push((plan, false)),
-    };
-    if let (Node::Join(join), 2) = (&mut plan.node, opened) {
-        conjuncts.extend(&mut join.condition);
-    }
-    let (open, nullable) = plan.inputs.split_at_mut(opened);
-    open.iter_mut().for_each(|input| take_apart(input, inputs, conjuncts));
-    inputs.extend(nullable.iter_mut().map(|input| (input, true)));
 }
 
 /// If `key` is a sort key of a value that is `computed` already, has it read that one's slot.
