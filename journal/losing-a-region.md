@@ -90,7 +90,10 @@ That gap, and the longest at 70 ms, came 20 s after zone a's return, just after 
 
 In the simulator, 6 of 12 seeds of `lost-region` have one gap of over a second. Those that we looked at were at 70 ms, took 1.06 to 1.30 s, and came just as a region was lost.
 We tried elections that allow nothing for the distance, with half the allowance for checkers and routers. That left seven such gaps where there had been six, so the timeouts are not the cause, and they stay.
-It is probably the round trips that follow one another: an election, a new generation, and then a whole commit. `a_lost_region_gives_no_gap_of_a_second.py` is marked for it.
+Over 24 seeds, no gap at 30 ms reaches a second, so the simulator now holds those to it. At 70 ms, 15 do, of up to 1.40 s. In six of the longest the new generation came 0.92 to 0.98 s after the loss,
+and the last gateway's commit 0.36 to 0.47 s after that. By the timers, the first part is 0.38 s until the leader is missed, three round trips to elect one, 0.2 s for the checkers' reports, and a round trip for the cut.
+Without any allowance for the distance about 1.15 s would be left. A second needs fewer round trips in the election, or attempts that outlast a generation. Neither was tried.
+`a_lost_region_gives_no_gap_of_a_second.py` is marked for it.
 
 ### The checkout's latency
 

@@ -24,8 +24,8 @@ The first guess was that gateways let the crowd grow too fast. Each change of th
 | The report alone, which is kept | 17 |
 | The report, and the least share at once | 14 |
 
-The 17 are not traced.
+The 17 had [two further causes](a-busy-checkers-report-showed-no-movement.md).
 
 ## Test
 
-That test. `checkouts/a_crowd_does_not_cost_a_slow_checker_its_keys.py` is marked for the rest.
+That test.

@@ -4,7 +4,6 @@ Each message takes the checker a millisecond there. It has not been shown on rea
 Promise: B11 (no storm of aborts).
 Cause, a guess: its reports show no movement of its stream for two long turns. See journal/bugs/a-busy-checker-skipped-its-report.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

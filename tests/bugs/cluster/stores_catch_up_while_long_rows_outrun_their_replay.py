@@ -2,7 +2,6 @@
 
 It breaks D9. It was seen only in the simulator, with routers whose memory holds two such epochs. journal/bugs/long-rows-outran-their-replay.md says what was tried.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

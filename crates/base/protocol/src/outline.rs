@@ -53,6 +53,11 @@ impl Changes {
 }
 
 impl Operation<'_> {
+    /// Whether streams carry only the length of this row.
+    pub fn is_outlined(row: &[u8], piece_bytes: usize) -> bool {
+        row.len().div_ceil(piece_bytes) > LEAST_EXTENSIONS
+    }
+
     pub fn is_extension(self) -> bool {
         matches!(self, Operation::Extend(_))
     }

@@ -165,3 +165,63 @@ impl Fetcher {
         Ok(self.pending.values().map(|pending| pending.retry_at).min().unwrap_or(Time::NEVER))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Epoch, KeyRange, Message, Position};
+    use std::sync::Arc;
+    use std::task::Waker;
+
+    const PIECES: u64 = 33;
+
+    fn cut(epoch: u64, index: u64) -> Arc<Cut> {
+        let (era, generation, schema_changed, topology, throttled, unwanted, link) = Default::default();
+        let (previous, epoch) = (Epoch(epoch - 1), Epoch(epoch));
+        let positions = vec![(JournalId(0), Position { index, term: 1 })];
+        Arc::new(Cut {
+            previous,
+            epoch,
+            era,
+            generation,
+            positions,
+            schema_changed,
+            topology,
+            throttled,
+            unwanted,
+            link,
+        })
+    }
+
+    /// For one large entry, if answers come in reverse, and the first request for the piece after `lost` gets none.
+    fn round_trips(mut lost: Option<u64>) -> usize {
+        let (mut fetcher, config, next) = (Fetcher::default(), Config::default(), cut(2, PIECES));
+        let mut context = Context::new(NodeId(1), 0, Waker::noop().clone());
+        let mut merger = Merger::after(cut(1, 0), KeyRange::all());
+        merger.add_cut(next.clone());
+        let finishes = |_: &usize| {
+            fetcher.want(&next, &merger, &mut context);
+            assert!(fetcher.tick(&next, &merger, |_| vec![NodeId(2)], &config, &mut context).is_ok());
+            for (_, message) in context.outbox.drain(..).rev() {
+                let Message::ToJournal(ToJournal::Fetch(Fetch { id, journal, after, .. })) = message else {
+                    panic!("{message:?} is no fetch")
+                };
+                let (through, unfinished) = (Position { index: after + 1, term: 1 }, after + 1 < PIECES);
+                let slice =
+                    Slice { journal, after, through, committed: through, entries: Vec::new(), unfinished };
+                if lost.take_if(|lost| *lost == after).is_none() {
+                    assert!(fetcher.receive(id, Ok(slice), &mut merger).is_none());
+                }
+            }
+            context.now = context.now + config.slice_timeout();
+            merger.can_merge()
+        };
+        (1..100).find(finishes).expect("the entry arrives")
+    }
+
+    #[test]
+    fn the_pieces_of_a_large_entry_travel_together() {
+        assert_eq!(round_trips(None), 5);
+        assert!((0..PIECES).all(|lost| round_trips(Some(lost)) <= 7));
+    }
+}

@@ -26,6 +26,8 @@ struct Checker {
     arriving_bytes: u64,
     /// It counts as stalled after this, unless it is seen to keep up first.
     healthy_until: Time,
+    /// When it was last seen to keep up.
+    kept_up_at: Time,
     /// How much later than that it loses its partitions, at its own request.
     grace: Duration,
     /// From when it may take partitions off others who are doing well.
@@ -77,6 +79,7 @@ impl PartitionAssignment {
             arriving_bytes: 0,
             // It has to hear of the election before it can report.
             healthy_until: Time::ZERO + benefit(owner.node) + topology.distance.saturating_mul(2),
+            kept_up_at: Time::ZERO,
             grace: Duration::ZERO,
             trusted_at: Time::ZERO,
         };
@@ -115,6 +118,7 @@ impl PartitionAssignment {
             epoch: None,
             arriving_bytes: 0,
             healthy_until,
+            kept_up_at: now,
             grace: Duration::ZERO,
             trusted_at,
         };
@@ -134,6 +138,10 @@ impl PartitionAssignment {
             if now > checker.healthy_until {
                 checker.trusted_at = now + config.checker_probation;
             }
+            (checker.healthy_until, checker.kept_up_at) = (healthy_until, now);
+        } else if self.paths.is_behind(owner.node, now) && now - checker.kept_up_at <= config.checker_timeout
+        {
+            // A report is as old as the turn that made it. After a short turn and a long one it may show no movement.
             checker.healthy_until = healthy_until;
         }
         checker.epoch = epoch;
@@ -319,6 +327,22 @@ mod tests {
             assignment.review(&topology, now).is_some()
         };
         assert_eq!((0..5_000).find(moves_a_partition), Some(1_000));
+    }
+
+    #[test]
+    fn a_checker_that_is_behind_is_excused_only_for_a_while() {
+        let (mut topology, config) = (Topology::empty(1), Config::default());
+        let node = topology.add_node(NodeSpec::new(Role::Checker, "", "a"));
+        let owner = PartitionOwner { node, incarnation: 1 };
+        let mut assignment = PartitionAssignment::new(&topology, FIRST_EPOCH, None, &config);
+        assignment.paths = Paths::new([node].into_iter());
+        let is_stalled = |millis: &u64| {
+            let now = Time::ZERO + Duration::from_millis(*millis);
+            assignment.paths.hear_pong(node, true, now);
+            assignment.hear(owner, Some(FIRST_EPOCH), 0, FIRST_EPOCH.next(), &config, now);
+            !assignment.is_alive(owner, now)
+        };
+        assert_eq!((0..5_000).find(is_stalled), Some(501));
     }
 
     #[test]

@@ -173,6 +173,13 @@ impl Paths {
         answered_at.is_some_and(|at| now - at >= LAPSE + FURTHER_LAPSE)
     }
 
+    /// Whether it has lately said that it is behind with its work.
+    pub fn is_behind(&self, checker: NodeId, now: Time) -> bool {
+        let answered_at =
+            self.paths.get(&checker).filter(|path| path.is_behind).and_then(|path| path.answered_at);
+        answered_at.is_some_and(|at| now - at < FURTHER_LAPSE)
+    }
+
     pub fn is_blamed(&self, checker: NodeId, now: Time) -> bool {
         self.paths.get(&checker).is_some_and(|path| now < path.blamed_until)
     }

@@ -35,6 +35,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use subscription::{Kind, Subscription};
 
+/// A checker reports in each of this many turns after a long one.
+const PRESSED_TURNS: u8 = 4;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How far each router may run ahead of the owner's polling.
@@ -114,6 +117,8 @@ pub struct Subscriber {
     saw_lost_commits: bool,
     reporting: Reporting,
     next_report: Time,
+    /// What is left of [`PRESSED_TURNS`].
+    pressed_turns: u8,
     /// When to go looking for a topology, unless a router speaks first.
     next_search: Time,
 }
@@ -132,6 +137,7 @@ impl Subscriber {
             saw_lost_commits: false,
             reporting: Reporting::Nothing,
             next_report: Time::ZERO,
+            pressed_turns: 0,
             next_search: Time::ZERO,
         }
     }
@@ -392,9 +398,12 @@ impl Subscriber {
     }
 
     fn report(&mut self, serving: Option<NodeId>, context: &mut Context) -> Time {
-        // One long turn tends to follow another. A checker that skipped this one would be silent for two.
-        let is_pressed = matches!(self.reporting, Reporting::Checker { .. })
-            && context.last_turn >= protocol::timing::JITTER;
+        // One long turn soon follows another. A checker that skipped its report in that would be silent for two.
+        self.pressed_turns = match context.last_turn >= protocol::timing::JITTER {
+            true => PRESSED_TURNS,
+            false => self.pressed_turns.saturating_sub(1),
+        };
+        let is_pressed = matches!(self.reporting, Reporting::Checker { .. }) && self.pressed_turns > 0;
         if context.now < self.next_report && !is_pressed {
             return self.next_report;
         }

@@ -77,8 +77,26 @@ impl Transaction {
         if let Some(epoch) = epoch.filter(|_| self.state().writes.bytes() > SLOW_TO_APPLY_BYTES) {
             // It has committed, whatever becomes of this.
             _ = unless_stopped(stop, rarely(|| self.await_storage(epoch))).await;
+        } else if let Some((epoch, key)) = epoch.zip(self.key_of_long_row()) {
+            _ = unless_stopped(stop, rarely(|| self.await_long_row(epoch, key))).await;
         }
         Ok(epoch)
+    }
+
+    fn key_of_long_row(&self) -> Option<Key> {
+        let (state, piece_bytes) = (self.state(), self.database.config().row_piece_bytes);
+        if state.writes.bytes() <= piece_bytes {
+            return None;
+        }
+        let is_long =
+            |write: &Write| matches!(write, Write::Put(row) if Operation::is_outlined(row, piece_bytes));
+        state.writes.iter().find(|(_, write)| is_long(write)).map(|(key, _)| key.clone())
+    }
+
+    /// Waits, no longer than a read may, until a replica has fetched the row. No stream waits for that, so nothing else
+    /// keeps its writer to the pace of storage.
+    async fn await_long_row(&self, epoch: Epoch, key: Key) -> Result<()> {
+        self.database.begin_reading_at(epoch).size_bytes(vec![protocol::KeyRange::only(key)]).await.map(drop)
     }
 
     /// Waits until a replica of each bucket that was written has applied `epoch`. Otherwise the client's next read would

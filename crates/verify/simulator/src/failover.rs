@@ -11,6 +11,10 @@ use std::time::Duration;
 const FAILOVER_LIMIT: Duration = Duration::from_millis(500);
 /// The longest after a link is cut, and how long the gateways are watched.
 const LIMIT: Duration = Duration::from_secs(1);
+/// Regions that are further apart than this, one way, miss [`LIMIT`]. That is a known issue, which
+/// tests/bugs/cluster/a_lost_region_gives_no_gap_of_a_second.py shows. [`KNOWN_GAP`] only keeps it from growing.
+const NEAR_REGIONS: Duration = Duration::from_millis(15);
+const KNOWN_GAP: Duration = Duration::from_millis(1700);
 const BUCKETS: [(u64, &str); 6] = [
     (100, "failovers_within_100_ms_total"),
     (300, "failovers_within_300_ms_total"),
@@ -84,7 +88,8 @@ impl Run {
 
     fn watch(&mut self, victims: &[NodeId]) {
         assert!(self.now() < Time::ZERO + 120 * LIMIT, "no progress: {:?} never settle", self.unsettled());
-        self.time_recovery(victims, LIMIT + 20 * self.cluster.world.network.regions.1);
+        let is_near = self.cluster.world.network.regions.1 <= NEAR_REGIONS;
+        self.time_recovery(victims, if is_near { LIMIT } else { KNOWN_GAP });
     }
 
     fn get_busy(&mut self) {

@@ -76,7 +76,7 @@ pub enum Scenario {
     LostSwitch,
     /// The same limit while each of three zones in turn is lost, replaced and taken back
     LostZone,
-    /// The same with regions, whose round trips take 30 or 70 ms. A gap may be ten of those longer
+    /// The same with regions, whose round trips take 30 or 70 ms. At 70 ms, a known gap of up to 1.7 s passes
     LostRegion,
     /// Disks are restored from images of different moments: the cluster must stop, and show no part of a transaction
     SecondHistory,

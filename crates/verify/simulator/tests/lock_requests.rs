@@ -91,9 +91,8 @@ fn a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind() {
 }
 
 #[test]
-#[ignore = "a known issue, which tests/bugs/checkouts/a_crowd_does_not_cost_a_slow_checker_its_keys.py runs"]
 fn a_crowd_waits_whenever_it_comes() {
-    for millis in (1..150).step_by(6).chain([233, 1000, 3000]) {
+    for millis in (1..150).step_by(6).chain([57, 233, 1000, 3000]) {
         send_a_crowd(Some(Duration::from_millis(millis)));
     }
 }

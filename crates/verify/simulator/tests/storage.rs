@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use protocol::message::stream::ToRouter;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Join, Key, Node, NodeId, Role, TableId, Topology};
-use simulator::Cluster;
+use protocol::{Join, Key, Node, NodeId, Role, TableId, Time, Topology};
+use simulator::{Cluster, Disturbance, Effect};
 use std::sync::Arc;
 use std::time::Duration;
 use storage::engine::{Space, reserve_bytes};
@@ -64,6 +64,25 @@ fn three_silent_replicas_hold_back_only_the_writes_to_their_range_and_two_hold_b
 
     slow.iter().for_each(|node| cluster.world.pause(*node, false));
     assert_eq!(put(&mut cluster, &database, FIRST, 1), Ok(()));
+}
+
+#[test]
+fn only_the_writer_of_a_long_row_keeps_to_the_pace_of_storage() {
+    let mut cluster = Cluster::start();
+    let (database, clock, by) = (cluster.add_gateway(), cluster.clock(), Duration::from_millis(80));
+    put(&mut cluster, &database, FIRST, 1).unwrap();
+    let [from, to] = [Role::Router, Role::Storage].map(|role| database.topology().nodes_in(role).collect());
+    cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Slow { by }, until: Time::NEVER });
+    let time_commit = |cluster: &mut Cluster, bytes| {
+        let (transaction, began) = (database.begin(Isolation::Snapshot), clock.now());
+        transaction.put(key(FIRST), vec![0; bytes].into()).unwrap();
+        cluster.block_on(transaction.commit()).unwrap();
+        clock.now() - began
+    };
+    assert!(time_commit(&mut cluster, 500_000) < by);
+    assert!(time_commit(&mut cluster, 600_000) > by);
+    cluster.pause(Role::Storage);
+    assert!(time_commit(&mut cluster, 600_000) < Duration::from_millis(2100));
 }
 
 #[test]
