@@ -71,6 +71,26 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 - A backup does not record its timeline. The runbook has a step for that.
 - **A lost topology still spreads** while the sequencer has no leader. A machine that has saved one is named at its next start, even if its data is sound.
 
+## Barely later journals, once more
+
+Take three runs that leave the same disks: the sequencer's end at one cut, and a journal has one entry beyond it.
+
+1. The power failed before the next cut. Nobody was told anything.
+2. A lost cut committed the entry, and its client was told so.
+3. A lost cut voided it, and its client got an error.
+
+| at the start | wrong in |
+|---|---|
+| Drop the entry, as now | 2: a commit is lost |
+| Commit it | 3: a failed transaction appears, perhaps beside the rival that its checker granted next |
+| Stop for an operator | 1: every loss of power under load needs one, which breaks D9 |
+
+So no rule for a start is right. An entry could name the newest cut that its gateway had seen, at no further sync. But the last commit is named by no later entry, and that is the test's case.
+Telling the journals of cuts more often would likewise shorten the second, and not remove it.
+
+**A fix does exist, and was not built:** tell no client any outcome until a journal has synced the cut. That adds a round trip and a sync to every commit, and was not measured.
+It would help only where all three of the sequencer's disks and every store have gone back, and the journals' have not.
+
 ## What testing showed
 
 The simulator's scenario `second-history` puts back either the journals, or everything but one kind of witness. In all other scenarios an alarm fails the seed. It cannot resume a process

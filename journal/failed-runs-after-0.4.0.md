@@ -40,3 +40,7 @@ Nothing failed: the suite from a clean clone, `make demo`, `scripts/upgrade-dril
 ## c44fdc89
 
 73 of 74 parts passed. `backup/a_promotion_that_cannot_succeed_leaves_the_primary_open.py` could not tell. It deletes the first path that is new since its standby was killed. That kill came before the first segment, so the path was the segments' folder, which it cannot unlink. The test was wrong, and now takes the first new file.
+
+## Before 2b9cfc19
+
+The simulator's test `seeds` reached our own limit of 500 s, on four cores that other runs shared, with no seed failed. The suite runs it whole.

@@ -27,6 +27,7 @@ So `a_cluster_starts_after_a_loss_of_power_without_one_machine.py` stays marked.
 | Wait for two replicas of each range | Two old images agree with each other |
 | Wait whenever the leader has restarted | One reboot beside a dead store would need an operator |
 | Take a store's usual report of progress for its word | That may travel by another router than its cut, and arrive first |
+| Tell a copy by its files' inodes or times of birth | Both tests would pass, since theirs are copies of files. An image of a volume keeps both, and the seat would be sold twice again |
 | Allow reads meanwhile | They would lack acknowledged commits |
 
 Under `ledgerline up` there is one machine, so nobody is waited for.

@@ -27,6 +27,9 @@ pub struct Backlog {
     ping: (u64, Time),
     /// How many pings in a row have gone unanswered. Our own pauses add nothing to that.
     missed_pings: u32,
+    /// While pings take over a period: the one that followed the first such. A checker's answer tells of the turns before
+    /// its own, so this is the first that can say why.
+    first_after_delay: Option<u64>,
 }
 
 impl Backlog {
@@ -40,6 +43,7 @@ impl Backlog {
             permits: VecDeque::new(),
             ping: (0, Time::ZERO),
             missed_pings: 0,
+            first_after_delay: None,
         }
     }
 
@@ -70,9 +74,13 @@ impl Backlog {
     pub fn note_reply(&mut self, question: u64, reply: &Reply) {
         if let Reply::Pong { is_behind: true } = reply {
             self.limiter.note_congestion();
+            if self.first_after_delay.is_some() {
+                self.limiter.note_overload();
+            }
         }
         self.read = self.read.max(question.min(self.asked));
         while self.permits.pop_front_if(|(number, _)| *number <= self.read).is_some() {}
+        self.limiter.is_in_doubt &= self.first_after_delay.is_some_and(|ping| ping > self.read);
         self.missed_pings = 0;
     }
 
@@ -87,6 +95,9 @@ impl Backlog {
         if self.limiter.has_waiters() && (self.has_read(ping) || now - pinged_at >= PERIOD) {
             self.missed_pings += u32::from(!self.has_read(ping));
             self.ping = (self.next_question(), now);
+            self.limiter.is_in_doubt |= !self.has_read(ping) && self.first_after_delay.is_none();
+            self.first_after_delay =
+                self.first_after_delay.or(Some(self.ping.0)).filter(|_| !self.has_read(ping));
             context.send(checker, ToChecker::Ask { id: self.ping.0, question: Question::Ping });
             if PERIOD * (self.missed_pings + 1) >= timeout {
                 self.limiter.turn_away(|_| true, now);

@@ -46,6 +46,8 @@ pub struct Limiter {
     returned_before: usize,
     share_percent: usize,
     is_congested: bool,
+    /// The resource may be congested, and has yet to say. Meanwhile only the least number of permits may be out.
+    pub is_in_doubt: bool,
     /// At most one for each transaction, with the time of the first turn that saw it.
     queue: VecDeque<(Option<Time>, Waiter)>,
     pub waits: u64,
@@ -66,6 +68,7 @@ impl Limiter {
             returned_before: 0,
             share_percent: 100,
             is_congested: false,
+            is_in_doubt: false,
             queue: VecDeque::new(),
             waits: 0,
         }
@@ -95,6 +98,11 @@ impl Limiter {
         self.is_congested = true;
     }
 
+    /// The resource is a whole period behind. Halving would take several more, and admit a crowd in each.
+    pub fn note_overload(&mut self) {
+        self.share_percent = LEAST_SHARE_PERCENT;
+    }
+
     /// Whether it is holding anybody back, or has lately been told of congestion.
     pub fn is_crowded(&self) -> bool {
         self.has_waiters() || self.share_percent < 100
@@ -105,6 +113,9 @@ impl Limiter {
     }
 
     fn limit(&self) -> usize {
+        if self.is_in_doubt {
+            return self.least;
+        }
         let returned = self.issued.saturating_sub(self.in_use());
         // The halving that congestion will bring at the period's end counts at once, or the limit would go on doubling.
         let share_percent = self.share_percent >> u32::from(self.is_congested);

@@ -80,6 +80,13 @@ impl PendingRequest {
         self.latest.is_some_and(|(checker, _, number)| database.backlog(checker, |it| it.has_read(number)))
     }
 
+    /// Whether it is unread at a checker that is being pinged. A ping's answer will show if it has been lost.
+    pub fn is_in_backlog(&self, database: &Database) -> bool {
+        self.latest.is_some_and(|(checker, _, number)| {
+            database.backlog(checker, |it| it.limiter.has_waiters() && !it.has_read(number))
+        })
+    }
+
     pub fn is_one_of_a_crowd(&self, database: &Database) -> bool {
         self.latest.is_some_and(|(checker, ..)| database.backlog(checker, |it| it.limiter.is_crowded()))
     }

@@ -389,6 +389,7 @@ impl Transaction {
                 self.stand_aside();
             }
             let is_due = lock_wait.waited >= asked_after + lock_wait.gap(asked_after, is_at_ease, database);
+            let is_due = is_due && !lock_wait.pending.is_in_backlog(database);
             let is_due = is_due || is_patient && lock_wait.looks_often();
             if is_due || lock_wait.pending.has_moved(database) || lock_wait.is_over() && is_patient {
                 return Ok(None);
