@@ -7,7 +7,6 @@ Cause: `Session::query` in crates/sql/session/src/session/run.rs looks at the an
 A fix: stop the statement as soon as the answer comes, or ask before it runs, which costs every later query a round trip.
 Control: with CONTROL=1 the gateway is not paused.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -4,7 +4,6 @@ Promises: D82, D175, and docs/sql/roles.md ("something that it names is renamed"
 Cause: `loses_deciding_name_in` (crates/sql/catalog/src/revocation.rs) compares the names of tables, views and routines, but not of columns.
 Seen 3 of 3 on d07f1711. It holds with ON_POSTGRES=1, and with CONTROL=1, which swaps tables in place of columns.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, expect, server

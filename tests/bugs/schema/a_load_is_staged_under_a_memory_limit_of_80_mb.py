@@ -4,7 +4,6 @@ Promise: D304 (a load may be of any size). docs/sql/bulk-loads.md allows 53200 o
 Cause, by reading: `Stage::push` (crates/sql/ddl/src/stage.rs) sends nothing until it holds `buffer_bytes`, which is 32 MiB whatever the statement's limit is.
 Seen every time, with no fault. With CONTROL=1 the limit is 128 MB.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster() as c:

@@ -9,7 +9,6 @@ checkers see it change. The spill before the UPDATE commits it after that statem
 
 It showed in 3 of 3 runs, and 0.4.0 has it too. It holds with ON_POSTGRES=1, and with CONTROL=1, where the rows are half as long and twice as many.
 """
-# Expected to fail until its bug is fixed.
 from _crowd import *
 
 LENGTH, COUNT = (100_000, 400) if os.environ.get("CONTROL") else (200_000, 200)

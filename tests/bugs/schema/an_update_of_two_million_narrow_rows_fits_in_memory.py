@@ -5,7 +5,6 @@ Cause, by reading: `is_too_large` (crates/sql/executor/src/write.rs) chooses a r
 and that 53200 is not `is_too_many_rows`, so nothing falls back. The gap moves with `statement_memory_limit`: at 256 MB, 550,000 and 700,000 rows fail, and 400,000 and a million work.
 Seen every time, with no fault. With CONTROL=1 the table has 2.8 million rows.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

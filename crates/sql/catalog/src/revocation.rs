@@ -3,7 +3,7 @@
 //! A role may do what it has been granted, less what policies deny it, and also what views and definers do for it.
 //! Invariant: a change of any of those three is a loss, unless it can only add.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use types::{Error, code};
 
@@ -90,17 +90,27 @@ impl Catalog {
     /// Whether one of `objects` loses a name by which a routine that decides rights may look for it.
     /// Only a body in quotes goes by names.
     fn loses_deciding_name_in<'a>(&self, later: &Catalog, objects: impl Iterator<Item = &'a Object>) -> bool {
-        let is_renamed = |old: &&Object| {
-            matches!(old, Object::Table(_) | Object::View(_) | Object::Routine(_))
-                && later.get(old.oid()).is_some_and(|new| {
-                    name_of(old) != name_of(new)
-                        || self.get(old.identity().1).map(name_of) != later.get(new.identity().1).map(name_of)
-                })
-        };
-        let renamed = Vec::from_iter(objects.filter(is_renamed));
+        let renamed = Vec::from_iter(objects.flat_map(|old| self.names_lost_in(later, old)));
         let misses_one = |user: &Object| matches!(user, Object::Routine(it) if it.standard_body.is_none() && mentions_any(it, &renamed));
         !renamed.is_empty()
             && governor::paced(self.objects()).any(|user| misses_one(user) && self.decides_rights(user))
+    }
+
+    /// Each with the name by which a body gets there: the object's own, or those of its columns.
+    fn names_lost_in<'a>(&self, later: &Catalog, old: &'a Object) -> Vec<[&'a str; 2]> {
+        let is_sought = matches!(old, Object::Table(_) | Object::View(_) | Object::Routine(_));
+        let Some(new) = later.get(old.oid()).filter(|_| is_sought) else { return Vec::new() };
+        if name_of(old) != name_of(new)
+            || self.get(old.identity().1).map(name_of) != later.get(new.identity().1).map(name_of)
+        {
+            return vec![[name_of(old); 2]];
+        } else if old == new {
+            return Vec::new();
+        }
+        let kept = columns_of(new);
+        let lost =
+            columns_of(old).into_iter().filter(|(number, name)| kept.get(number).is_none_or(|it| it != name));
+        lost.map(|(_, name)| [name_of(old), name]).collect()
     }
 
     fn is_redefined_in(&self, later: &Catalog, object: &Object) -> bool {
@@ -169,7 +179,7 @@ fn may_use(user: &Object, used: &Object) -> bool {
         Object::Table(table) => table.row_security.policies.iter().flat_map(|it| it.sql()).any(names_it),
         Object::View(view) => names_it(&view.query),
         Object::Routine(routine) => {
-            user.sql().iter().any(|(_, sql)| names_it(sql)) || mentions_any(routine, &[used])
+            user.sql().iter().any(|(_, sql)| names_it(sql)) || mentions_any(routine, &[[name_of(used)]])
         }
         _ => false,
     }
@@ -179,17 +189,29 @@ fn name_of(object: &Object) -> &str {
     if let Object::Routine(routine) = object { &routine.name } else { object.identity().2 }
 }
 
-/// Whether the body has the name of one of `objects` as a whole word. Its strings count, since it may execute them.
-fn mentions_any(routine: &Routine, objects: &[&Object]) -> bool {
+/// By their numbers.
+fn columns_of(object: &Object) -> BTreeMap<i64, &str> {
+    match object {
+        Object::Table(table) => {
+            table.visible().map(|(place, it)| (table.attribute_number(place).into(), &*it.name)).collect()
+        }
+        Object::View(view) => (1..).zip(view.columns.iter().map(|it| &*it.name)).collect(),
+        _ => BTreeMap::new(),
+    }
+}
+
+/// Whether the body has all names of one of `groups` as whole words. Its strings count, since it may execute them.
+fn mentions_any<const N: usize>(routine: &Routine, groups: &[[&str; N]]) -> bool {
     let body = routine.body.to_lowercase();
     let is_of_word = |it: char| it.is_alphanumeric() || it == '_';
-    objects.iter().any(|object| {
+    let mentions = |name: &&str| {
         governor::work(body.len() / 64);
-        body.match_indices(&name_of(object).to_lowercase()).any(|(start, name)| {
+        body.match_indices(&name.to_lowercase()).any(|(start, name)| {
             let (before, after) = (&body[..start], &body[start + name.len()..]);
             // An escape such as `\n` may stand for a space.
             !after.starts_with(is_of_word)
                 && (!before.ends_with(is_of_word) || before.trim_end_matches(is_of_word).ends_with('\\'))
         })
-    })
+    };
+    groups.iter().any(|names| names.iter().all(mentions))
 }

@@ -37,6 +37,8 @@ pub use self::steps::StagedSteps;
 
 /// While rows keep coming, the commits in flight take their next steps after this many.
 const ROWS_BETWEEN_STEPS: u64 = 16;
+/// The buffer takes one of these at most. The rest is for its growth, the commits in flight and the filter of keys.
+const SHARES_OF_MEMORY: usize = 8;
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
@@ -143,7 +145,8 @@ impl<'a> Stage<'a> {
             }
         }
         self.rows += 1;
-        let room = self.context.services.bulk.buffer_bytes;
+        let affordable = governor::memory_left().saturating_add(self.buffer.bytes()) / SHARES_OF_MEMORY;
+        let room = self.context.services.bulk.buffer_bytes.min(affordable);
         if self.buffer.bytes() > room && self.is_large() && !self.is_holding_back {
             Box::pin(self.send_all_but(room)).await?;
         }

@@ -182,14 +182,10 @@ impl Execution<'_> {
         let (context, transaction, layout) = (self.context, self.transaction, &write.layout);
         // Only an ordinary write puts the steps of rows in order that pass unique values on.
         let may_change_unique_keys = || {
-            let is_changed = |place| {
-                write.assigned().contains(&place)
-                    || layout.table.columns[place].generated == catalog::Generated::Stored
-            };
             let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
             matches!(write.action, Action::Update(_))
                 && unique.any(|(index, _)| {
-                    index.keys.iter().chain(&index.predicate).any(|it| it.reads(is_changed))
+                    index.keys.iter().chain(&index.predicate).any(|it| may_change(write, it))
                 })
         };
         if !self.may_rewrite || !outgrows(context.services.bulk.changed_bytes) {
@@ -262,9 +258,10 @@ impl Execution<'_> {
                 Some(update) => self.updated(write, operation, update, key, old).await?,
                 None => self.deleted(operation, old).await?,
             };
-            if let (true, Some(Change::Row { new: Some(new), .. })) = (self.may_rewrite, &change) {
-                new_rows.add_row(new)?;
-                if self.is_too_large(write, |most| new_rows.outgrows(most)) {
+            if let (true, Some(Change::Row { new, .. })) = (self.may_rewrite, &change) {
+                new.iter().try_for_each(|new| new_rows.add_row(new))?;
+                let lacks_memory = lacks_memory_to_write(write, place + 1);
+                if self.is_too_large(write, |most| lacks_memory || new_rows.outgrows(most)) {
                     return Err(Failure::TooManyRows);
                 }
             }
@@ -352,4 +349,32 @@ fn is_constant(value: &Expr) -> bool {
         Op::Cast(_) | Op::Call(_) => part.op.volatility() != Volatility::Immutable,
         _ => true,
     })
+}
+
+/// Whether an update may give `value` of its row another result.
+fn may_change(write: &Write, value: &Expr) -> bool {
+    value.reads(|place| {
+        write.assigned().contains(&place)
+            || write.layout.table.columns[place].generated == catalog::Generated::Stored
+    })
+}
+
+/// Whether the statement has gathered more changes than it has the memory to write. It looks only now and then.
+fn lacks_memory_to_write(write: &Write, rows: usize) -> bool {
+    const ROWS_BETWEEN_LOOKS: usize = 4096;
+    /// However narrow its row is.
+    const BYTES_FOR_A_KEY: usize = 256;
+    let keys_of_a_row = || {
+        let others = write.layout.indexes[1..].iter();
+        1 + match write.action {
+            Action::Update(_) => {
+                2 * others
+                    .filter(|index| index.keys.iter().chain(&index.predicate).any(|it| may_change(write, it)))
+                    .count()
+            }
+            _ => others.len(),
+        }
+    };
+    rows.is_multiple_of(ROWS_BETWEEN_LOOKS)
+        && rows * keys_of_a_row() * BYTES_FOR_A_KEY > governor::memory_left()
 }

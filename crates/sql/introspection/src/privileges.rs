@@ -3,7 +3,7 @@
 //! An object that is given by name must exist. One that is given by oid may have been dropped since
 //! the query read the oid, and then the answer is NULL.
 
-use catalog::{EVERYONE, Oid, Privileges, undefined_relation};
+use catalog::{Catalog, EVERYONE, Oid, Privileges, undefined_relation};
 use types::{Error, Result, Type, Value, code};
 
 use super::outline::Relation;
@@ -54,10 +54,12 @@ impl CatalogView<'_> {
         match function {
             "pg_has_role" => {
                 let group = self.oid_of_exact_name(Type::REGROLE, object)?;
-                let has = |wanted: &Wanted| match wanted.is_to_grant {
-                    true => self.catalog.administers(role, group),
-                    false if wanted.word == "MEMBER" => self.catalog.may_become(role, group),
-                    false => self.catalog.acts_as(role, group),
+                let has = |wanted: &Wanted| {
+                    self.at_present(role, |catalog| match wanted.is_to_grant {
+                        true => catalog.administers(role, group),
+                        false if wanted.word == "MEMBER" => catalog.may_become(role, group),
+                        false => catalog.acts_as(role, group),
+                    })
                 };
                 Ok(Some(wanted(list, OF_ROLES)?.iter().any(has)))
             }
@@ -78,6 +80,16 @@ impl CatalogView<'_> {
                 exists.then(|| self.holds_any(role, schema, held_by_all, &wanted)).transpose()
             }
             _ => self.has_on_relation(role, function, question),
+        }
+    }
+
+    /// Policies and views decide by these answers, so a change of rights since the snapshot counts, unless it has
+    /// dropped `subject`. The newest catalog knows nothing of the transaction's own changes.
+    fn at_present<T: PartialEq>(&self, subject: Oid, ask: impl Fn(&Catalog) -> T) -> T {
+        let reduction = self.context.rights.reduction().filter(|[_, newest]| newest.exists(subject));
+        match reduction.map(|catalogs| catalogs.map(|it| ask(&it))) {
+            Some([then, now]) if then != now => now,
+            _ => ask(&self.catalog),
         }
     }
 
@@ -102,9 +114,9 @@ impl CatalogView<'_> {
         let mut also_held = if is_public { Privileges::SELECT } else { Privileges::NONE };
         if let [_, column, _] = question {
             let Some(place) = place_of(relation, column)? else { return Ok(None) };
-            also_held = also_held | self.catalog.column_privileges(role, oid, Some(place));
+            also_held = also_held | self.at_present(oid, |it| it.column_privileges(role, oid, Some(place)));
         } else if known == OF_COLUMNS {
-            also_held = also_held | self.catalog.column_privileges(role, oid, None);
+            also_held = also_held | self.at_present(oid, |it| it.column_privileges(role, oid, None));
         }
         self.holds_any(role, oid, also_held, &wanted).map(Some)
     }
@@ -120,8 +132,10 @@ impl CatalogView<'_> {
 
     /// Only an owner may pass a privilege on.
     fn holds_any(&self, role: Oid, object: Oid, also_held: Privileges, wanted: &[Wanted]) -> Result<bool> {
-        let held = self.catalog.privileges(role, object) | also_held;
-        let is_owner = self.catalog.acts_as(role, self.owner(object));
+        let held = self.at_present(object, |it| it.privileges(role, object)) | also_held;
+        let is_owner = self.at_present(object, |it| {
+            it.acts_as(role, if it.exists(object) { it.owner(object) } else { self.owner(object) })
+        });
         wanted.iter().try_fold(false, |found, wanted| {
             Ok(found || held.contains(Privileges::named(wanted.word)?) && (is_owner || !wanted.is_to_grant))
         })

@@ -215,12 +215,15 @@ impl State {
     pub(crate) fn read_write_sets_since(
         &self,
         snapshot: Epoch,
-        keys: Vec<(Key, Access)>,
+        mut keys: Vec<(Key, Access)>,
         reads: &[Read],
         topology: &Topology,
     ) -> BTreeMap<NodeId, ReadWriteSet> {
+        // Whatever a checker has seen change in a staged table is the transaction's own doing.
+        keys.retain(|(key, _)| !self.staged.contains(key));
+        let reads = reads.iter().filter(|read| !self.staged.contains(read.target.start()));
         let mut divider = Divider { snapshot, ..Divider::new(self, topology, keys) };
-        reads.iter().filter(|read| read.required).for_each(|read| divider.read(read));
+        reads.filter(|read| read.required).for_each(|read| divider.read(read));
         divider.finish()
     }
 

@@ -234,7 +234,8 @@ impl Session {
                     (plans, self.begin().is_snapshot_spent) = (plans + 1, true)
                 }
                 (done, _) if self.context.must_confirm_rights(done.as_ref().err()) => {
-                    return rarely(|| self.confirm_rights()).await.and(done);
+                    let has_failed = done.is_err();
+                    return rarely(|| self.confirm_rights(has_failed)).await.and(done);
                 }
                 (done, _) => return done,
             }

@@ -10,7 +10,10 @@
 //!
 //! Under PostgreSQL's READ COMMITTED, the same goes for every later statement too.
 
+use futures_util::future::{Either, select};
+use protocol::timing;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -146,8 +149,17 @@ impl Session {
     }
 
     /// Ends a statement that [must have its rights confirmed](Context::must_confirm_rights).
-    pub(super) async fn confirm_rights(&self) -> Outcome<()> {
-        let confirmed = self.interruptible(self.context.confirm_rights()).await;
+    pub(super) async fn confirm_rights(&self, has_failed: bool) -> Outcome<()> {
+        let mut confirming = pin!(self.context.confirm_rights());
+        // A statement may run into its timeout only for some rows. So a refusal that is at hand must win.
+        let grace = || self.context.services.database.sleep(timing::FAILURE_TIMEOUT);
+        let confirmed = if has_failed
+            && let Either::Left((confirmed, _)) = select(confirming.as_mut(), pin!(grace())).await
+        {
+            confirmed
+        } else {
+            self.watch(confirming).await
+        };
         self.context.stop_deferring_rights();
         confirmed
     }

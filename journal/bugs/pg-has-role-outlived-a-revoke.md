@@ -1,0 +1,19 @@
+# `pg_has_role` outlived a REVOKE
+
+Found by the tester of roles and SQL, a model.
+
+## How it showed
+
+An open transaction read and deleted rows that a policy gave by `pg_has_role`, after the membership had gone. Masks by `has_column_privilege` stayed open.
+
+## Cause
+
+These functions asked only the transaction's catalog.
+
+## Fix
+
+All their answers pass through one function, which gives the newest catalog's if that differs from the snapshot's, as PostgreSQL does. It costs nothing until a right is lost.
+
+## Test
+
+`tests/bugs/access/a_revoke_stops_a_policy_or_a_mask_that_asks_for_the_right.py`
