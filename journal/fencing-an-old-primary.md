@@ -18,3 +18,5 @@ A third run, in which the primary has burnt down, looks to `promote` just like t
 | The primary's own machines watch the backup | Every case in which the news can arrive | Chosen |
 
 None of the first three was built: this is an argument, and not a measurement. `backup/a_primary_that_is_cut_off_from_its_backup_takes_no_commit_after_a_promotion.py` stays marked.
+
+A lease that binds only a primary with a standby would spare plain backups. But `backup/an_old_primary_that_was_long_cut_off_meets_the_seal.py` sets its scene with 30 updates that the cut-off primary must acknowledge after the promotion. So any fix of this needs that reproduction replaced too.
