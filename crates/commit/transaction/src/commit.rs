@@ -18,11 +18,12 @@ mod room;
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
+use crate::state::buffer::Write;
 use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use protocol::message::check::QueueMode;
-use protocol::{Epoch, Key, NodeId, TableId, rarely};
+use protocol::{Epoch, Key, NodeId, Operation, TableId, rarely};
 use std::future::poll_fn;
 use std::task::{self, Poll};
 
