@@ -484,6 +484,8 @@ impl Binder<'_> {
         }
         if let "min" | "max" = name {
             function = self.extreme_of(function, &arguments, self.ordering_of(&arguments).ok().flatten());
+        } else if name == "mode" {
+            function.ignores_marks = self.ignores_marks_among(&arguments);
         }
         let mut order = Vec::new();
         for item in &call.agg_order {

@@ -4,11 +4,13 @@ use super::function::{Call, Table};
 use crate::{Error, Result, Value, array, code};
 
 pub(super) fn define(table: &mut Table) {
-    table.aggregate("mode(anyelement) anyelement", super::aggregates::collect, |values, _| {
+    table.aggregate("mode(anyelement) anyelement", super::aggregates::collect, |values, call| {
+        let keyed =
+            governor::paced(values).map(|it| Ok((call.comparand(it)?, it))).collect::<Result<Vec<_>>>()?;
         // Of runs that are equally long, the first wins.
-        let longest =
-            governor::paced(values.chunk_by(|left, right| left == right).rev()).max_by_key(|run| run.len());
-        Ok(longest.map(|run| run[0].clone()).into())
+        let longest = governor::paced(keyed.chunk_by(|left, right| left.0 == right.0).rev())
+            .max_by_key(|run| run.len());
+        Ok(longest.map(|run| run[0].1.clone()).into())
     });
     table.aggregate("percentile_disc(float8, anyelement) anyelement", collect, |state, _| {
         percentiles(state, nearest)
