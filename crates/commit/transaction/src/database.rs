@@ -396,6 +396,18 @@ impl Database {
         self.request(|parts, sender| parts.stream.await_schema(epoch, sender)).await.map(drop)
     }
 
+    /// A version of the topology that has every change which was made before now.
+    pub async fn present_topology_version(&self) -> Result<u64> {
+        let (present, _) = self.fresh_epoch(Duration::ZERO).await?;
+        self.reach(present).await.map(|_| self.topology().version)
+    }
+
+    /// That of the checkers.
+    #[inline]
+    pub fn generation(&self) -> protocol::Generation {
+        self.parts().stream.topology().generation
+    }
+
     /// For how long the stream has stood still.
     pub fn silence_of_cluster(&self) -> Duration {
         let parts = self.parts();

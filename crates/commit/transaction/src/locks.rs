@@ -177,7 +177,7 @@ impl Transaction {
         } else {
             self.snapshot().await?
         };
-        let generation = self.database.stream(|stream| stream.topology().generation);
+        let generation = self.database.generation();
         self.settle_intention_locks(|key| keys.contains(key));
         if self.state().statements.has_gone_back() {
             rarely(|| self.catch_up_with_inner_locks(keys)).await?;

@@ -36,6 +36,11 @@ pub trait Host {
         Box::pin(async { Survey::default() })
     }
 
+    /// The same, but the survey is incomplete unless it has covered the gateways of this version of the topology.
+    fn survey_as_of(&self, question: &Question, _topology_version: u64) -> LocalBoxFuture<'static, Survey> {
+        self.survey(question)
+    }
+
     /// This thread's part of its gateway's memory.
     fn thread_bytes(&self) -> usize {
         usize::MAX

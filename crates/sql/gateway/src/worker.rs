@@ -422,7 +422,11 @@ impl session::Host for Machine {
     }
 
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
+        self.survey_as_of(question, question.least_topology_version())
+    }
+
+    fn survey_as_of(&self, question: &Question, topology_version: u64) -> LocalBoxFuture<'static, Survey> {
         let (crew, question) = (self.0.clone(), question.clone());
-        Box::pin(async move { survey::ask_everyone(&crew, question).await })
+        Box::pin(async move { survey::ask_everyone(&crew, question, topology_version).await })
     }
 }

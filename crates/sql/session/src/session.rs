@@ -80,6 +80,8 @@ pub struct Session {
     run_with_deltas: Option<transaction::FirstRun>,
     /// That statement has left the level for their sake.
     has_left_level: bool,
+    /// That of the checkers when its latest transaction began.
+    first_generation: protocol::Generation,
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
     /// A Query message with several statements is being run. They count as a transaction block.
@@ -234,6 +236,7 @@ impl Session {
             history,
             run_with_deltas: None,
             has_left_level: false,
+            first_generation: Default::default(),
             prepared,
             portals,
             is_in_script: false,

@@ -10,6 +10,7 @@ use protocol::Epoch;
 use types::{Error, Result, code};
 
 use super::Context;
+use crate::failure::Outcome;
 use crate::survey::{Answer, Question};
 
 /// The most snapshots that one transaction may export. One more is an error.
@@ -63,15 +64,18 @@ impl Context {
     }
 
     /// The snapshot that some session of this database has exported under `name`.
-    pub async fn exported_snapshot(&self, name: &str) -> Result<Epoch> {
+    pub async fn exported_snapshot(&self, name: &str) -> Outcome<Epoch> {
         let invalid =
             || Error::new(code::INVALID_PARAMETER_VALUE, format!("invalid snapshot identifier: \"{name}\""));
-        let survey = self.services.host.survey(&question_about(name).ok_or_else(invalid)?).await;
+        let question = question_about(name).ok_or_else(invalid)?;
+        // The exporter's gateway may be newer than the topology that this one has.
+        let version = self.services.database.present_topology_version().await?;
+        let survey = self.services.host.survey_as_of(&question, version).await;
         let found = survey.answers.iter().find_map(|answer| match answer {
             Answer::Snapshot(found) => *found,
             _ => None,
         });
-        match found {
+        let snapshot = match found {
             Some((database, snapshot)) if database == self.database => Ok(snapshot),
             Some(_) => Err(Error::unsupported("importing a snapshot from a different database")),
             None if survey.silent.is_empty() => Err(invalid()),
@@ -79,7 +83,8 @@ impl Context {
                 code::SERIALIZATION_FAILURE,
                 "the gateway that exported the snapshot did not answer",
             )),
-        }
+        };
+        Ok(snapshot?)
     }
 }
 

@@ -30,7 +30,7 @@ const MOST_BEING_ANSWERED: usize = 4096;
 
 /// What the first thread is given to send.
 pub enum Event {
-    Ask(Question, oneshot::Sender<Survey>),
+    Ask { question: Question, topology_version: u64, asker: oneshot::Sender<Survey> },
     Reply(NodeId, Message),
 }
 
@@ -39,7 +39,7 @@ pub fn channel() -> (mpsc::Sender<Event>, mpsc::Receiver<Event>) {
 }
 
 /// From any thread.
-pub async fn ask_everyone(crew: &Crew, question: Question) -> Survey {
+pub async fn ask_everyone(crew: &Crew, question: Question, topology_version: u64) -> Survey {
     let is_for_us = question.process_id().map(|process_id| belongs_to(process_id, crew.gateway));
     let here = async {
         if is_for_us == Some(false) { Survey::default() } else { ask_workers(crew, &question).await }
@@ -50,7 +50,10 @@ pub async fn ask_everyone(crew: &Crew, question: Question) -> Survey {
         }
         let (sender, survey) = oneshot::channel();
         // Either fails only while the process is stopping.
-        let _ = crew.surveys.send(Event::Ask(question.clone(), sender)).await;
+        let _ = crew
+            .surveys
+            .send(Event::Ask { question: question.clone(), topology_version, asker: sender })
+            .await;
         survey.await.unwrap_or_default()
     };
     let (mut survey, others) = join(here, elsewhere).await;
@@ -139,7 +142,9 @@ impl Surveyor {
             self.events.poll_recv(&mut std::task::Context::from_waker(&waker))
         {
             match event {
-                Event::Ask(question, asker) => self.begin(&question, asker, topology, context),
+                Event::Ask { question, topology_version, asker } => {
+                    self.begin(&question, topology_version, asker, topology, context)
+                }
                 Event::Reply(to, message) => context.send(to, message),
             }
         }
@@ -156,6 +161,7 @@ impl Surveyor {
     fn begin(
         &mut self,
         question: &Question,
+        least_version: u64,
         asker: oneshot::Sender<Survey>,
         topology: &Topology,
         context: &mut Context,
@@ -166,8 +172,7 @@ impl Surveyor {
             gateway != context.me && question.process_id().is_none_or(|it| belongs_to(it, gateway))
         };
         let awaited: BTreeSet<_> = gateways.filter(is_concerned).collect();
-        let silent =
-            Vec::from_iter((topology.version < question.least_topology_version()).then_some(context.me));
+        let silent = Vec::from_iter((topology.version < least_version).then_some(context.me));
         let heard = Survey { answers: Vec::new(), silent };
         // At random, so that an answer to this gateway's last incarnation is not taken for one to this.
         let (id, question) = (rand::random(), bytes::Bytes::from(codec::encode(question)));

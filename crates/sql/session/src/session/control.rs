@@ -48,6 +48,7 @@ impl Session {
             self.running_time_before.set(self.governor.running_time());
             self.governor.start_clock(context.transaction_time.get());
             context.locks.have_changed.set(false);
+            self.first_generation = context.services.database.generation();
             let transaction = context.services.database.begin_shared(Isolation::Snapshot);
             self.losses.iter().for_each(|losses| transaction.follow_losses(losses.clone()));
             self.open = Some(Open {

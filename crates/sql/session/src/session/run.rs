@@ -418,17 +418,19 @@ impl Session {
         end_statement(transaction, done).await
     }
 
-    /// Whether a fresh transaction would likely get through. That is so after a conflict, and where a young snapshot is
-    /// too old only because its keys have moved to another checker. A transaction that has left READ COMMITTED for its
-    /// deltas counts as young, since that level promises to outlast such a move.
+    /// Whether a fresh transaction would likely get through. That is so after a conflict, and where a snapshot is too old
+    /// only because its keys have moved to another checker, as a young one's must have. A transaction that has left READ
+    /// COMMITTED for its deltas counts as young, since that level promises to outlast such a move.
     pub(super) fn has_lost(&self, failure: &Failure, attempt: u32) -> bool {
         const MOST_TRIES: u32 = 4;
         let is_young =
             || self.has_left_level || ddl::stage::age(&self.context) <= ddl::stage::LONGEST_REPEATED;
+        let has_new_checkers = || self.context.services.database.generation() != self.first_generation;
         let has_old_rights = self.context.rights.are_reduced()
             && matches!(failure, Failure::Sql(error) if error.code == code::SERIALIZATION_FAILURE);
         failure.is_conflict()
             || (failure.is_too_old() || has_old_rights) && attempt < MOST_TRIES && is_young()
+            || failure.is_too_old() && attempt < MOST_TRIES && has_new_checkers()
     }
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has
