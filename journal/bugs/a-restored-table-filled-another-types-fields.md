@@ -12,7 +12,7 @@ A type that is gone is found by its name, and values travel as text. Only enums 
 
 ## Fix
 
-The type that is found must have the same fields, at every depth. A wider precision passes if it is unlimited. Otherwise the restore fails before it writes, and names the type. No cost to reads or commits.
+The type that is found must have the same fields, at every depth, and be of the same kind. I had overlooked the kind, and a tester of the fix put a domain in an enum's place. A wider precision passes if it is unlimited. Otherwise the restore fails before it writes, and names the type. No cost to reads or commits.
 
 ## Test
 

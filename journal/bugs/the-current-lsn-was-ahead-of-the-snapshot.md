@@ -14,9 +14,9 @@ It reads the catalog, `pg_current_wal_lsn()` and the tables in one transaction a
 
 At READ COMMITTED the function gives the position of the transaction's snapshot. At the levels at which PostgreSQL keeps its snapshot too, it is still the present one.
 
-Moving the snapshot would keep both of PostgreSQL's properties, but would fail a reader with 40001 whenever a row that it had read has changed.
+That alone made the position stand still for a monitor in an open transaction, as a tester of the fix showed (`feed/the_current_lsn_is_not_behind_an_acknowledged_commit.py`). So the call first moves the snapshot to the present, where it can.
 
-Cost: within one transaction at the default level, the position stands still.
+Cost: where it cannot, the position is behind. No answer has both of PostgreSQL's properties there, and this one loses nothing.
 
 ## Test
 

@@ -7,7 +7,6 @@ the catalog to be sent. `Session::kept_bytes` does not count the catalog.
 
 Control: an_idle_connection_keeps_no_old_catalog.py is the same without the cursors.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _partitions import partitioned

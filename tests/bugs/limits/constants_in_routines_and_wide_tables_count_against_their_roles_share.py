@@ -6,7 +6,6 @@ Cause: c96dcb13 bounds only a table's layout, and that to 64 times its weight (`
 which for a whole share is more than the gateway has. A routine's code (`keep_derived` in crates/sql/executor/src/routine/code.rs) seems to have no bound.
 0.4.0 has both. Seen 3 of 3 times. With CONTROL=1 the letters are repeated 300 times.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import log_in

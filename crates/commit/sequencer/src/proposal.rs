@@ -1,7 +1,7 @@
 //! Changes of topology: which are allowed, and what the sequencer fills in.
 
 use protocol::message::cut::Cut;
-use protocol::{ClusterVersion, Epoch, Generation, NodeId, Role, Slot, Standing, Timeline, Topology};
+use protocol::{ClusterVersion, Epoch, Generation, NodeId, Role, Slot, Standing, Timeline, Topology, limits};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A proposal that is older than this many changes of slots is refused.
@@ -119,6 +119,10 @@ pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch:
     next.spent = current.highest_ids();
     let is_recorded = unseals(next, current) && current.cluster_version >= ClusterVersion::V9;
     next.unsealed = if is_recorded { epoch } else { current.unsealed };
+    let start = Some(timeline).filter(|_| voids_entries && current.cluster_version >= ClusterVersion::V9);
+    let is_unread = |start: &Timeline| next.slots.values().any(|slot| slot.after < start.since);
+    next.cold_starts =
+        current.cold_starts.iter().copied().chain(start).filter(is_unread).take(limits::SHORT_LIST).collect();
     next.generation = match voids_entries || begins_generation(next, current) {
         true => Generation::new(epoch, timeline.nonce, current.cluster_version),
         false => current.generation,

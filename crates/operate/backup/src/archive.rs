@@ -122,6 +122,11 @@ impl Archive {
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+        let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint).unwrap_or_default();
+        anyhow::ensure!(
+            !endpoint.starts_with("http://") || std::env::var_os("AWS_ALLOW_HTTP").is_some(),
+            "{endpoint} is not encrypted. To use it all the same, set AWS_ALLOW_HTTP=true"
+        );
         if let Some(silence) = silence {
             let key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
             builder = builder.with_config(key, format!("{}s", silence.as_secs()));
@@ -231,6 +236,8 @@ impl Store<'_> {
         let files = self.objects.list(Some(&folder.into())).map_ok(|file| (file.location.into(), file.size));
         let mut files: Vec<_> =
             files.try_collect().await.map_err(|error| self.failure("list", folder, error))?;
+        // A bucket's console makes a folder by an empty object of that name.
+        files.retain(|(name, _): &(String, u64)| name != folder);
         files.sort();
         Ok(files)
     }

@@ -164,6 +164,11 @@ impl Follower<'_> {
             return Ok(stored);
         }
         ensure!(stored >= released, Error::HistoryLost);
+        self.stream
+            .open()
+            .await?
+            .keep_to_history(self.beginning, &topology, released..stored, stored)
+            .await?;
         self.release(released, stored).await?;
         self.marks.borrow_mut().retain(|mark| mark.epoch >= stored);
         let (sender, mut receiver) = mpsc::channel(1);
@@ -182,6 +187,8 @@ impl Follower<'_> {
         loop {
             let (began, after) = (database.now(), log.position());
             let goal = self.marks.borrow().back().map_or(after, |mark| mark.epoch);
+            // Whoever stores these epochs must know of the starts among them.
+            fresh_topology(database).await?;
             let (mut parts, mut segment_bytes) = (Parts::default(), 0);
             while log.position() < goal && segment_bytes < SEGMENT_BYTES {
                 for (_, epoch) in self.next_batch(&mut log, goal, overflow, &lots).await?.epochs {
@@ -258,7 +265,13 @@ impl Follower<'_> {
             let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
             let marks = self.marks.borrow().range(..count).copied().collect();
             let store = self.stream.open().await?;
-            store.raise_format(database.topology().cluster_version.format());
+            let topology = database.topology();
+            let released = topology
+                .slots
+                .get(self.slot)
+                .map_or(stored.get(), |slot| slot.after.max(self.beginning.epoch()));
+            store.keep_to_history(self.beginning, &topology, released..stored.get(), through).await?;
+            store.raise_format(topology.cluster_version.format());
             if !store.put_segment(self.beginning, stored.get()..through, marks, own, slices).await? {
                 let (end, is_sealed) = store.end(self.beginning).await?;
                 ensure!(is_sealed, Rival);

@@ -11,6 +11,7 @@
 //! EPOCH.pieces/CHECKSUM the first changes of a segment that is too large for memory, in a segment's layout
 //! EPOCH.reach           how far the segments go, so that a loss of the last ones is noticed
 //! EPOCH.heir            which standby has taken over, or that none may
+//! EPOCH.starts/TIMELINE that the segments follow this start of the whole cluster
 //! ```
 //!
 //! Invariant: a file is written only once all that it names is durable. So a bucket that has its index is done, and a
@@ -35,7 +36,7 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use protocol::codec;
 use protocol::format::FORMAT_VERSION;
-use protocol::{BUCKETS, Epoch, Key};
+use protocol::{BUCKETS, Epoch, Key, Timeline, Topology};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -220,6 +221,10 @@ impl Beginning {
         format!("{}.heir", self.epoch().0)
     }
 
+    fn start_name(&self, start: &Timeline) -> String {
+        format!("{}.starts/{}-{}", self.epoch().0, start.since.0, start.nonce)
+    }
+
     fn reach_name(&self) -> String {
         format!("{}.reach", self.epoch().0)
     }
@@ -320,6 +325,30 @@ impl Store<'_> {
     pub(crate) async fn ensure_holds(&self, beginning: &Beginning) -> Result<()> {
         let (found, _) = self.beginning().await?.ok_or_else(|| FailedRequest(self.missing(BEGINNING)))?;
         ensure!(found == *beginning, SUPERSEDED);
+        Ok(())
+    }
+
+    /// Fails unless the `stored` epochs are of the history that `topology` is. Notes that for those up to `through`,
+    /// which are about to be stored.
+    pub(crate) async fn keep_to_history(
+        &self,
+        beginning: &Beginning,
+        topology: &Topology,
+        stored: Range<Epoch>,
+        through: Epoch,
+    ) -> Result<()> {
+        for start in topology.cold_starts.iter().filter(|it| stored.start < it.since && it.since <= through) {
+            let name = beginning.start_name(start);
+            if start.since > stored.end {
+                self.settle(&name, &start.since).await?;
+            } else if self.unsealed::<Epoch>(&name).await?.is_none() {
+                bail!(
+                    "the cluster has gone back to {}, and this backup has what came after that before. It can be \
+                     restored up to where it ends. Release it with --stop, and begin a new backup elsewhere",
+                    start.since
+                );
+            }
+        }
         Ok(())
     }
 

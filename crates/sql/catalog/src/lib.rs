@@ -87,6 +87,8 @@ pub struct Catalog {
     pub stale_storage: BTreeSet<Oid>,
     /// By oid: a table's bound expressions or a routine's parsed body, whose types only higher layers know.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
+    /// See [`Self::affords`].
+    uncharged_bytes: std::cell::Cell<usize>,
 }
 
 /// Where a name is looked for. A table, a view and a composite type are among both.
@@ -138,6 +140,7 @@ impl Clone for Catalog {
             stale_storage: self.stale_storage.clone(),
             oids,
             derived,
+            uncharged_bytes: Default::default(),
             ..*self
         }
     }
@@ -161,6 +164,7 @@ impl Catalog {
             temporary_schema: None,
             stale_storage: BTreeSet::new(),
             derived,
+            uncharged_bytes: Default::default(),
         }
     }
 
@@ -394,6 +398,7 @@ impl Catalog {
 
     pub fn remove(&mut self, oid: Oid) {
         self.derived.get_mut().clear();
+        self.uncharged_bytes.set(0);
         let Some(object) = self.objects.remove(&oid) else { return };
         self.known_weights.remove(&oid);
         let names = self.names.entry(object.identity().1).or_default();
@@ -449,6 +454,17 @@ impl Catalog {
     /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].
     pub fn derived<T: Any>(&self, table: Oid) -> Option<Rc<T>> {
         self.derived.borrow().get(&table)?.clone().downcast().ok()
+    }
+
+    /// Whether `bytes` that were derived from a definition may be kept. Its owner is charged only for its weight, so
+    /// whatever outgrows that, as folded constants can, comes out of one allowance.
+    pub fn affords(&self, bytes: usize, weight_bytes: impl FnOnce() -> usize) -> bool {
+        const SMALL_BYTES: usize = 64 << 10;
+        const USUAL_GROWTH: usize = 8;
+        const ALLOWANCE_BYTES: usize = 16 << 20;
+        let Some(beyond) = bytes.checked_sub(SMALL_BYTES) else { return true };
+        let total = self.uncharged_bytes.get() + beyond.saturating_sub(USUAL_GROWTH * weight_bytes());
+        (total <= ALLOWANCE_BYTES).then(|| self.uncharged_bytes.set(total)).is_some()
     }
 
     /// Keeps `value` until the catalog is edited.

@@ -135,6 +135,7 @@ impl World {
             standing: Default::default(),
             sealed_for: Default::default(),
             unsealed: Default::default(),
+            cold_starts: Default::default(),
             distance: Default::default(),
             full_disks: Vec::new(),
             nodes: [(ROUTER, router)].into(),

@@ -58,6 +58,26 @@ impl Transaction {
         Ok(())
     }
 
+    /// Moves the snapshot to the present, if nothing that the transaction has read is any different there, and the
+    /// running statement has read nothing. Returns where it then is.
+    pub async fn newest_possible_snapshot(&self) -> Result<Epoch> {
+        let (is_first, from) = (!self.has_snapshot(), self.snapshot().await?);
+        let may_move = {
+            let state = self.state();
+            !is_first
+                && state.can_refresh()
+                && state.reads.mark() == state.statement_reads
+                && !state.changes_anything()
+        };
+        if may_move {
+            match self.refresh(Key::default(), self.present().await?.max(from)).await {
+                Ok(()) | Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.snapshot().await
+    }
+
     /// For a commit that a checker has refused because of `key`: moves to the present, unless that change matters.
     pub(crate) async fn pass_harmless_change(&self, key: Key) -> Result<()> {
         if self.state().dependence_on(&key).is_none_or(|(reads, _)| reads.is_empty()) {

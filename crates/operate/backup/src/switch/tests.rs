@@ -162,3 +162,20 @@ fn what_a_sealed_cluster_calls_aborted_does_not_commit_after_an_undo() {
         assert_eq!(database.outcome(next).await, Ok(Some(transaction::Outcome::Aborted)));
     });
 }
+
+#[test]
+fn a_backup_of_another_history_is_refused() {
+    with_backup(async |database, stream| {
+        let (store, first) = (stream.open().await.unwrap(), stream.beginning.epoch());
+        let (since, mut topology) = (Epoch(first.0 + 1), Topology::clone(&database.topology()));
+        topology.cold_starts = vec![protocol::Timeline { term: 2, since, nonce: 1 }];
+        for stored in [first, since] {
+            store.keep_to_history(stream.beginning, &topology, first..stored, since).await.unwrap();
+        }
+        topology.cold_starts[0].nonce = 2;
+        assert!(
+            complaint(store.keep_to_history(stream.beginning, &topology, first..since, since).await)
+                .contains("gone back")
+        );
+    });
+}

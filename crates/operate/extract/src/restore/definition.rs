@@ -102,14 +102,17 @@ impl Catalogs<'_> {
         let living = self.living.user_types().find(|it| Some(name(self.living, it)) == wanted);
         ensure!(
             living.is_none_or(|living| self.has_same_fields(old, living)),
-            "the type {} has other fields here than in the backup. Restore the table into a database whose type is like the old one",
+            "the type {} is of another kind here than in the backup, or has other fields. Restore the table into a database whose type is like the old one",
             old.name
         );
         Ok(())
     }
 
     fn has_same_fields(&self, old: &UserType, living: &UserType) -> bool {
-        let Definition::Composite(fields) = &old.definition else { return true };
+        let fields = match (&old.definition, &living.definition) {
+            (Definition::Composite(fields), Definition::Composite(_)) => fields,
+            (old, living) => return std::mem::discriminant(old) == std::mem::discriminant(living),
+        };
         let is_alike = |(old, new): (&Column, &Column)| {
             let has_same_type = match (user_type(self.old, old), user_type(self.living, new)) {
                 (Some(first), Some(second)) => self.has_same_fields(first, second),

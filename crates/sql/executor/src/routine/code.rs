@@ -72,8 +72,9 @@ impl Code {
         if let Some(plan) = self.plans.borrow().get(&sql.number).and_then(|plans| plans.iter().rfind(fits)) {
             return Ok(plan.clone());
         }
-        let plan = Rc::new(Planned::new(&sql.syntax, scope, context)?);
-        if !context.rights.are_reduced() {
+        let (plan, bytes) = governor::measured(|| Planned::new(&sql.syntax, scope, context));
+        let plan = Rc::new(plan?);
+        if !context.rights.are_reduced() && catalog.affords(bytes, || self.routine.body.len()) {
             let mut all = self.plans.borrow_mut();
             let plans = all.entry(sql.number).or_default();
             plans.drain(..plans.len().saturating_sub(PLANS_PER_STATEMENT - 1));

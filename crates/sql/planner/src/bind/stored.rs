@@ -16,9 +16,6 @@ use super::{Binder, Output};
 use crate::plan::expression::{Effect, Expr, Op, SizeOf};
 use crate::plan::{IndexLayout, Layout, Pinned, PinnedSettings};
 
-const SMALL_LAYOUT_BYTES: usize = 64 << 10;
-const MOST_GROWTH_OF_LAYOUT: usize = 64;
-
 impl Binder<'_> {
     pub(super) fn for_stored(&self) -> Self {
         Binder {
@@ -150,9 +147,7 @@ impl Binder<'_> {
             (Binder::new(self.context, self.catalog).unrestricted().over_table(table), true);
         let (layout, bytes) = governor::measured(|| binder.lay_out(table, &mut is_sound));
         let mut layout = layout?;
-        // Its owner is charged only for its definition. Constants that outgrow that are left to each plan to pay for.
-        let mut is_shared = bytes <= SMALL_LAYOUT_BYTES
-            || bytes <= MOST_GROWTH_OF_LAYOUT * Object::Table(table.clone()).weight_bytes();
+        let mut is_shared = self.catalog.affords(bytes, || Object::Table(table.clone()).weight_bytes());
         for (index, bound) in table.indexes.iter().zip(&mut layout.indexes) {
             let has_literal = bound.settings.is_none() && self.has_unsteady_literal(table, index);
             if !has_literal && !bound.is_unsteady {

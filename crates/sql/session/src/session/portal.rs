@@ -59,6 +59,19 @@ impl Portal {
             || matches!(&self.progress, Progress::Fetching(rest, _) if rest.minds_writes())
     }
 
+    /// Whether it has only stored rows, whose text names nothing.
+    pub fn needs_no_catalog(&self) -> bool {
+        let mut types =
+            self.prepared.columns.as_deref().into_iter().flatten().map(|it| it.ty.element_or_self());
+        self.committed
+            && types.all(|ty| {
+                ty.user_id().is_none()
+                    && !ty.is_record()
+                    && !ty.is_object_name()
+                    && ty != types::Type::ACLITEM
+            })
+    }
+
     pub fn is_unstarted_query(&self) -> bool {
         matches!(self.progress, Progress::Bound(_))
             && self.overtaken.is_none()

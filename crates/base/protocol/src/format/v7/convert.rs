@@ -85,6 +85,7 @@ impl TryFrom<v7::Topology> for Topology {
             standing: Default::default(),
             sealed_for: Default::default(),
             unsealed: Default::default(),
+            cold_starts: Default::default(),
             distance: Default::default(),
             full_disks: Vec::new(),
             lineage: Default::default(),
