@@ -12,7 +12,7 @@ The binder checked both, and then returned no expression to try.
 
 It returns a policy's tests, and a materialized view is tried as a view is. The importer leaves either out, and replaces a restrictive policy by one that allows nothing.
 
-A refusal that depends on the data is still not found in a routine. `the_imports_check_names_a_trigger_that_fails_on_the_data.py` is expected to fail. No fix for it was tried.
+A refusal that depends on the data was still not found in a routine. [That came later](an-imports-check-passed-over-a-pattern-in-the-data.md).
 
 ## Tests
 

@@ -6,7 +6,6 @@ Promise: D142.
 Cause: `ledgerline_check_schema()` runs no query, and passes over a call whose pattern or template is no constant.
 A fix: list each such call as one that only a run can judge.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with postgres() as old, cluster(gateways=1) as new:

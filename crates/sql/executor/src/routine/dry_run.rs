@@ -61,6 +61,9 @@ impl<'a> BodyCheck<'a> {
 
     /// Turns an error of SQL into a finding, so that the check goes on.
     fn note<T>(&mut self, outcome: Result<T, impl Into<Failure>>) -> Outcome<Option<T>> {
+        if std::mem::take(&mut self.dry_run.has_unknown_pattern) && outcome.is_ok() {
+            self.note_unchecked("a pattern or a template is known only when it runs");
+        }
         match outcome.map_err(|failure| self.activation.locate(failure.into(), self.line)) {
             Ok(value) => return Ok(Some(value)),
             Err(Failure::Sql(error)) if !error.code.as_str().starts_with("40") => {
@@ -69,6 +72,14 @@ impl<'a> BodyCheck<'a> {
             Err(failure) => return Err(failure),
         }
         Ok(None)
+    }
+
+    fn note_unchecked(&mut self, reason: &str) {
+        if let Failure::Sql(reason) =
+            self.activation.locate(Error::new(code::WARNING, reason).into(), self.line)
+        {
+            self.findings.push(Finding::Unchecked(reason));
+        }
     }
 
     async fn block(&mut self, block: &Block) -> Outcome<()> {
@@ -253,10 +264,7 @@ impl<'a> BodyCheck<'a> {
         for statement in statements {
             self.try_calls(&statement, Some(&variables))?;
         }
-        let reason = Error::new(code::WARNING, "the text of an EXECUTE is known only when it runs");
-        if let Failure::Sql(reason) = self.activation.locate(reason.into(), self.line) {
-            self.findings.push(Finding::Unchecked(reason));
-        }
+        self.note_unchecked("the text of an EXECUTE is known only when it runs");
         Ok(None)
     }
 

@@ -22,6 +22,8 @@ pub struct DryRun<'a> {
     environment: &'a dyn Environment,
     /// The users' routines that the SQL calls.
     pub callees: Vec<Rc<Routine>>,
+    /// A call could not be tried, because its pattern or template is no constant.
+    pub has_unknown_pattern: bool,
 }
 
 impl Binder<'_> {
@@ -47,7 +49,7 @@ impl Binder<'_> {
 
 impl<'a> DryRun<'a> {
     pub fn new(environment: &'a dyn Environment) -> Self {
-        DryRun { environment, callees: Vec::new() }
+        DryRun { environment, callees: Vec::new(), has_unknown_pattern: false }
     }
 
     /// Fails with the first refusal.
@@ -119,7 +121,8 @@ impl<'a> DryRun<'a> {
         Ok(())
     }
 
-    fn call(&self, function: &Function, arguments: &[Expr]) -> Result<()> {
+    fn call(&mut self, function: &Function, arguments: &[Expr]) -> Result<()> {
+        self.has_unknown_pattern |= pattern_of(function, arguments).is_some_and(varies);
         let is_harmless =
             function.volatility != Volatility::Volatile || matches!(function.name, "gen_salt" | "set_config");
         let value = |(position, argument)| self.argument(function, position, argument);
@@ -134,9 +137,7 @@ impl<'a> DryRun<'a> {
     }
 
     fn argument(&self, function: &Function, position: usize, argument: &Expr) -> Option<Value> {
-        let varies =
-            argument.any(&mut |part| matches!(part.op, Op::Slot(_) | Op::Parameter(_) | Op::Operand));
-        if !varies && !argument.waits() && !argument.is_volatile() {
+        if !varies(argument) {
             return argument.compute(&[], self.environment).ok();
         }
         let sample = |text| parse_text(argument.ty, text, self.environment).ok();
@@ -147,4 +148,20 @@ impl<'a> DryRun<'a> {
         let is_data = position == 0 || matches!(function.name, "format" | "regexp_replace");
         sample(TEXT_SAMPLE).filter(|_| is_data)
     }
+}
+
+fn varies(argument: &Expr) -> bool {
+    argument.any(&mut |part| matches!(part.op, Op::Slot(_) | Op::Parameter(_) | Op::Operand))
+        || argument.waits()
+        || argument.is_volatile()
+}
+
+/// The argument that is a regular expression, a template of a date or a number, or a path in JSON.
+fn pattern_of<'e>(function: &Function, arguments: &'e [Expr]) -> Option<&'e Expr> {
+    let takes_one = function.name.starts_with("regexp_")
+        || matches!(
+            function.name,
+            "~" | "~*" | "!~" | "!~*" | "substring" | "to_char" | "to_date" | "to_timestamp"
+        );
+    arguments.get(1).filter(|it| takes_one && it.ty.category() == Category::String || it.ty == Type::JSONPATH)
 }
