@@ -13,7 +13,7 @@ use client::Connection;
 
 use self::dumps::{Clause, Unmatched};
 use crate::fence;
-use crate::schema::checksum;
+use crate::schema::{checksum, momentary};
 use crate::sql::{self, ARGUMENT_TYPES, IS_USERS, identifier, literal, qualified};
 
 const RECORD: &str = "ledgerline_import.catalogs";
@@ -47,7 +47,8 @@ type Catalog = BTreeMap<String, Entry>;
 /// The `code` of the check in a row of `pg_constraint`. What it reads from must follow.
 const CONDITION: &str = r"'SELECT ' || substring(pg_get_constraintdef(k.oid) FROM '\(.*\)') || ' AS e FROM '";
 
-async fn read(connection: &mut Connection) -> Result<Catalog> {
+/// A check counts as unvalidated if it meets the condition `is_put_off`.
+async fn read(connection: &mut Connection, is_put_off: &str) -> Result<Catalog> {
     let of_relations = format!(
         "SELECT 'relation', oid, '', concat_ws(' ', relkind, CASE WHEN relkind = 'v' THEN
                     (SELECT string_agg(regexp_replace(regexp_replace(it, '=(on|yes|1)$', '=true'), '=(off|no|0)$', '=false'),
@@ -75,7 +76,8 @@ async fn read(connection: &mut Connection) -> Result<Catalog> {
                           relispartition
            FROM pg_index JOIN pg_class c ON c.oid = indexrelid
            LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype IN ('p', 'u', 'x') WHERE indisvalid AND c.oid >= 16384
-         UNION ALL SELECT CASE WHEN contype = 'f' THEN 'foreign key' WHEN convalidated THEN 'check' ELSE 'unvalidated check' END,
+         UNION ALL SELECT CASE WHEN contype = 'f' THEN 'foreign key'
+                               WHEN convalidated AND NOT ({is_put_off}) THEN 'check' ELSE 'unvalidated check' END,
                           conrelid, conname::text, '', CASE WHEN contype = 'c' THEN {CONDITION} || conrelid::regclass::text END, NOT conislocal
            FROM pg_constraint k WHERE contype IN ('c', 'f')
          UNION ALL SELECT 'trigger', tgrelid, tgname::text, (tgenabled IN ('O', 'A'))::text, '', false
@@ -148,7 +150,7 @@ struct Both([Catalog; 2]);
 
 impl Both {
     async fn read(source: &mut Connection, target: &mut Connection) -> Result<Both> {
-        Ok(Both([read(source).await?, read(target).await?]))
+        Ok(Both([read(source, momentary::CONDITION).await?, read(target, "false").await?]))
     }
 
     /// What either side has in its own right, with an entry of it.
@@ -193,12 +195,12 @@ pub struct Beginning(Catalog);
 
 impl Beginning {
     pub async fn read(source: &mut Connection) -> Result<Beginning> {
-        read(source).await.map(Beginning)
+        read(source, momentary::CONDITION).await.map(Beginning)
     }
 
     /// Within the transaction that creates the schema.
     pub async fn record(self, target: &mut Connection) -> Result<()> {
-        let both = Both([self.0, read(target).await?]);
+        let both = Both([self.0, read(target, "false").await?]);
         target
             .run(&format!("CREATE TABLE {RECORD} (object text PRIMARY KEY, source text, target text)"))
             .await?;

@@ -3,6 +3,7 @@
 //! Nothing here knows what the target supports. [`trial`] asks it.
 
 pub mod cascades;
+pub mod momentary;
 pub mod partitions;
 mod parts;
 pub mod roles;
@@ -68,6 +69,7 @@ struct Facts<'a> {
     superusers: Option<BTreeSet<String>>,
     database_owner: String,
     lone_generations: Vec<partitions::LoneGeneration>,
+    momentary_checks: Vec<momentary::Check>,
 }
 
 impl Statement {
@@ -162,6 +164,7 @@ async fn dump_of(
         tables,
         guarded: routines::guarded(source).await?,
         owners,
+        momentary_checks: momentary::checks(source).await?,
         lone_generations: partitions::lone_generations(source).await?,
         populated_views: views.iter().map(|[schema, name]| qualified(schema, name)).collect(),
         superusers: Some(roles::superusers(source).await?).filter(|_| has_rights),
@@ -253,7 +256,7 @@ pub fn text_of<'a>(statement: &RawStmt, dump: &'a str) -> &'a str {
 }
 
 fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
-    let mut statements = Vec::new();
+    let mut statements = Vec::from_iter(facts.momentary_checks.iter().flat_map(momentary::Check::statements));
     for raw in pg_query::parse(dump, 0).context("reading pg_dump's output")?.protobuf.stmts {
         let text = text_of(&raw, dump);
         let one = |stage| vec![Statement::new(stage, text)];
@@ -281,16 +284,21 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
                     |name: &String| facts.populated_views.contains(name) && facts.superusers.is_some();
                 one(Stage::BeforeCopy).into_iter().chain(name.filter(is_due).map(refresh)).collect()
             }
-            NodeEnum::CreateStmt(_) if !facts.lone_generations.is_empty() => {
-                let mut lone = parts::of(text)?;
-                let own = facts
-                    .lone_generations
-                    .iter()
-                    .filter(|it| Some(trial::oid_of_relation(&it.partition)) == creates);
-                lone.retain(|part| {
-                    part.kind == parts::Kind::Generation && own.clone().any(|it| it.column == part.name)
+            NodeEnum::CreateStmt(create)
+                if !facts.lone_generations.is_empty() || !facts.momentary_checks.is_empty() =>
+            {
+                let table =
+                    create.relation.map(|it| qualified(&it.schemaname, &it.relname)).unwrap_or_default();
+                let mut cut = parts::of(text)?;
+                cut.retain(|part| match part.kind {
+                    parts::Kind::Generation => facts
+                        .lone_generations
+                        .iter()
+                        .any(|it| it.partition == table && it.column == part.name),
+                    parts::Kind::Check => facts.is_momentary(&table, &part.name),
+                    parts::Kind::Default => false,
                 });
-                vec![Statement::new(Stage::BeforeCopy, parts::without(text, &lone))]
+                vec![Statement::new(Stage::BeforeCopy, parts::without(text, &cut))]
             }
             NodeEnum::CreatePolicyStmt(policy) => {
                 let offset = (raw.stmt_location + raw.stmt_len) as usize - text.len();
@@ -347,6 +355,10 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
 }
 
 impl Facts<'_> {
+    fn is_momentary(&self, table: &str, check: &str) -> bool {
+        self.momentary_checks.iter().any(|it| it.table == table && it.name == check)
+    }
+
     /// It must come with the grants. An importer that carries none may be no superuser, and must not be bound by it.
     fn stage_of_row_security(&self) -> Stage {
         if self.superusers.is_some() { Stage::BeforeCopy } else { Stage::AtSwitch }
@@ -394,6 +406,11 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, facts: &Facts) -> Ve
                 &table,
             ));
             [key].into_iter().chain(validations).collect()
+        }
+        (_, Some(NodeEnum::Constraint(check)))
+            if facts.is_momentary(&qualified(&table.schemaname, &table.relname), &check.conname) =>
+        {
+            Vec::new()
         }
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
         _ => one(Stage::BeforeCopy),

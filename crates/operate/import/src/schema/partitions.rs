@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use client::{Connection, Url};
+use pg_query::NodeEnum;
 
 use super::{Stage, Statement, begin, dump_of, trial};
 use crate::source::Table;
@@ -223,13 +224,16 @@ impl Creation {
     }
 
     fn is_attachment(statement: &Statement) -> bool {
-        statement.text.starts_with("ALTER TABLE") && statement.text.contains(" ATTACH PARTITION ")
+        attachment(&statement.text).is_some()
     }
 
     /// Within a transaction. Rows must find their place, so it leaves out whatever else is refused, and returns that in sentences.
     pub async fn make(&self, target: &mut Connection) -> Result<Vec<String>> {
         let mut refused = Vec::new();
         for mut statement in self.0.iter().cloned() {
+            if let Some([parent, partition]) = attachment(&statement.text) {
+                pass_on_checks(target, &parent, &partition).await?;
+            }
             let outcome = trial::attempt_without_refused_parts(target, &mut statement, &mut refused).await?;
             let is_table =
                 ["CREATE TABLE", "CREATE UNLOGGED"].iter().any(|it| statement.text.starts_with(it));
@@ -248,6 +252,29 @@ impl Creation {
             .map(|(it, reason)| format!("This is not carried over: {} ({reason}).", it.summary()))
             .collect())
     }
+}
+
+/// The table and the partition, if `statement` attaches one.
+fn attachment(statement: &str) -> Option<[String; 2]> {
+    let node = pg_query::parse(statement, 0).ok()?.protobuf.stmts.pop()?.stmt?.node?;
+    let NodeEnum::AlterTableStmt(mut alter) = node else { return None };
+    let NodeEnum::AlterTableCmd(command) = alter.cmds.pop()?.node? else { return None };
+    let NodeEnum::PartitionCmd(partition) = command.def?.node? else { return None };
+    Some([alter.relation?, partition.name?].map(|it| qualified(&it.schemaname, &it.relname)))
+}
+
+/// To be attached, a partition needs its table's checks as the target spells them. The operator may have added some.
+async fn pass_on_checks(target: &mut Connection, parent: &str, partition: &str) -> Result<()> {
+    let [wanted, present] = [parent, partition].map(|table| {
+        let oid = trial::oid_of_relation(table);
+        format!("SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = {oid} AND contype = 'c'")
+    });
+    for [name, definition] in sql::rows(target, &format!("{wanted} EXCEPT {present}")).await? {
+        let name = identifier(&name);
+        target.run(&format!("ALTER TABLE {partition} DROP CONSTRAINT IF EXISTS {name}")).await?;
+        target.run(&format!("ALTER TABLE {partition} ADD CONSTRAINT {name} {definition}")).await?;
+    }
+    Ok(())
 }
 
 #[derive(PartialEq)]

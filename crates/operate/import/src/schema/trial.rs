@@ -334,6 +334,11 @@ pub fn oid_of_relation(name: &str) -> String {
     format!("to_regclass({})", literal(name))
 }
 
+/// `table` is an expression for an oid.
+pub fn oid_of_check(table: &str, name: &str) -> String {
+    format!("SELECT oid FROM pg_constraint WHERE conrelid = {table} AND conname = {}", literal(name))
+}
+
 /// An expression for the oid of what `statement` creates, if that is something which can fail when it runs.
 pub fn oid_of(statement: &NodeEnum) -> Option<String> {
     let relation = |schema: &str, name: &str| oid_of_relation(&qualified(schema, name));
@@ -354,11 +359,8 @@ pub fn oid_of(statement: &NodeEnum) -> Option<String> {
         NodeEnum::AlterTableStmt(alter) => {
             let NodeEnum::AlterTableCmd(command) = alter.cmds.first()?.node.as_ref()? else { return None };
             let NodeEnum::Constraint(added) = command.def.as_ref()?.node.as_ref()? else { return None };
-            let (table, name) = (table(&alter.relation)?, literal(&added.conname));
-            let is_check = added.raw_expr.is_some();
-            is_check.then(|| {
-                format!("SELECT oid FROM pg_constraint WHERE conrelid = {table} AND conname = {name}")
-            })
+            added.raw_expr.as_ref()?;
+            Some(oid_of_check(&table(&alter.relation)?, &added.conname))
         }
         NodeEnum::CreateFunctionStmt(create) => {
             let inputs = sql::list(create.parameters.iter().filter_map(input_type));

@@ -137,6 +137,7 @@ impl Import<'_> {
     /// What can be done while the target is in use. A statement that the target refuses holds up no other.
     pub(super) async fn finish(&mut self, state: &State) -> Result<()> {
         const UNDEFINED_OBJECT: &str = "42704";
+        const CHECK_VIOLATION: &str = "23514";
         assert_eq!(state.phase, Phase::Live, "the slot is needed until the target is open");
         let Import { arguments, source, target, .. } = self;
         let stopped = fence::sequences::stop(source, &state.name).await;
@@ -147,10 +148,17 @@ impl Import<'_> {
             .partition(|it| it.starts_with(views::REFRESH));
         let mut failures = Vec::new();
         for statement in others {
-            // A partition may have its table's foreign key under another name. To validate the table's covers that one.
-            let failure =
-                sql::outcome(target, &statement).await?.err().filter(|it| it.code() != UNDEFINED_OBJECT);
-            failures.extend(failure.map(|error| (statement, error)));
+            match sql::outcome(target, &statement).await? {
+                Ok(()) => {}
+                // A partition may have its table's foreign key under another name. To validate the table's covers that one.
+                Err(error) if error.code() == UNDEFINED_OBJECT => {}
+                Err(error) if error.code() == CHECK_VIOLATION => {
+                    println!(
+                        "As in the source, old rows no longer pass this check. It binds new ones, and stays NOT VALID: {error}"
+                    )
+                }
+                Err(error) => failures.push((statement, error)),
+            }
         }
         let may_skip = failures.is_empty() && arguments.skip_unsupported;
         failures.extend(views::fill(arguments, source, target, refreshes, Filling::Final).await?);
