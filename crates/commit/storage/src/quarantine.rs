@@ -9,6 +9,7 @@
 //! a lower id, and then forgets who has vouched to it. The lowest goes first, and the others follow in turn.
 
 use crate::Config;
+use crate::copier::MAX_TIMEOUT_FACTOR;
 use crate::engine::{Complaint, Engine};
 use crate::flusher::Mark;
 use crate::store::Store;
@@ -26,6 +27,8 @@ const PAUSE: Duration = timing::STALL;
 
 pub struct Quarantine {
     timeout: Duration,
+    /// For a page that a peer reads from its disk. It doubles whenever one is late.
+    page_timeout: Duration,
     /// How long a peer may take to flush before another is tried.
     flush_timeout: Duration,
     /// The keys of each damaged file that the engine still uses. After a restart, compaction finds them again.
@@ -84,6 +87,12 @@ struct Asked {
     finding: Option<Finding>,
 }
 
+impl Asked {
+    fn is_answered(&self) -> bool {
+        self.until == Time::ZERO
+    }
+}
+
 pub enum Step {
     WaitUntil(Time),
     /// These files can go, and so can the stores that were set aside.
@@ -96,6 +105,7 @@ impl Quarantine {
     pub fn new(config: &Config) -> Quarantine {
         Quarantine {
             timeout: config.copy_timeout,
+            page_timeout: config.copy_timeout,
             flush_timeout: config.idle_flush_interval + config.copy_timeout,
             files: Vec::new(),
             last_complaint: None,
@@ -126,6 +136,7 @@ impl Quarantine {
     /// To be called when the store has been erased or set aside.
     pub fn start_over(&mut self) {
         (self.files, self.last_complaint, self.search) = Default::default();
+        self.page_timeout = self.timeout;
     }
 
     /// The keys for which `asker` may rely on this node, given what is `durable` here.
@@ -182,6 +193,9 @@ impl Quarantine {
             return Step::ReleaseUnlisted;
         }
         if let Some(asked) = search.asked.take_if(|asked| asked.until <= now) {
+            if !asked.is_answered() && asked.question != Question::Durable {
+                self.page_timeout = (2 * self.page_timeout).min(MAX_TIMEOUT_FACTOR * self.timeout);
+            }
             search.take_answer(asked, subscriber, now, now + self.flush_timeout);
         }
         let wake = search.asked.as_ref().map_or(search.paused_until, |asked| asked.until);
@@ -236,7 +250,8 @@ impl Quarantine {
             };
             (peer, round.epoch, Question::Durable)
         };
-        let (id, until) = (context.random.random(), now + self.timeout);
+        let timeout = if question == Question::Durable { self.timeout } else { self.page_timeout };
+        let (id, until) = (context.random.random(), now + timeout);
         context.send(
             peer,
             Probe {
