@@ -21,4 +21,4 @@ As shipped, a buffer has at least 2 MiB and the fixed size is 32 MiB. So no real
 `a_store_whose_flushes_cannot_keep_up_tells_the_sequencer`.
 
 `tests/bugs/cluster/the_simulators_cluster_recovers_in_time.py` has these seeds and three more. Seed 43005202 was [a disk that stayed slow](a-disk-stayed-slow-for-good.md).
-Seeds 238 and 243 of `loads` passed already before this change, and were never traced. They have the same slow flushes and tiny buffers.
+Seeds 238 and 243 of `loads` passed already before this change, and had [another cause](loads-crawled-through-a-tiny-journal.md).

@@ -73,3 +73,18 @@ fn a_new_router_tells_two_histories_of_one_timeline_apart() {
     assert!(!second.listener(STORAGE[0]).has(b"other"), "a store has rows of two histories");
     assert!(has_alarm(&second));
 }
+
+#[test]
+#[ignore = "a known issue, which tests/bugs/cluster/a_refilled_journal_is_noticed_after_all_routers_restart.py runs"]
+fn a_refilled_journal_is_noticed_after_all_routers_restart() {
+    let [mut cluster, image] = with_image();
+    cluster.write(0, &[b"lost"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+    cluster.frozen.extend(SHARDS.as_flattened());
+    cluster.transplant(&JOURNALS[0], image);
+    cluster.sell_for(20);
+    SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
+    cluster.frozen.clear();
+    cluster.run_for(3000);
+    assert!(has_alarm(&cluster));
+}
