@@ -5,7 +5,6 @@ Promise: D334 (the console follows an ALTER ROLE of the password within 2 s), an
 Cause: a console without visitors reads the verifier once a minute, and goes by that one when its next read fails.
 Seen in 3 of 3 runs, and 0.4.0 has it too. It holds with CONTROL=1, which pauses nothing.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _console import *
 

@@ -4,7 +4,6 @@ Promise: D84 (a machine's key can be revoked). Its caveat, and that of D182, adm
 Cause: a peer's certificate is judged only when a connection is made. Loading a new revocation list closes none.
 Seen in 3 of 3 runs, and 0.4.0 has it too. It holds with CONTROL=1, where that machine restarts, and so has to connect again.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import shutil
 

@@ -5,7 +5,6 @@ Promise: D396 (the console's `/health` is 200 while its machine reaches most of 
 Cause: `serve` (crates/operate/console/src/server.rs) takes 64 connections at once, and gives each 5 s to greet. A silent one never gives way to a new one.
 Seen in 3 of 3 runs, and 0.4.0 has it too. It holds with CONTROL=1, which opens 30 sockets.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from _console import *
 

@@ -3,8 +3,10 @@
 
 mod renewal;
 mod revocation;
+mod screened;
 
 use self::revocation::Verifier;
+use self::screened::Screened;
 use crate::transport::Stream;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
@@ -18,7 +20,7 @@ use sha2::{Digest, Sha256, Sha384, Sha512};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::renewal::Certificates;
 pub use self::revocation::Revocations;
@@ -47,6 +49,7 @@ pub struct Pem {
 pub struct Tls {
     to_peers: TlsConnector,
     from_peers: TlsAcceptor,
+    verifier: Arc<Verifier>,
     /// For those who prove who they are in another way, such as a password.
     pub from_clients: TlsAcceptor,
     /// The certificate's `tls-server-end-point` of RFC 5929, if its kind of signature has one.
@@ -99,13 +102,14 @@ impl Tls {
             .with_safe_default_protocol_versions()?;
         let from_peers = server
             .clone()
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())?;
         let from_clients = server.with_no_client_auth().with_single_cert(chain, key)?;
         Ok(Tls {
             to_peers: Arc::new(to_peers).into(),
             from_peers: Arc::new(from_peers).into(),
             from_clients: Arc::new(from_clients).into(),
+            verifier,
             channel_binding,
             flaw,
         })
@@ -125,19 +129,21 @@ impl Security {
     }
 
     pub(crate) async fn as_caller(&self, socket: Stream) -> io::Result<Stream> {
-        let Some(tls) = self.certificates.as_ref().map(Certificates::current) else { return Ok(socket) };
-        Ok(Box::new(TlsStream::from(tls.to_peers.connect(node_name(), socket).await?)))
+        let Some(certificates) = &self.certificates else { return Ok(socket) };
+        let tls = certificates.current();
+        Ok(Screened::boxed(tls.to_peers.connect(node_name(), socket).await?, certificates, &tls))
     }
 
     pub(crate) async fn as_callee(&self, socket: Stream) -> io::Result<Stream> {
-        let Some(tls) = self.certificates.as_ref().map(Certificates::current) else { return Ok(socket) };
+        let Some(certificates) = &self.certificates else { return Ok(socket) };
+        let tls = certificates.current();
         let stream = tls.from_peers.accept(socket).await?;
         // A company's authority also certifies many who are no nodes.
         let theirs = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let theirs =
             theirs.ok_or(rustls::Error::NoCertificatesPresented).and_then(ParsedCertificate::try_from);
         theirs.and_then(|theirs| verify_server_name(&theirs, &node_name())).map_err(io::Error::other)?;
-        Ok(Box::new(TlsStream::from(stream)))
+        Ok(Screened::boxed(stream, certificates, &tls))
     }
 }
 

@@ -4,7 +4,6 @@ use crate::ring::Bell;
 use std::rc::Rc;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 
 pub(crate) type Stream = Box<dyn Transport>;
 
@@ -24,11 +23,5 @@ impl Transport for local::Stream {}
 impl Transport for TcpStream {
     fn tcp(&self) -> Option<&TcpStream> {
         Some(self)
-    }
-}
-
-impl Transport for TlsStream<Stream> {
-    fn tcp(&self) -> Option<&TcpStream> {
-        self.get_ref().0.tcp()
     }
 }

@@ -12,6 +12,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -19,10 +20,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::either::Either;
 
-/// Further connections wait in the kernel's backlog.
+/// A further one takes the place of the oldest that has not been let in, or else waits in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const GREETING_TIME: Duration = Duration::from_secs(5);
@@ -78,6 +79,7 @@ pub async fn serve(
     let console =
         Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
     let mut connections = JoinSet::new();
+    let mut strangers = VecDeque::<(AbortHandle, Rc<Cell<bool>>)>::new();
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     let mut upkeep = match &console.guard {
@@ -85,10 +87,17 @@ pub async fn serve(
         None => Box::pin(std::future::pending()),
     };
     loop {
+        strangers.retain(|(task, is_let_in)| !task.is_finished() && !is_let_in.get());
+        let is_full = connections.len() >= MAX_CONNECTIONS;
         tokio::select! {
             never = &mut upkeep => match never {},
-            Ok((socket, _)) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
-                connections.spawn_local(console.clone().converse(socket));
+            Ok((socket, _)) = listener.accept(), if !is_full || connections.len() == MAX_CONNECTIONS && !strangers.is_empty() => {
+                if is_full && let Some((oldest, _)) = strangers.pop_front() {
+                    oldest.abort();
+                }
+                let is_let_in = Rc::<Cell<bool>>::default();
+                let task = connections.spawn_local(console.clone().converse(socket, is_let_in.clone()));
+                strangers.push_back((task, is_let_in));
             }
             Some(_) = connections.join_next() => {}
             _ = seconds.tick() => {
@@ -104,7 +113,7 @@ pub async fn serve(
 }
 
 impl Console {
-    async fn converse(self: Rc<Self>, socket: TcpStream) -> io::Result<()> {
+    async fn converse(self: Rc<Self>, socket: TcpStream, is_let_in: Rc<Cell<bool>>) -> io::Result<()> {
         let client = socket.peer_addr()?;
         let stream = match &self.guard {
             Some(guard) => {
@@ -113,7 +122,7 @@ impl Console {
             }
             None => Either::Right(socket),
         };
-        let service = hyper::service::service_fn(|request| self.answer(request, client));
+        let service = hyper::service::service_fn(|request| self.answer(request, client, &is_let_in));
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(GREETING_TIME)
@@ -127,12 +136,14 @@ impl Console {
         &self,
         request: Request<Incoming>,
         client: SocketAddr,
+        is_let_in: &Cell<bool>,
     ) -> Result<Response<Full<Bytes>>, Infallible> {
         let response = Response::builder()
             .header(header::CACHE_CONTROL, "no-store")
             .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
         let (response, kind, body) = match self.admit(&request).await {
             Ok(visitor) => {
+                is_let_in.set(true);
                 let (status, kind, body) = self.page(request.uri().path(), visitor).await;
                 (response.status(status), kind, body)
             }

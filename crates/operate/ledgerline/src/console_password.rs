@@ -20,8 +20,8 @@ use transaction::Isolation;
 /// A login waits for the catalog if that was last asked longer ago. So an old password works for this long.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often the catalog is read while nobody logs in.
-const READ_EVERY: Duration = Duration::from_secs(60);
+/// How often some console of a large cluster reads the catalog while nobody logs in.
+const READ_EVERY: Duration = Duration::from_millis(60);
 
 pub struct ConsolePassword {
     monitor: Monitor,
@@ -44,6 +44,13 @@ impl ConsolePassword {
             asked: Mutex::default(),
             founder: RefCell::default(),
         }))
+    }
+
+    fn interval(&self) -> Duration {
+        let topology = self.monitor.topology();
+        let machines =
+            std::collections::BTreeSet::from_iter(topology.nodes.values().map(|node| &node.machine));
+        FRESH_FOR.max(READ_EVERY * machines.len() as u32)
     }
 
     async fn refresh(&self) {
@@ -85,10 +92,10 @@ impl Passwords for ConsolePassword {
             }
             // Each read costs the routers a few milliseconds. Machines that started together must not read together, or
             // in a large cluster the stream would stall.
-            tokio::time::sleep((READ_EVERY - FRESH_FOR).mul_f64(rand::random())).await;
+            tokio::time::sleep(self.interval().mul_f64(rand::random())).await;
             loop {
                 self.refresh().await;
-                tokio::time::sleep(READ_EVERY).await;
+                tokio::time::sleep(self.interval()).await;
             }
         })
     }

@@ -7,7 +7,7 @@ use super::{Error, Pem, Tls};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-/// The files are read when a connection is made, but no more often than this.
+/// The files are read when a connection is made or used, but no more often than this.
 const READ_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]

@@ -1,0 +1,19 @@
+# Idle sockets held up the console (L25)
+
+Found by the tester of known bugs and leads, a model.
+
+## How it showed
+
+130 silent sockets kept the operator out for 10 s.
+
+## Cause
+
+Each kept one of 64 places for 5 s.
+
+## Fix
+
+A new connection takes the place of the oldest that has not been let in. No cost.
+
+## Test
+
+`tests/bugs/operate/idle_sockets_do_not_hold_up_the_console.py`

@@ -1,0 +1,101 @@
+# What became of the known bugs of 0.4.0
+
+A model that read 0.4.0's documents and history listed the bugs that it knew of without a test (K), the testers' leads (L), and the tests that had been eased (T).
+Rows that speak of a probe are in the words of another model, which tried them on 4663694d, on three cores of a busy machine. Its probes are not in the repository. Tests are in `tests/bugs`.
+
+The caveats and contradictions that were listed beside the promises have no rows yet.
+
+| id | outcome | where, or what was run |
+|---|---|---|
+| K1 | fixed | [The roll call](the-roll-call.md) |
+| K2 | shown | [Commits on later images of the journals were dropped in silence](bugs/later-journals-were-dropped-in-silence.md), but for the last second: `cluster/a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` (marked) |
+| K3 | fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md) |
+| K4 | fixed | [`force-rejoin` trusted disks that nobody could judge](bugs/force-rejoin-trusted-an-image.md) |
+| K5 | partly fixed | [A fence took sound rows whose keys were long](bugs/a-fence-took-sound-rows-with-long-keys.md), [Three damaged manifests needed a backup](bugs/three-damaged-manifests-needed-a-backup.md). Nothing joins two damaged logs, and that has no test |
+| K6 | fixed | [A manifest's lost end passed for a torn one](bugs/a-manifests-lost-end-passed-for-a-torn-one.md), [Opening a store deleted the files that its manifest did not list](bugs/opening-a-store-deleted-unlisted-files.md) |
+| K7 | fixed | `backup/a_continuous_backup_does_not_join_two_histories.py` (holds now) (S1). The spreading topology: not tried |
+| K8 | shown | `backup/a_primary_that_is_cut_off_from_its_backup_takes_no_commit_after_a_promotion.py` (marked). [Why it stays](fencing-an-old-primary.md) |
+| K9 | fixed | [The first superuser's login lacked its defaults](bugs/a-login-lacked-its-defaults.md) |
+| K10 | partly tried | The 264 statements were never recorded. [154 from like scripts](what-differs-in-the-regression-scripts.md) show no wrong value |
+| K11 | fixed | [Equal text queries fell into several groups](bugs/equal-text-queries-fell-into-several-groups.md), [An INSERT that had waited copied newer rows](bugs/an-insert-that-waited-copied-newer-rows.md). No role can be renamed (0A000), so the `aclitem` could not be made stale. `SET LOGGED` was not tried |
+| K12 | fixed | [A count told a revoked value](bugs/a-count-told-a-revoked-value.md). One bit is left: `access/a_paused_gateway_tells_no_revoked_value_by_the_time_of_its_refusal.py` (marked) |
+| K13 | fixed | [An import kept rights that its source had revoked](bugs/an-import-kept-rights-that-its-source-had-revoked.md), [An import gave a role's rights to any namesake](bugs/an-import-gave-a-roles-rights-to-any-namesake.md) |
+| K14 | fixed | `access/a_revoked_key_loses_its_open_connections.py` (holds now), `access/a_console_that_cannot_read_takes_no_retired_password.py` (holds now). Certificates end in the year 4096 (openssl; no test). A stranger at the nodes' ports: not tried |
+| K15 | not tried |  |
+| K16 | fixed | `storage/a_store_keeps_to_its_memory_during_a_load.py` (holds now) |
+| K17 | shown | `cluster/a_cluster_starts_after_a_loss_of_power_without_one_machine.py` (marked) |
+| K18 | partly fixed | `cluster/a_dead_replica_is_replaced_just_after_a_log_has_left_a_slow_disk.py` (holds now) |
+| K19 | fixed | [Rows were taken until every store died](bugs/rows-were-taken-until-every-store-died.md) |
+| K20 | partly fixed | [A deadlock of 65 transactions was never found](bugs/a-long-deadlock-was-never-found.md). The rate of such a crowd was not measured again |
+| K21 | not tried |  |
+| K22 | not reproduced | A probe: 321 changes of schema before `upgrade` (nesting up to 990, types 140 deep, many mended features), read after a restart and by 0.4.0. No XX001. No catalog row was forged. Aside: 0.4.0 then cannot dump a column called `system_user` |
+| K23 | shown, no test | A probe, once: one EIO on a read stops that store. It restarts, no row is lost, and `verify` agrees. The runbook says just that, so I wrote no test. ext4, and a repair at size: not tried |
+| K24 | not tried |  |
+| K25 | shown | `backup/an_upgrade_that_fails_shuts_no_machine_out.py` (marked) (0.4.0 is its old binary). Five rolling upgrades from 0.4.0 under writes lost none of 2,624 commits (a probe) |
+| K26 | shown | `limits/reads_end_within_two_seconds_beside_large_commits.py` (marked) |
+| K27 | shown | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` (marked) |
+| K28 | shown | `cluster/a_lost_region_gives_no_gap_of_a_second.py` (marked). The stores: [A store in another region caught up too slowly](bugs/a-distant-store-caught-up-too-slowly.md) |
+| K29 | not reproduced | No gap of a second after one fault in [two](a-record-after-the-first-fixes.md) [records](a-second-record-after-0.4.0.md) with 244 faults, on at most nine machines |
+| K30 | not tried |  |
+| K31 | fixed | `locks/a_slow_lone_serializable_transaction_outlasts_a_scale.py` (holds now). Four kinds of slow writer at the default level, and 3,000 and 9,000 writes at READ COMMITTED, outlasted 4 of 4 changes (a probe) |
+| K32 | fixed | `limits/a_router_keeps_to_its_memory_beside_large_commits.py` (holds now) |
+| K33 | a stated miss | It is speed work |
+| K34 | not tried | The weaker documents are still listed at the end of `tests/promises/PROMISES.md` |
+| K35 | fixed | [A lost message made reads wait for a paused leader](bugs/a-lost-message-made-reads-wait-for-a-paused-leader.md), [Snapshots did not ask a voter that was leaving](bugs/snapshots-did-not-ask-a-leaving-voter.md) |
+| K36 | fixed | [A row lock passed its partition's lock](bugs/a-row-lock-passed-its-partitions-lock.md), [Bookings a year apart met](bugs/bookings-a-year-apart-met.md). A restart still skips numbers |
+| K37 | shown | `import/the_imports_check_names_a_trigger_that_fails_on_the_data.py` (marked) |
+| K38 | partly fixed | `limits/an_index_on_many_partitions_holds_up_no_other_session.py` (holds now). No hour of hostile clients was run |
+| K39 | partly fixed | The README lists the marked tests, and docs/promises.md calls no promise held that one of them breaks |
+| K40 | not reproduced | A probe, once: 30 loads (8 and 80 MB) beside four kinds of write, with 10 kills of stores and routers. All ended, the longest in 5.3 s, each with the rows of a serial order. 1,151 and 25 deltas were exact, and `verify` agreed. No power cut |
+| K41 | fixed | [Two starts from one image shared a generation](bugs/two-starts-shared-a-generation.md) |
+| K42 | not tried | It needs terabytes |
+| K43 | fixed | Each mutant now has a unit test: `a_batch_has_no_key_twice` and `a_cut_vouches_for_no_change_of_schema…` |
+| K44 | not reproduced | A probe, once: EIO on the manifest's fdatasync at all three stores. Each stopped and came back, with 40 of 40 deltas and 3,000 rows; `verify` agreed. The importer's late commit now has `import/an_importer_outlasts_the_late_commit_of_one_that_was_killed.py` (holds now) (held once). Not tried: the supervisor's deletion, the sequences' rules, syncs of names, the lagging heir |
+| K45 | not reproduced | A probe: 35 seeded scenes of my own against PostgreSQL, on overloaded cores. 30 agreed. In 4 the rival's COMMIT got 40001, and in 1 the waiter's ("a lock was lost"). No wrong row |
+| K46 | fixed | `transactions/a_lone_block_that_changes_the_schema_skips_no_number.py` (holds now): holds, and fails on 0.4.0 (once each) |
+| K47 | fixed | [Stored patterns heeded case after their column became citext](bugs/stored-patterns-heeded-case-on-citext.md) |
+| K48 | shown | Testers have since found dozens of such pairs, each with its test. `check --model` now sends some |
+| K49 | not reproduced | End of a probe: 510 rounds of five `current_schema()` calls around `pg_temp`, three clients at once. No NULL. With `pg_temp` first and no temporary table the answer is 0A000. `temp.sql` itself was not run |
+| K50 | not reproduced | 24 recorded directories were opened and checked, eight at once on two cores that builds shared. All gave their answers at the first try |
+| K51 | seen, no test | Again on a4888201, at a load average of 470: see [the failed runs](failed-runs-after-0.4.0.md) |
+| K52 | seen, no test | `scale` took 115 s and about 140 s among faults, draining a store, as in L18 |
+| K53 | not tried |  |
+| K54 | not reproduced | `locks/a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py` (holds now) held, in 384 s on busy cores. It runs `scale` 150 times, so six minutes need be no hang. TPC-C and the arrays: not tried |
+| K55 | not tried |  |
+| K56 | not tried |  |
+| L1 | fixed | Journal/bugs/a-row-was-checked-from-after-its-read.md. `isolation/an_update_at_read_committed_loses_no_update_when_a_checker_is_killed.py` (holds now) held once. A probe: 720 takers of advisory locks (three kinds, three levels) over 10 kills and 10 pauses of the checker: no stale read, 31 got 40001. Regained locks in a large transaction: not tried |
+| L2 | fixed | `transactions/a_woken_gateway_calls_no_live_snapshot_invalid.py` (holds now). The same symptom, from a woken importer with an old topology. A woken twin at the same address was not tried |
+| L3 | fixed | [The planner panicked at a partition with its columns in another order](bugs/a-guess-mixed-up-a-partitions-columns.md) |
+| L4 | fixed | `isolation/a_failed_fetch_leaves_the_cursors_reads_in_force.py` (holds now): holds, and fails on 0.4.0 (once each). There the FETCH fails by a conflict. The journal says that a cancel takes the same path; I sent none |
+| L5 | fixed | [A second update of an orphan passed](bugs/a-second-update-of-an-orphan-passed.md). An orphan that is updated after a rewrite still passes, and has no test |
+| L6 | not reproduced | A probe: 2,222 tests of Django 5.2.20 in 20 modules (schema, migrations.test_operations, bulk_create, field_defaults, fixtures, backends, model_fields…), once. No violation of NOT NULL. 19 failed otherwise: 16 for 0A000 or no psycopg_pool, 1 with 40001, 1 "took too long to lock row", 1 for the order of a DISTINCT ON (`test_deep_distinct`; not compared with PostgreSQL). Not the whole suite |
+| L7 | fixed | [A default kept its column's old precision](bugs/a-default-kept-its-columns-old-precision.md) |
+| L8 | fixed | [An upsert skipped the triggers of generated columns](bugs/an-upsert-skipped-the-triggers-of-generated-columns.md) |
+| L9 | fixed | [ROW_COUNT ignored an expression with a subquery](bugs/row-count-ignored-an-expressions-subquery.md), [A RANGE frame's edge moved back](bugs/a-range-frames-edge-moved-back.md) |
+| L10 | fixed | [statement_timestamp() moved within a query string](bugs/statement-timestamp-moved-within-a-query-string.md), [A backslash in a login's options stayed](bugs/a-backslash-in-options-stayed.md), [Malformed binary parameters were taken](bugs/malformed-binary-parameters-were-taken.md) |
+| L11 | partly tried | As K10 |
+| L12 | fixed | [`LOCK` of a view asked for no right below it](bugs/locking-a-view-asked-for-no-right-below.md) |
+| L13 | fixed | [An import left out roles in silence](bugs/an-import-left-out-roles-in-silence.md) |
+| L14 | not tried |  |
+| L15 | shown | `storage/a_repair_ends_although_the_peers_disks_are_slow.py` (2 of 2, and once by a probe; needs strace). The log copier: not tried |
+| L16 | not reproduced | A probe, once: one row with a key of 8 KB and 12,000 terms took stores of 256 MB to peaks of 193, 178 and 183 MB. Snapshots of gigabytes: not tried at that size |
+| L17 | shown | `storage/a_fifth_long_snapshot_outlasts_a_rolling_restart.py` (2 of 2, and once by a probe). It needs no heavy writes. @L17 |
+| L18 | seen, no test | As K52 |
+| L19 | not reproduced | A probe, once: 2,803 transactions beside 39 builds and drops of an index (three kinds), and 1,491 pipelines beside 337 `ALTER POLICY`. No error |
+| L20 | not reproduced on idle cores | On saturated cores the DELETE of 24,000 keys of 8 KB timed out "waiting for a checker" 3 of 3 times (a probe). On idle ones a like DELETE committed (a probe, once). **Unexplained:** a probe (moves 1,600 keys of 4 KB beside one waiter; no fault, nothing else of mine running) once gave the waiter 40001 in 18 of 30 rounds, and the mover 40003 in 2. The messages were not kept; the machine's disk was busy. A second run, of 25 rounds, had no error |
+| L21 | seen, no test | Reads failed after up to 2.109 s on saturated cores. On idle ones, with all stores frozen, they failed after 1.954 to 1.962 s |
+| L22 | shown | `backup/an_old_gin_expression_that_fails_stops_no_reindex_or_dump.py` (marked) (the dump's failure was seen once, by a probe). Not reproduced there: the longest key of five shapes of index reindexes, and e0bd83f0 refused both unfit methods that I tried |
+| L23 | fixed | [A view of a default partition stopped a cut-over](bugs/a-view-of-a-default-partition-stopped-a-cut-over.md), [An import could not log in where libpq could](bugs/an-import-could-not-log-in-where-libpq-could.md) |
+| L24 | fixed | [systemd gave up on a machine after five quick failures](bugs/systemd-gave-up-on-a-machine.md) |
+| L25 | partly fixed | `operate/idle_sockets_do_not_hold_up_the_console.py` (holds now) (10.1 s), `operate/status_warns_before_a_certificate_expires.py` (marked) (no promise names that warning) |
+| L26 | fixed | `feed/an_export_takes_an_empty_folder_of_a_bucket.py` (holds now), `backup/a_backup_reaches_an_http_endpoint_or_says_how.py` (holds now). Three `demote`s in a row now all end with 0 (a probe, once) |
+| L27 | fixed | [pg_dumpall failed](bugs/pg-dumpall-failed.md), [A schema's owner could not drop its objects](bugs/a-schemas-owner-could-not-drop-its-objects.md), [`NOT IN` implied nothing, and followed from nothing](bugs/not-in-implied-nothing.md) |
+| L28 | fixed | [Frequent elections put off every repair](bugs/elections-put-off-every-repair.md) |
+| L29 | fixed | [A cluster had left the ports on which it was sought](bugs/a-cluster-left-the-ports-on-which-it-was-sought.md) |
+| L30 | fixed | [`scale` forgot whose places the stand-ins held](bugs/scale-forgot-the-stand-ins.md) |
+| T1 | undone | `upgrades.rs` no longer begins again for any answer |
+| T2 | not tried | See K15 |
+| T3 | partly undone | The recorder allows a second at any distance, and 2 s for a read. The simulator holds 30 ms to a second, and still allows 1.7 s at 70 ms (K28) |
+| T4 | not tried |  |
+| T7 | not tried |  |
+| T12 | undone | `outcomes/stopped_clocks_and_stalls_spare_a_default_sequence.py` (holds now) runs all six with the default cache. The default's stall is now 9.5 s, and was 5 |
