@@ -17,3 +17,7 @@ Every connection with keepalives now asks the kernel's counts, as the gateway do
 ## Test
 
 `tests/bugs/import/an_import_outlasts_a_gateway_that_falls_silent.py`
+
+## A paused gateway
+
+A tester of that fix paused the gateway, whose kernel goes on answering. With several `--to`, the importer now logs in at each every 5 s. When one first takes 10 s, it starts again as after any lost connection, and tries that one last: `import/an_import_outlasts_a_gateway_that_is_paused.py`.

@@ -5,7 +5,6 @@ Promise D368: "With several `--to` gateways an import outlasts the loss of any o
 Cause: `watched` (crates/verify/client/src/wire.rs) asks only whether the peer's kernel answers, and the importer has no limit of its own.
 Seen 2 of 2 on a4888201. It holds with CONTROL=1, where that gateway is killed.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 import os
 import signal

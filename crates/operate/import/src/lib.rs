@@ -101,6 +101,9 @@ pub struct Arguments {
     piece_size: u32,
     #[arg(skip)]
     habits: Habits,
+    /// The places in `to` of the gateways that have stopped answering.
+    #[arg(skip)]
+    silent: std::cell::RefCell<std::collections::BTreeSet<usize>>,
 }
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
@@ -111,11 +114,15 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         // Nothing has been done yet, so a mistake in a URL is not worth waiting out.
         arguments.habits = Habits::of(&arguments.from).await?;
- drop(arguments.connect_to_target(0).await?);
+        drop(arguments.connect_to_target(0).await?);
         let (mut outage_began, memory) = (None, Memory::default());
         loop {
             let began = Instant::now();
-            let error = match async { Import::open(&arguments, &memory).await?.run().await }.await {
+            let outcome = tokio::select! {
+                outcome = async { Import::open(&arguments, &memory).await?.run().await } => outcome,
+                Err(error) = arguments.watch_gateways(), if arguments.to.len() > 1 => Err(error),
+            };
+            let error = match outcome {
                 Err(error) if is_passing(&error) => error,
                 outcome => return outcome,
             };
@@ -175,10 +182,27 @@ impl Arguments {
         .await
     }
 
+    /// Fails once another gateway has stopped answering. A statement may take any time, and a paused gateway's kernel
+    /// still answers, so only a login tells.
+    async fn watch_gateways(&self) -> Result<()> {
+        let watch = async |(place, url): (usize, &Url)| loop {
+            tokio::time::sleep(TARGET_SILENCE_LIMIT / 2).await;
+            if tokio::time::timeout(TARGET_SILENCE_LIMIT, Connection::open(url)).await.is_ok() {
+                self.silent.borrow_mut().remove(&place);
+            } else if self.silent.borrow_mut().insert(place) {
+                return Err::<(), _>(client::Error::timed_out())
+                    .with_context(|| format!("{url} does not answer"));
+            }
+        };
+        futures_util::future::try_join_all(self.to.iter().enumerate().map(watch)).await.map(drop)
+    }
+
     /// To the gateway whose turn it is, or else to any that answers.
     async fn connect_to_target(&self, turn: usize) -> Result<Connection> {
         let mut outcome = Err(anyhow::anyhow!("no target is given"));
-        for url in self.to.iter().cycle().skip(turn % self.to.len()).take(self.to.len()) {
+        let mut places = Vec::from_iter((turn..turn + self.to.len()).map(|place| place % self.to.len()));
+        places.sort_by_key(|place| self.silent.borrow().contains(place));
+        for url in places.into_iter().map(|place| &self.to[place]) {
             let opening = async {
                 let url = with_settings(url).with_silence_limit(TARGET_SILENCE_LIMIT);
                 let mut target = within(CONNECT_LIMIT, Connection::open(&url)).await?;
