@@ -16,10 +16,14 @@ The topology lists the starts of the whole cluster that a slot has yet to pass, 
 
 I first thought of noting the timeline in the slot's state. That misses an image that was taken while the cluster ran.
 
-It needs `upgrade`. It lists only the first 64 unread starts, and misses a sequencer that is put back with its memory.
+It needs `upgrade`. It lists only the last 64 unread starts (I had kept the first, which a forgotten slot used up), and misses a sequencer that is put back with its memory.
 
 Cost: one snapshot for each segment.
 
 ## Test
 
 `tests/bugs/backup/a_continuous_backup_does_not_join_two_histories.py`, and `a_backup_of_another_history_is_refused` with a mutant.
+
+## What a tester of the fix found
+
+A start with no checker assigned was not listed, and nor was a copy from before the upgrade. Every cold start is listed now, the upgrade counts as one, and a follower that begins also refuses a file whose start the cluster lacks: `backup/a_backup_notices_a_copy_*.py`.

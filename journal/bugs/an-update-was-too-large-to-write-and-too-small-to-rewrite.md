@@ -12,9 +12,11 @@ Only the memory of the gathered rows chose a rewrite. Writing them takes more fo
 
 ## Fix
 
-Every 4,096 rows, the statement asks whether 256 bytes are left for each key that it would write. Ten sizes of each of five statements then had no gap.
+I first chose the rewrite by an estimate, of 256 bytes for each key. That closed every gap. But updates that had fitted now replaced their table, and a tester of the fix showed one that failed beside any writer: `schema/an_update_that_fits_in_memory_commits_beside_a_writer_of_another_row.py`.
 
-Cost: the estimate errs on the safe side. At 128 MB, an update of 260,000 rows, or a delete of 180,000 with an index, was an ordinary write. It now replaces its table, or gets 54000 if that is over 16 GB. Catching the 53200 would be exact, but it unwinds the whole statement.
+Now the statement goes on until it does run out of memory. The estimate only says whether that is for the number of its rows, and then it is run again as a rewrite.
+
+Cost: one more `catch_unwind` for each poll of a statement.
 
 ## Test
 

@@ -92,7 +92,7 @@ pub struct Topology {
     /// When a seal was last undone. No transaction id from before that can commit. From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unsealed: Epoch,
-    /// The starts of the whole cluster that some slot has yet to pass. Any may have been from old disks, and so have
+    /// The last starts of the whole cluster that some slot has yet to pass. Any may have been from old disks, and so have
     /// begun a second history. From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cold_starts: Vec<Timeline>,

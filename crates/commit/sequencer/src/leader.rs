@@ -49,6 +49,8 @@ pub struct Leader {
     /// The next cut begins a generation. After a cold start the journals may be from a later moment than our log, and
     /// their entries of many lost epochs, void ones too, must not commit together in one.
     voids_entries: bool,
+    /// The next cut tells the slots' readers of the cold start.
+    lists_start: bool,
     roll_call: RollCall,
     watermark: Watermark,
     assignment: PartitionAssignment,
@@ -94,6 +96,7 @@ impl Leader {
             has_news: false,
             continuity: Continuity::new(history.ancestry.clone(), term, context.random.random()),
             voids_entries: is_cold && state.topology.checkers.values().any(Option::is_some),
+            lists_start: is_cold && !state.topology.slots.is_empty(),
             roll_call: RollCall::default(),
             watermark: Watermark::new(&state.topology, config.router_timeout),
             assignment: PartitionAssignment::new(&state.topology, epoch, last_leader, config),
@@ -445,8 +448,13 @@ impl Leader {
                 next.awaited = roll_call::nodes_with_data(current);
             }
         }
+        let lists_start = std::mem::take(&mut self.lists_start);
+        if lists_start {
+            self.next_topology.get_or_insert_with(|| Topology::clone(current));
+        }
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, self.continuity.timeline, epoch, voids_entries);
+            proposal::list_starts(&mut next, current, lists_start);
             next.succession = self.assignment.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.checkers != current.checkers {

@@ -110,6 +110,20 @@ fn unseals(next: &Topology, current: &Topology) -> bool {
     current.standing == Standing::Sealed && next.standing != Standing::Sealed
 }
 
+/// Brings [`Topology::cold_starts`] up to date, once `next` has been stamped.
+pub fn list_starts(next: &mut Topology, current: &Topology, is_cold: bool) {
+    let is_listed = |topology: &Topology| topology.cluster_version >= ClusterVersion::V9;
+    // The upgrade stands for the starts before it, which nobody has listed.
+    let start = match is_listed(current) {
+        true => is_cold.then_some(next.timeline),
+        false => is_listed(next).then_some(Timeline { since: next.since, ..next.timeline }),
+    };
+    let is_unread = |start: &Timeline| next.slots.values().any(|slot| slot.after < start.since);
+    let all = current.cold_starts.iter().copied().chain(start);
+    next.cold_starts = all.filter(is_unread).collect();
+    next.cold_starts.drain(..next.cold_starts.len().saturating_sub(limits::SHORT_LIST));
+}
+
 /// Makes `next` the version that follows `current` from `epoch` on. If it `voids_entries`, it begins a generation in any case.
 pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch: Epoch, voids_entries: bool) {
     assert!(current.since < epoch, "a topology of {epoch} would follow one of {}", current.since);
@@ -119,10 +133,6 @@ pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch:
     next.spent = current.highest_ids();
     let is_recorded = unseals(next, current) && current.cluster_version >= ClusterVersion::V9;
     next.unsealed = if is_recorded { epoch } else { current.unsealed };
-    let start = Some(timeline).filter(|_| voids_entries && current.cluster_version >= ClusterVersion::V9);
-    let is_unread = |start: &Timeline| next.slots.values().any(|slot| slot.after < start.since);
-    next.cold_starts =
-        current.cold_starts.iter().copied().chain(start).filter(is_unread).take(limits::SHORT_LIST).collect();
     next.generation = match voids_entries || begins_generation(next, current) {
         true => Generation::new(epoch, timeline.nonce, current.cluster_version),
         false => current.generation,

@@ -164,11 +164,7 @@ impl Follower<'_> {
             return Ok(stored);
         }
         ensure!(stored >= released, Error::HistoryLost);
-        self.stream
-            .open()
-            .await?
-            .keep_to_history(self.beginning, &topology, released..stored, stored)
-            .await?;
+        self.stream.open().await?.keep_to_history(self.beginning, &topology, stored, stored).await?;
         self.release(released, stored).await?;
         self.marks.borrow_mut().retain(|mark| mark.epoch >= stored);
         let (sender, mut receiver) = mpsc::channel(1);
@@ -266,11 +262,7 @@ impl Follower<'_> {
             let marks = self.marks.borrow().range(..count).copied().collect();
             let store = self.stream.open().await?;
             let topology = database.topology();
-            let released = topology
-                .slots
-                .get(self.slot)
-                .map_or(stored.get(), |slot| slot.after.max(self.beginning.epoch()));
-            store.keep_to_history(self.beginning, &topology, released..stored.get(), through).await?;
+            store.keep_to_history(self.beginning, &topology, stored.get(), through).await?;
             store.raise_format(topology.cluster_version.format());
             if !store.put_segment(self.beginning, stored.get()..through, marks, own, slices).await? {
                 let (end, is_sealed) = store.end(self.beginning).await?;

@@ -222,7 +222,11 @@ impl Beginning {
     }
 
     fn start_name(&self, start: &Timeline) -> String {
-        format!("{}.starts/{}-{}", self.epoch().0, start.since.0, start.nonce)
+        format!("{}/{}-{}", self.starts_folder(), start.since.0, start.nonce)
+    }
+
+    fn starts_folder(&self) -> String {
+        format!("{}.starts", self.epoch().0)
     }
 
     fn reach_name(&self) -> String {
@@ -328,25 +332,35 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Fails unless the `stored` epochs are of the history that `topology` is. Notes that for those up to `through`,
+    /// Fails unless the epochs up to `stored` are of the history that `topology` is. Notes that for those up to `through`,
     /// which are about to be stored.
     pub(crate) async fn keep_to_history(
         &self,
         beginning: &Beginning,
         topology: &Topology,
-        stored: Range<Epoch>,
+        stored: Epoch,
         through: Epoch,
     ) -> Result<()> {
-        for start in topology.cold_starts.iter().filter(|it| stored.start < it.since && it.since <= through) {
+        const FORKED: &str = "the cluster has gone back to an earlier moment, and this backup is of the history that it left. \
+            It can be restored up to where it ends. Release it with --stop, and begin a new backup elsewhere";
+        let Some(slot) = beginning.slot.as_ref().and_then(|name| topology.slots.get(name)) else {
+            return Ok(());
+        };
+        let is_open = |since: Epoch| slot.after.max(beginning.epoch()) < since && since <= through;
+        let mut names = Vec::new();
+        for start in topology.cold_starts.iter().filter(|it| is_open(it.since)) {
             let name = beginning.start_name(start);
-            if start.since > stored.end {
+            if start.since > stored {
                 self.settle(&name, &start.since).await?;
-            } else if self.unsealed::<Epoch>(&name).await?.is_none() {
-                bail!(
-                    "the cluster has gone back to {}, and this backup has what came after that before. It can be \
-                     restored up to where it ends. Release it with --stop, and begin a new backup elsewhere",
-                    start.since
-                );
+            } else {
+                ensure!(self.unsealed::<Epoch>(&name).await?.is_some(), FORKED);
+            }
+            names.push(name);
+        }
+        if stored == through && topology.cold_starts.len() < protocol::limits::SHORT_LIST {
+            for (name, _) in self.list(&beginning.starts_folder()).await? {
+                let since = name.rsplit(['/', '-']).nth(1).and_then(|it| it.parse().ok()).map(Epoch);
+                ensure!(names.contains(&name) || !since.is_some_and(is_open), FORKED);
             }
         }
         Ok(())

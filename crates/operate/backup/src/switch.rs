@@ -106,9 +106,8 @@ async fn look(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Lo
             bail!("the backup to {archive} has been stopped")
         };
         let (end, is_sealed) = store.end(beginning).await?;
-        let unreleased = released.max(beginning.epoch())..end;
-        store.keep_to_history(beginning, &database.topology(), unreleased.clone(), end).await?;
-        store.ensure_unbroken(beginning, unreleased).await?;
+        store.keep_to_history(beginning, &database.topology(), end, end).await?;
+        store.ensure_unbroken(beginning, released.max(beginning.epoch())..end).await?;
         match has_commit_after(database, end).await {
             Ok(lacks_commits) => return Ok(Look { end, is_sealed, lacks_commits }),
             // The backup has gone on meanwhile, and the cluster has let go of what it stored.

@@ -70,6 +70,8 @@ impl Catalog {
         self.roles().any(has_joined)
             || lasting().any(|it| may_hide(it) || self.is_shut_away_in(later, it))
             || self.loses_deciding_name_in(later, lasting())
+            || lasting().any(|it| !later.exists(it.oid()))
+                && governor::paced(lasting()).any(asks_for_privileges)
     }
 
     /// Where an object of an earlier catalog is here, if it has been moved.
@@ -110,7 +112,9 @@ impl Catalog {
         let kept = columns_of(new);
         let lost =
             columns_of(old).into_iter().filter(|(number, name)| kept.get(number).is_none_or(|it| it != name));
-        lost.map(|(_, name)| [name_of(old), name]).collect()
+        // A body may get the row from elsewhere, and then reads whichever column has the name.
+        let is_taken = |name| kept.values().any(|it| *it == name);
+        lost.map(|(_, name)| [if is_taken(name) { name } else { name_of(old) }, name]).collect()
     }
 
     fn is_redefined_in(&self, later: &Catalog, object: &Object) -> bool {
@@ -131,6 +135,13 @@ impl Catalog {
         }
         false
     }
+}
+
+/// Whether it may call `has_table_privilege` or its kin, to which any object's end is a loss.
+fn asks_for_privileges(object: &Object) -> bool {
+    let asks = |text: &str| text.to_lowercase().contains("_privilege");
+    object.sql().iter().any(|(_, sql)| asks(&sql.text))
+        || matches!(object, Object::Routine(it) if asks(&it.body))
 }
 
 fn lends_rights(object: &Object) -> bool {

@@ -68,6 +68,8 @@ pub struct Context {
     pub statement_time: Cell<i64>,
     /// The level as the client named it.
     pub isolation: Cell<&'static str>,
+    /// If the running statement runs out of memory, that is for the number of its rows, and a rewrite would do.
+    pub has_many_changes: Cell<bool>,
     /// The transaction has read something, so its level is fixed.
     pub has_snapshot: Cell<bool>,
     /// Only the first [`Revocable::obligations`] count.
@@ -245,6 +247,7 @@ impl Context {
             database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),
             user,
             isolation: Cell::new(settings.isolation),
+            has_many_changes: Cell::new(false),
             initial_settings: settings,
             state: RefCell::new(state),
             own_settings: RefCell::default(),

@@ -260,8 +260,10 @@ impl Execution<'_> {
             };
             if let (true, Some(Change::Row { new, .. })) = (self.may_rewrite, &change) {
                 new.iter().try_for_each(|new| new_rows.add_row(new))?;
-                let lacks_memory = lacks_memory_to_write(write, place + 1);
-                if self.is_too_large(write, |most| lacks_memory || new_rows.outgrows(most)) {
+                if may_lack_memory_to_write(write, place + 1) {
+                    self.context.has_many_changes.set(true);
+                }
+                if self.is_too_large(write, |most| new_rows.outgrows(most)) {
                     return Err(Failure::TooManyRows);
                 }
             }
@@ -359,8 +361,8 @@ fn may_change(write: &Write, value: &Expr) -> bool {
     })
 }
 
-/// Whether the statement has gathered more changes than it has the memory to write. It looks only now and then.
-fn lacks_memory_to_write(write: &Write, rows: usize) -> bool {
+/// Whether the statement may have gathered more changes than it has the memory to write. It looks only now and then.
+fn may_lack_memory_to_write(write: &Write, rows: usize) -> bool {
     const ROWS_BETWEEN_LOOKS: usize = 4096;
     /// However narrow its row is.
     const BYTES_FOR_A_KEY: usize = 256;

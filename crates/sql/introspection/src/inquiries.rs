@@ -44,12 +44,10 @@ impl CatalogView<'_> {
                 .collect(),
             "pg_my_temp_schema" => self.catalog.temporary_schema.unwrap_or(0).into(),
             "pg_is_other_temp_schema" => self.is_hidden(oid()).into(),
-            "row_security_active" => match self.catalog.get(self.oid_of(Type::REGCLASS, &arguments[0])?) {
-                Some(Object::Table(table)) => {
-                    self.catalog.policies_for(self.context.role(), table).is_some().into()
-                }
-                _ => false.into(),
-            },
+            "row_security_active" => {
+                let (role, oid) = (self.context.role(), self.oid_of(Type::REGCLASS, &arguments[0])?);
+                self.at_present(|catalog| matches!(catalog.get(oid), Some(Object::Table(it)) if catalog.policies_for(role, it).is_some())).into()
+            }
             "pg_backend_pid" => self.context.process_id.into(),
             "inet_client_addr" => {
                 self.context.activity.client.get().map(super::activity::address).transpose()?.into()

@@ -55,7 +55,7 @@ impl CatalogView<'_> {
             "pg_has_role" => {
                 let group = self.oid_of_exact_name(Type::REGROLE, object)?;
                 let has = |wanted: &Wanted| {
-                    self.at_present(role, |catalog| match wanted.is_to_grant {
+                    self.at_present(|catalog| match wanted.is_to_grant {
                         true => catalog.administers(role, group),
                         false if wanted.word == "MEMBER" => catalog.may_become(role, group),
                         false => catalog.acts_as(role, group),
@@ -83,14 +83,20 @@ impl CatalogView<'_> {
         }
     }
 
-    /// Policies and views decide by these answers, so a change of rights since the snapshot counts, unless it has
-    /// dropped `subject`. The newest catalog knows nothing of the transaction's own changes.
-    fn at_present<T: PartialEq>(&self, subject: Oid, ask: impl Fn(&Catalog) -> T) -> T {
-        let reduction = self.context.rights.reduction().filter(|[_, newest]| newest.exists(subject));
-        match reduction.map(|catalogs| catalogs.map(|it| ask(&it))) {
+    /// Policies and views decide by these answers, so a change of rights since the snapshot counts.
+    /// The newest catalog knows nothing of the transaction's own changes.
+    pub(super) fn at_present<T: PartialEq>(&self, ask: impl Fn(&Catalog) -> T) -> T {
+        match self.context.rights.reduction().map(|catalogs| catalogs.map(|it| ask(&it))) {
             Some([then, now]) if then != now => now,
             _ => ask(&self.catalog),
         }
+    }
+
+    /// A role goes on listing its grants on what has been dropped.
+    fn held_at_present(&self, object: Oid, ask: impl Fn(&Catalog) -> Privileges) -> Privileges {
+        self.at_present(|it| {
+            if self.catalog.exists(object) && !it.exists(object) { Privileges::NONE } else { ask(it) }
+        })
     }
 
     fn has_on_relation(&self, role: Oid, function: &str, question: &[Value]) -> Result<Option<bool>> {
@@ -114,9 +120,10 @@ impl CatalogView<'_> {
         let mut also_held = if is_public { Privileges::SELECT } else { Privileges::NONE };
         if let [_, column, _] = question {
             let Some(place) = place_of(relation, column)? else { return Ok(None) };
-            also_held = also_held | self.at_present(oid, |it| it.column_privileges(role, oid, Some(place)));
+            also_held =
+                also_held | self.held_at_present(oid, |it| it.column_privileges(role, oid, Some(place)));
         } else if known == OF_COLUMNS {
-            also_held = also_held | self.at_present(oid, |it| it.column_privileges(role, oid, None));
+            also_held = also_held | self.held_at_present(oid, |it| it.column_privileges(role, oid, None));
         }
         self.holds_any(role, oid, also_held, &wanted).map(Some)
     }
@@ -132,8 +139,8 @@ impl CatalogView<'_> {
 
     /// Only an owner may pass a privilege on.
     fn holds_any(&self, role: Oid, object: Oid, also_held: Privileges, wanted: &[Wanted]) -> Result<bool> {
-        let held = self.at_present(object, |it| it.privileges(role, object)) | also_held;
-        let is_owner = self.at_present(object, |it| {
+        let held = self.held_at_present(object, |it| it.privileges(role, object)) | also_held;
+        let is_owner = self.at_present(|it| {
             it.acts_as(role, if it.exists(object) { it.owner(object) } else { self.owner(object) })
         });
         wanted.iter().try_fold(false, |found, wanted| {

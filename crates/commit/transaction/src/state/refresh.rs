@@ -58,17 +58,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// Moves the snapshot to the present, if nothing that the transaction has read is any different there, and the
-    /// running statement has read nothing. Returns where it then is.
+    /// Moves the snapshot to the present, unless a table has been used, if only by a cursor. Returns where it then is.
     pub async fn newest_possible_snapshot(&self) -> Result<Epoch> {
         let (is_first, from) = (!self.has_snapshot(), self.snapshot().await?);
-        let may_move = {
-            let state = self.state();
-            !is_first
-                && state.can_refresh()
-                && state.reads.mark() == state.statement_reads
-                && !state.changes_anything()
-        };
+        let may_move = !is_first && self.used_tables().is_empty() && self.state().can_refresh();
         if may_move {
             match self.refresh(Key::default(), self.present().await?.max(from)).await {
                 Ok(()) | Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}

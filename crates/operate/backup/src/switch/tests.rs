@@ -170,11 +170,11 @@ fn a_backup_of_another_history_is_refused() {
         let (since, mut topology) = (Epoch(first.0 + 1), Topology::clone(&database.topology()));
         topology.cold_starts = vec![protocol::Timeline { term: 2, since, nonce: 1 }];
         for stored in [first, since] {
-            store.keep_to_history(stream.beginning, &topology, first..stored, since).await.unwrap();
+            store.keep_to_history(stream.beginning, &topology, stored, since).await.unwrap();
         }
         topology.cold_starts[0].nonce = 2;
         assert!(
-            complaint(store.keep_to_history(stream.beginning, &topology, first..since, since).await)
+            complaint(store.keep_to_history(stream.beginning, &topology, since, Epoch(since.0 + 1)).await)
                 .contains("gone back")
         );
     });

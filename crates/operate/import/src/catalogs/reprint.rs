@@ -35,8 +35,10 @@ const OF_VIEW: &str = "SELECT 'CREATE TEMPORARY VIEW reprinted AS ' || pg_get_vi
 const OF_ROUTINE: &str = "SELECT pg_get_functiondef(oid), pg_get_function_arguments(oid), prosqlbody::text
     FROM pg_proc WHERE pronamespace = pg_my_temp_schema() AND NOT prosecdef";
 
-/// A tree refers to tables and columns by number. Its aliases, by which the target follows a renaming, mean nothing.
-const SPELLING: &str = r"\{ALIAS (\\.|[^}\\])*\}|:resname (\\.|[^ \\])+|:(\w*location|stmt_len) -?\d+";
+/// A tree refers to tables and columns by number. Its aliases, by which the target follows a renaming, mean nothing
+/// unless it uses a whole row, whose fields they name.
+const SPELLING: &str = r"\{ALIAS (\\.|[^}\\])*\}|:resname (\\.|[^ \\])+";
+const POSITIONS: &str = r":(\w*location|stmt_len) -?\d+";
 
 /// The definition as a text, and as a tree.
 async fn print(source: &mut Connection, entry: &Entry, author: &str) -> Result<[String; 2]> {
@@ -55,7 +57,8 @@ async fn print(source: &mut Connection, entry: &Entry, author: &str) -> Result<[
         _ => bail!("this is no definition: {}", entry.code),
     };
     let printing = format!(
-        "SELECT creation, concat(names, regexp_replace(tree, '{SPELLING}', '<>', 'g')) FROM ({reading}) r (creation, names, tree)"
+        "SELECT creation, concat(names, regexp_replace(tree, idle, '<>', 'g')) FROM ({reading}) r (creation, names, tree),
+            concat('{POSITIONS}', CASE WHEN strpos(tree, ':varattno 0 ') = 0 THEN '|{SPELLING}' END) idle"
     );
     let mut printed = [creation, String::new()];
     // PostgreSQL moves some casts when it reads its own text again, so the second text is final, and the tree made of that.

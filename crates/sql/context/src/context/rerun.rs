@@ -131,6 +131,7 @@ impl Context {
             serials: _,
             draws: _,
             own_positions: _,
+            has_many_changes: _,
         } = self;
         Mark {
             state: state.borrow().clone(),

@@ -310,7 +310,9 @@ impl Session {
                     let done = match lowered.transpose() {
                         Some(done) => done,
                         None => {
-                            boxed(|| stream(context, &transaction, program, parameters, &lookout, sink)).await
+                            let run =
+                                boxed(|| stream(context, &transaction, program, parameters, &lookout, sink));
+                            unless_too_many_rows(context, run).await
                         }
                     };
                     match done {
@@ -514,4 +516,23 @@ pub(super) async fn stream(
     drop(ahead);
     execution.finish().await?;
     Ok(count)
+}
+
+/// Runs a statement, and takes a lack of memory for its many changes to mean that they are too many.
+async fn unless_too_many_rows<T>(
+    context: &context::Context,
+    run: impl Future<Output = Outcome<T>>,
+) -> Outcome<T> {
+    context.has_many_changes.set(false);
+    let mut run = std::pin::pin!(run);
+    let done = std::future::poll_fn(|task| {
+        governor::stoppable(|| run.as_mut().poll(task))
+            .unwrap_or_else(|stop| Err(types::stopped(stop).into()).into())
+    });
+    match done.await {
+        Err(Failure::Sql(error)) if error.code == code::OUT_OF_MEMORY && context.has_many_changes.get() => {
+            Err(Failure::TooManyRows)
+        }
+        done => done,
+    }
 }
