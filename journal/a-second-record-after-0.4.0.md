@@ -116,3 +116,12 @@ These tried the recorder itself, against 4663694d, on cores that builds shared.
 | `--plant` in that record | 42 of 43 caught. I had lost the rule of D1 in moving the judge: it looked for another name of the restart. Mended |
 | `blackouts --model --only blackout,reset,narrow`, seed 2 | 11 faults, 153,617 statements, no breach |
 | `links`, seed 3 | 4 faults. Six reads took 2.00 to 2.59 s behind a link of 20 Mbit/s, on saturated cores (B6). Not traced |
+
+## Leads of those who tried to break the fixes
+
+- `restore --table` now refuses a composite type that was only widened.
+- `rows.unlisted` might keep a disk full. Refused `DELETE`s on full disks took 50 MB, which were not free five seconds later.
+- `backup --follow` ends if it is started while the cluster stops, as in 0.4.0.
+- A domain of 0.4.0 keeps its wrong collation in new tables.
+- `NOT IN (1.1, 2.5)` differs from PostgreSQL after a change between `real` and `numeric`. Changing a domain to an enum under `coalesce` now gives 42804.
+- Writers beside table locks committed about 40% less than on 0.4.0, in one noisy run.

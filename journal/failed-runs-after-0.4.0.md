@@ -44,3 +44,21 @@ Nothing failed: the suite from a clean clone, `make demo`, `scripts/upgrade-dril
 ## Before 2b9cfc19
 
 The simulator's test `seeds` reached our own limit of 500 s, on four cores that other runs shared, with no seed failed. The suite runs it whole.
+
+## a4888201
+
+Three of the 65 tests with real clusters failed, on 14 cores that five builds shared, at a load average of 470. Two sales got 40003, and the fault test had a read of 2.67 s beside 272 stalls of the machine that it had measured itself.
+All three passed on 4dea7a59, with 26 cores and a load under 100. That points to starvation, and does not prove it for the sales. The run was stopped before its other parts ended.
+
+## 4dea7a59
+
+73 of 74 parts passed. Two reproductions could not tell.
+
+- `backup/a_demote_that_was_undone_does_not_report_success.py` counted on its first insert coming before the seal. If it came after, `demote` rightly ended before the undo, and `promote` was rightly refused. A delay of half a second showed that at once. It now commits a row first, holds with that delay, and still shows its bug on 0.4.0.
+- `operate/status_warns_before_a_certificate_expires.py` needed a newer `openssl` than the system's. It now signs a request.
+
+## Others on the same day
+
+- 2f909192 and 80a64b20 merged without a conflict and did not compile together, until 99e26db7.
+- `check blackouts --model`, seed 125855069, on a4888201, was cut off by its tester. It had 58 s without commits in a blackout during `scale`. The machines' logs are empty for 35 s of that, which would fit the recorder copying their disks. Not traced.
+- Two more of that tester's runs had reads that failed after 2.007 and 2.04 s, on saturated cores.

@@ -9,7 +9,7 @@ The caveats and contradictions that were listed beside the promises have no rows
 |---|---|---|
 | K1 | fixed | [The roll call](the-roll-call.md) |
 | K2 | shown | [Commits on later images of the journals were dropped in silence](bugs/later-journals-were-dropped-in-silence.md), but for the last second: `cluster/a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` (marked) |
-| K3 | fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md) |
+| K3 | partly fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md). It stays marked for the case that all routers restart too |
 | K4 | fixed | [`force-rejoin` trusted disks that nobody could judge](bugs/force-rejoin-trusted-an-image.md) |
 | K5 | partly fixed | [A fence took sound rows whose keys were long](bugs/a-fence-took-sound-rows-with-long-keys.md), [Three damaged manifests needed a backup](bugs/three-damaged-manifests-needed-a-backup.md). Nothing joins two damaged logs, and that has no test |
 | K6 | fixed | [A manifest's lost end passed for a torn one](bugs/a-manifests-lost-end-passed-for-a-torn-one.md), [Opening a store deleted the files that its manifest did not list](bugs/opening-a-store-deleted-unlisted-files.md) |
@@ -21,29 +21,29 @@ The caveats and contradictions that were listed beside the promises have no rows
 | K12 | fixed | [A count told a revoked value](bugs/a-count-told-a-revoked-value.md). One bit is left: `access/a_paused_gateway_tells_no_revoked_value_by_the_time_of_its_refusal.py` (marked) |
 | K13 | fixed | [An import kept rights that its source had revoked](bugs/an-import-kept-rights-that-its-source-had-revoked.md), [An import gave a role's rights to any namesake](bugs/an-import-gave-a-roles-rights-to-any-namesake.md) |
 | K14 | fixed | `access/a_revoked_key_loses_its_open_connections.py` (holds now), `access/a_console_that_cannot_read_takes_no_retired_password.py` (holds now). Certificates end in the year 4096 (openssl; no test). A stranger at the nodes' ports: not tried |
-| K15 | not tried |  |
+| K15 | shown | `storage/a_sale_right_after_a_load_fails_no_request.py` (marked) |
 | K16 | fixed | `storage/a_store_keeps_to_its_memory_during_a_load.py` (holds now) |
 | K17 | shown | `cluster/a_cluster_starts_after_a_loss_of_power_without_one_machine.py` (marked) |
 | K18 | partly fixed | `cluster/a_dead_replica_is_replaced_just_after_a_log_has_left_a_slow_disk.py` (holds now) |
 | K19 | fixed | [Rows were taken until every store died](bugs/rows-were-taken-until-every-store-died.md) |
 | K20 | partly fixed | [A deadlock of 65 transactions was never found](bugs/a-long-deadlock-was-never-found.md). The rate of such a crowd was not measured again |
-| K21 | not tried |  |
+| K21 | not reproduced | A probe, once: 8 gateways, 6 stores and 240 clients on three cores for 30 s. 25,050 statements with no error, the longest 1.8 s. `scale` took 1.7 s, and the sum was exact. Smaller than run 148 |
 | K22 | not reproduced | A probe: 321 changes of schema before `upgrade` (nesting up to 990, types 140 deep, many mended features), read after a restart and by 0.4.0. No XX001. No catalog row was forged. Aside: 0.4.0 then cannot dump a column called `system_user` |
 | K23 | shown, no test | A probe, once: one EIO on a read stops that store. It restarts, no row is lost, and `verify` agrees. The runbook says just that, so I wrote no test. ext4, and a repair at size: not tried |
-| K24 | not tried |  |
+| K24 | not reproduced | Only the scans. A probe, once: 150 clients scanned 100,000 rows for 20 s. 646 answers and 107 of 40001, and every client had an answer. The four other ways: not tried |
 | K25 | shown | `backup/an_upgrade_that_fails_shuts_no_machine_out.py` (marked) (0.4.0 is its old binary). Five rolling upgrades from 0.4.0 under writes lost none of 2,624 commits (a probe) |
 | K26 | shown | `limits/reads_end_within_two_seconds_beside_large_commits.py` (marked) |
 | K27 | shown | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` (marked) |
 | K28 | shown | `cluster/a_lost_region_gives_no_gap_of_a_second.py` (marked). The stores: [A store in another region caught up too slowly](bugs/a-distant-store-caught-up-too-slowly.md) |
 | K29 | not reproduced | No gap of a second after one fault in [two](a-record-after-the-first-fixes.md) [records](a-second-record-after-0.4.0.md) with 244 faults, on at most nine machines |
-| K30 | not tried |  |
+| K30 | shown | `locks/many_row_locks_outlast_a_scale.py` (marked): 50,000 locks, with the cluster on one core. On three idle cores 20,000 and 100,000 locks outlasted 18 of 18 changes |
 | K31 | fixed | `locks/a_slow_lone_serializable_transaction_outlasts_a_scale.py` (holds now). Four kinds of slow writer at the default level, and 3,000 and 9,000 writes at READ COMMITTED, outlasted 4 of 4 changes (a probe) |
-| K32 | fixed | `limits/a_router_keeps_to_its_memory_beside_large_commits.py` (holds now) |
+| K32 | partly fixed | [A router held each large commit twice](bugs/a-router-held-large-commits-twice.md). One commit of 245 MB is still marked |
 | K33 | a stated miss | It is speed work |
 | K34 | not tried | The weaker documents are still listed at the end of `tests/promises/PROMISES.md` |
-| K35 | fixed | [A lost message made reads wait for a paused leader](bugs/a-lost-message-made-reads-wait-for-a-paused-leader.md), [Snapshots did not ask a voter that was leaving](bugs/snapshots-did-not-ask-a-leaving-voter.md) |
+| K35 | partly fixed | [A lost message made reads wait for a paused leader](bugs/a-lost-message-made-reads-wait-for-a-paused-leader.md), [Snapshots did not ask a voter that was leaving](bugs/snapshots-did-not-ask-a-leaving-voter.md). A pause during a change of voters is left, with no test |
 | K36 | fixed | [A row lock passed its partition's lock](bugs/a-row-lock-passed-its-partitions-lock.md), [Bookings a year apart met](bugs/bookings-a-year-apart-met.md). A restart still skips numbers |
-| K37 | shown | `import/the_imports_check_names_a_trigger_that_fails_on_the_data.py` (marked) |
+| K37 | fixed | `import/the_imports_check_names_a_trigger_that_fails_on_the_data.py` (holds now) |
 | K38 | partly fixed | `limits/an_index_on_many_partitions_holds_up_no_other_session.py` (holds now). No hour of hostile clients was run |
 | K39 | partly fixed | The README lists the marked tests, and docs/promises.md calls no promise held that one of them breaks |
 | K40 | not reproduced | A probe, once: 30 loads (8 and 80 MB) beside four kinds of write, with 10 kills of stores and routers. All ended, the longest in 5.3 s, each with the rows of a serial order. 1,151 and 25 deltas were exact, and `verify` agreed. No power cut |
@@ -51,7 +51,7 @@ The caveats and contradictions that were listed beside the promises have no rows
 | K42 | not tried | It needs terabytes |
 | K43 | fixed | Each mutant now has a unit test: `a_batch_has_no_key_twice` and `a_cut_vouches_for_no_change_of_schema…` |
 | K44 | not reproduced | A probe, once: EIO on the manifest's fdatasync at all three stores. Each stopped and came back, with 40 of 40 deltas and 3,000 rows; `verify` agreed. The importer's late commit now has `import/an_importer_outlasts_the_late_commit_of_one_that_was_killed.py` (holds now) (held once). Not tried: the supervisor's deletion, the sequences' rules, syncs of names, the lagging heir |
-| K45 | not reproduced | A probe: 35 seeded scenes of my own against PostgreSQL, on overloaded cores. 30 agreed. In 4 the rival's COMMIT got 40001, and in 1 the waiter's ("a lock was lost"). No wrong row |
+| K45 | not reproduced | A probe: 35 seeded scenes of my own against PostgreSQL, on overloaded cores. 30 agreed. In 4 the rival's COMMIT got 40001, and in 1 the waiter's ("a lock was lost"). No wrong row. On idle cores the first 32 of those seeds all agreed |
 | K46 | fixed | `transactions/a_lone_block_that_changes_the_schema_skips_no_number.py` (holds now): holds, and fails on 0.4.0 (once each) |
 | K47 | fixed | [Stored patterns heeded case after their column became citext](bugs/stored-patterns-heeded-case-on-citext.md) |
 | K48 | shown | Testers have since found dozens of such pairs, each with its test. `check --model` now sends some |
@@ -59,9 +59,9 @@ The caveats and contradictions that were listed beside the promises have no rows
 | K50 | not reproduced | 24 recorded directories were opened and checked, eight at once on two cores that builds shared. All gave their answers at the first try |
 | K51 | seen, no test | Again on a4888201, at a load average of 470: see [the failed runs](failed-runs-after-0.4.0.md) |
 | K52 | seen, no test | `scale` took 115 s and about 140 s among faults, draining a store, as in L18 |
-| K53 | not tried |  |
+| K53 | not reproduced | `import/an_import_under_faults_ends_equal_or_refuses.py` (holds now), once on busy cores: 4 of 4 imports cut over. Run 160 itself was not repeated |
 | K54 | not reproduced | `locks/a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py` (holds now) held, in 384 s on busy cores. It runs `scale` 150 times, so six minutes need be no hang. TPC-C and the arrays: not tried |
-| K55 | not tried |  |
+| K55 | not reproduced | A probe: 60 starts in empty directories, five at once. All became ready |
 | K56 | not tried |  |
 | L1 | fixed | Journal/bugs/a-row-was-checked-from-after-its-read.md. `isolation/an_update_at_read_committed_loses_no_update_when_a_checker_is_killed.py` (holds now) held once. A probe: 720 takers of advisory locks (three kinds, three levels) over 10 kills and 10 pauses of the checker: no stale read, 31 got 40001. Regained locks in a large transaction: not tried |
 | L2 | fixed | `transactions/a_woken_gateway_calls_no_live_snapshot_invalid.py` (holds now). The same symptom, from a woken importer with an old topology. A woken twin at the same address was not tried |
@@ -76,10 +76,10 @@ The caveats and contradictions that were listed beside the promises have no rows
 | L11 | partly tried | As K10 |
 | L12 | fixed | [`LOCK` of a view asked for no right below it](bugs/locking-a-view-asked-for-no-right-below.md) |
 | L13 | fixed | [An import left out roles in silence](bugs/an-import-left-out-roles-in-silence.md) |
-| L14 | not tried |  |
-| L15 | shown | `storage/a_repair_ends_although_the_peers_disks_are_slow.py` (2 of 2, and once by a probe; needs strace). The log copier: not tried |
+| L14 | not reproduced | A probe, once: a store was paused through the DROP of 4 million rows and 300 MB of inserts. The longest gap of reads was 22 ms after it woke, and 21 before. Weak: nothing shows that it caught up by `changes_in`, and the lead had 16 million rows |
+| L15 | fixed | `storage/a_repair_ends_although_the_peers_disks_are_slow.py` (holds now) (2 of 2, and once by a probe; needs strace). The log copier: not tried |
 | L16 | not reproduced | A probe, once: one row with a key of 8 KB and 12,000 terms took stores of 256 MB to peaks of 193, 178 and 183 MB. Snapshots of gigabytes: not tried at that size |
-| L17 | shown | `storage/a_fifth_long_snapshot_outlasts_a_rolling_restart.py` (2 of 2, and once by a probe). It needs no heavy writes. @L17 |
+| L17 | shown | `storage/a_fifth_long_snapshot_outlasts_a_rolling_restart.py` (marked) (2 of 2, and once by a probe). It needs no heavy writes. Three snapshots of about 79 s outlasted kills of the stores in turn under 5 MB/s of writes (a probe, once) |
 | L18 | seen, no test | As K52 |
 | L19 | not reproduced | A probe, once: 2,803 transactions beside 39 builds and drops of an index (three kinds), and 1,491 pipelines beside 337 `ALTER POLICY`. No error |
 | L20 | not reproduced on idle cores | On saturated cores the DELETE of 24,000 keys of 8 KB timed out "waiting for a checker" 3 of 3 times (a probe). On idle ones a like DELETE committed (a probe, once). **Unexplained:** a probe (moves 1,600 keys of 4 KB beside one waiter; no fault, nothing else of mine running) once gave the waiter 40001 in 18 of 30 rounds, and the mover 40003 in 2. The messages were not kept; the machine's disk was busy. A second run, of 25 rounds, had no error |
@@ -94,7 +94,7 @@ The caveats and contradictions that were listed beside the promises have no rows
 | L29 | fixed | [A cluster had left the ports on which it was sought](bugs/a-cluster-left-the-ports-on-which-it-was-sought.md) |
 | L30 | fixed | [`scale` forgot whose places the stand-ins held](bugs/scale-forgot-the-stand-ins.md) |
 | T1 | undone | `upgrades.rs` no longer begins again for any answer |
-| T2 | not tried | See K15 |
+| T2 | undone in a test of its own | See K15 |
 | T3 | partly undone | The recorder allows a second at any distance, and 2 s for a read. The simulator holds 30 ms to a second, and still allows 1.7 s at 70 ms (K28) |
 | T4 | not tried |  |
 | T7 | not tried |  |

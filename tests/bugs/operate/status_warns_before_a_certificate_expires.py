@@ -9,11 +9,13 @@ Seen in 3 of 3 runs, and 0.4.0 has it too. With CONTROL=1 the certificate has te
 from rig import *
 
 IS_DUE = not os.environ.get("CONTROL")
+X509 = "openssl", "x509", "-copy_extensions", "copyall"
 
 with scratch() as folder:
     keys = folder / "credentials"
     ledgerline("certificates", "--out", keys).check_returncode()
-    subprocess.run(["openssl", "x509", "-in", "node.pem", "-CA", "authority.pem", "-CAkey", "authority.key", "-set_serial", "77",
+    subprocess.run([*X509, "-x509toreq", "-in", "node.pem", "-key", "node.key", "-out", "request"], cwd=keys, check=True)
+    subprocess.run([*X509, "-req", "-in", "request", "-CA", "authority.pem", "-CAkey", "authority.key", "-set_serial", "77",
                     "-days", "1" if IS_DUE else "3650", "-out", "short.pem"], cwd=keys, check=True)
     (keys / "short.pem").rename(keys / "node.pem")
     assert subprocess.run(["openssl", "x509", "-in", keys / "node.pem", "-checkend", "90000"]).returncode == IS_DUE

@@ -171,13 +171,18 @@ fn no_node_panics_at_nonsense() {
 
 #[test]
 fn a_seed_replays_exactly_and_no_two_are_alike() {
-    for &scenario in Scenario::value_variants() {
+    let replay = |scenario: Scenario| {
         let run = |seed| simulate(scenario, seed, Verbosity::Silent);
         for seed in 0..6 {
             assert_eq!(run(seed), run(seed), "{scenario:?}, seed {seed}");
         }
         assert_ne!(run(0).unwrap().fingerprint, run(1).unwrap().fingerprint);
-    }
+    };
+    std::thread::scope(|scope| {
+        for &scenario in Scenario::value_variants() {
+            scope.spawn(move || replay(scenario));
+        }
+    });
 }
 
 #[test]
