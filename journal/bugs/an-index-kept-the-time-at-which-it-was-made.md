@@ -14,7 +14,7 @@ Entries are computed at their author's time, so that a delete finds them again. 
 
 Such an index serves no query. A new one that is unique, or an exclusion constraint, is refused with 0A000. To compute entries at each write's time would leave entries that no delete can find.
 
-Costs: those queries use another index or a scan. An old unique one still judges by its author's time.
+Costs: those queries use another index or a scan. An old unique one [refuses the rows that it would misjudge](an-old-unique-index-judged-by-its-authors-time.md).
 
 ## Test
 

@@ -5,7 +5,6 @@ Promise: D143.
 Cause, by reading: the partition's copy counts as a new index, which crates/sql/planner/src/bind/stored.rs refuses with 0A000.
 Seen in every run on 4f3869f1. It holds with CONTROL=1, whose function asks for no time. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

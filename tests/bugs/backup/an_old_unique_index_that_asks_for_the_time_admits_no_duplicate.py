@@ -5,7 +5,6 @@ Promises: D149, D31.
 Cause: its entries are computed at its author's time (crates/sql/planner/src/plan/pinned.rs), and writes are neither judged otherwise nor refused.
 Seen on 4f3869f1. It holds with CONTROL=1, whose function asks for no time. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

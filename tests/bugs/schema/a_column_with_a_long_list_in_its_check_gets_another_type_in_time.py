@@ -5,7 +5,6 @@ Promise: D50 (what works in PostgreSQL works, or is refused).
 Cause, by reading: `with_cast_operands` (crates/sql/ddl/src/implicit_casts.rs, 8106ef5e) copies and binds the whole expression for each operand.
 Seen in every run on 4f3869f1. It holds with ON_POSTGRES=1, and with CONTROL=1, which lists 10 values.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 import os
 

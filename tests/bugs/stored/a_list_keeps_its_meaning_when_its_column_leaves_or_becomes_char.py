@@ -6,7 +6,6 @@ Cause, by reading: the strings get their casts, but the column gets none, and `I
 PostgreSQL has stored `= ANY (array)`, whose type stays. See `spell_out_casts` in crates/sql/ddl/src/implicit_casts.rs.
 Seen in every run on 4f3869f1. It holds with ON_POSTGRES=1, and with CONTROL=1, which leaves the changes out.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, expect_all, server

@@ -66,6 +66,9 @@ impl Editor<'_> {
             && !matches!((was, ty), (Type::TEXT | Type::VARCHAR, Type::TEXT | Type::VARCHAR | Type::CITEXT))
         {
             self.spell_out_casts(table, &readers)?;
+            if [was, ty].contains(&Type::BPCHAR) {
+                self.fix_types_of_lists(table, &readers)?;
+            }
         }
         // A default that is a bare string was read as the old type, and is cast from that.
         if let Some(sql) = &mut table.columns[place].default
@@ -182,7 +185,10 @@ impl Editor<'_> {
             object.named_in_sql().into_iter().any(|oid| !has(&self.catalog, oid) && has(before, oid));
         refuse([(dangles, "dropping what a default, constraint, index or view names")])?;
         self.require_new_homes(before, object)?;
-        let faults = self.binder().faults(object);
+        let mut faults = self.binder().faults(object);
+        if let Object::Table(table) = object {
+            faults.retain(|(holder, why)| !self.is_inherited_fault(before, table, *holder, why));
+        }
         let old = before.get(object.oid()).filter(|_| !faults.is_empty());
         let known = old.map(|old| Binder::new(self.context, before).faults(old)).unwrap_or_default();
         match faults.into_iter().find(|(holder, _)| known.iter().all(|known| known.0 != *holder)) {
@@ -193,6 +199,15 @@ impl Editor<'_> {
                 Err(error.with_detail(&why.message))
             }
         }
+    }
+
+    /// Whether a partition's index only shares the reason why the one that it copies could no longer be created.
+    fn is_inherited_fault(&self, before: &Catalog, table: &Table, holder: Holder, why: &Error) -> bool {
+        let (Holder::Index(own), Some(&parent)) = (holder, table.ancestors.first()) else { return false };
+        let Some(holder) = table.inherited.get(&own).copied().map(Holder::Index) else { return false };
+        let known = before.get(parent).map(|old| Binder::new(self.context, before).faults(old));
+        known.iter().flatten().any(|it| it.0 == holder && it.1.message == why.message)
+            || matches!(self.catalog.get(parent), Some(Object::Table(it)) if self.is_inherited_fault(before, it, holder, why))
     }
 
     /// Whoever leads a table's expression to another function, as by replacing one, needs USAGE on its schema.

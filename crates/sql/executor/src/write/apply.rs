@@ -73,6 +73,7 @@ pub fn complete_update(
     is_in_domain: impl Fn(usize) -> bool,
 ) -> Result<()> {
     generate(layout, row, context, |place, value| is_assigned(place) || value.reads(&is_assigned))?;
+    require_timely_keys(layout, row, context, &is_assigned)?;
     let is_excused = |column: usize| {
         row[column].is_null()
             && layout.table.columns[column].generated != catalog::Generated::Stored
@@ -103,6 +104,29 @@ pub(crate) fn generate(
 ) -> Result<()> {
     for (place, value) in layout.generated.iter().filter(|(place, value)| is_due(*place, value)) {
         row[*place] = value.compute(row, context)?;
+    }
+    Ok(())
+}
+
+/// 0.4.0 let a unique index or an exclusion constraint ask for the time. Refuses a row that it would misjudge.
+fn require_timely_keys(
+    layout: &Layout,
+    row: &[Value],
+    context: &Context,
+    is_assigned: &impl Fn(usize) -> bool,
+) -> Result<()> {
+    let may_be_new = |place| is_assigned(place) || layout.generated.iter().any(|it| it.0 == place);
+    for (bound, index) in layout.indexes.iter().zip(&layout.table.indexes) {
+        if bound.reads_clock
+            && index.kind != IndexKind::Plain
+            && bound.keys.iter().chain(&bound.predicate).any(|part| part.reads(may_be_new))
+            && bound.is_behind(row, context)?
+        {
+            let what = format!("this row under index \"{}\", whose function asks for the time,", index.name);
+            return Err(
+                Error::unsupported(what).with_hint("Drop the index, or take the time out of its function.")
+            );
+        }
     }
     Ok(())
 }

@@ -97,6 +97,18 @@ impl IndexLayout {
         Ok(true)
     }
 
+    /// Whether a row has keys at present that it lacks at the time by which its entry is computed.
+    pub fn is_behind(&self, row: &[Value], session: &dyn Environment) -> Result<bool> {
+        let Some(settings) = &self.settings else { return Ok(false) };
+        let keys = |settings: &PinnedSettings| -> Result<Option<Vec<Value>>> {
+            let pinned = Pinned { session, settings, catalog: None };
+            let keys = self.keys.iter().map(|key| key.compute(row, &pinned));
+            self.admits(row, &pinned)?.then(|| keys.collect()).transpose()
+        };
+        let present = keys(&settings.at(session.transaction_time()))?;
+        Ok(present.is_some() && present != keys(settings)?)
+    }
+
     /// That by which its entries are computed, unless it is the writer's.
     pub fn calendar(&self) -> Option<Calendar> {
         self.settings.as_ref().map(PinnedSettings::calendar)

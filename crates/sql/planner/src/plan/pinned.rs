@@ -55,7 +55,11 @@ impl PinnedSettings {
     /// The same, but at another day and hour.
     pub fn later(&self) -> PinnedSettings {
         const DAY_AND_HOUR_MICROS: i64 = 25 * 3600 * 1_000_000;
-        PinnedSettings { time: self.time + 2 * DAY_AND_HOUR_MICROS, ..self.clone() }
+        self.at(self.time + 2 * DAY_AND_HOUR_MICROS)
+    }
+
+    pub fn at(&self, time: i64) -> PinnedSettings {
+        PinnedSettings { time, ..self.clone() }
     }
 
     pub fn calendar(&self) -> Calendar {

@@ -74,3 +74,16 @@ INSERT INTO prices VALUES (7, 2, 10);
 --> ERROR 23514
 INSERT INTO prices VALUES (6, 2, 9);
 --> ERROR 23514
+-- A list keeps its rule for trailing spaces.
+CREATE TABLE lists (a char(4) CHECK (a NOT IN ('new ', 'held', b)), b text CHECK (b IN ('new ', 'paid')));
+--> CREATE TABLE
+ALTER TABLE lists ALTER a TYPE varchar, ALTER b TYPE char(4);
+--> ALTER TABLE
+INSERT INTO lists VALUES ('new ', 'paid');
+--> ERROR 23514
+INSERT INTO lists VALUES ('paid', 'paid');
+--> ERROR 23514
+INSERT INTO lists VALUES ('old', 'new');
+--> ERROR 23514
+INSERT INTO lists VALUES ('old', 'paid');
+--> INSERT 0 1
