@@ -125,3 +125,5 @@ These tried the recorder itself, against 4663694d, on cores that builds shared.
 - A domain of 0.4.0 keeps its wrong collation in new tables.
 - `NOT IN (1.1, 2.5)` differs from PostgreSQL after a change between `real` and `numeric`. Changing a domain to an enum under `coalesce` now gives 42804.
 - Writers beside table locks committed about 40% less than on 0.4.0, in one noisy run.
+- Under a `statement_memory_limit` of 40 MB, an update of 50,000 rows got 53200 twice on 2b2d79ac, and none on 4dea7a59.
+- By reading: constants in domains' checks and publications' filters are unbounded, and swapped labels, fields and sequences' names count as no loss of rights.

@@ -62,3 +62,8 @@ All three passed on 4dea7a59, with 26 cores and a load under 100. That points to
 - 2f909192 and 80a64b20 merged without a conflict and did not compile together, until 99e26db7.
 - `check blackouts --model`, seed 125855069, on a4888201, was cut off by its tester. It had 58 s without commits in a blackout during `scale`. The machines' logs are empty for 35 s of that, which would fit the recorder copying their disks. Not traced.
 - Two more of that tester's runs had reads that failed after 2.007 and 2.04 s, on saturated cores.
+- The tester of leads withdrew a reproduction of L20, a `DELETE` of long keys, since it held on idle cores. I had copied it meanwhile, and took it out again.
+
+## 2b2d79ac
+
+All 74 parts passed.

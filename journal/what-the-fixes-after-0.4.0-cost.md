@@ -8,7 +8,9 @@ Each run is `peak` for 20 s on a fresh cluster, with 1,024 clients of an ordinar
 | e406c6f3 | 16,394; 16,566; 16,636 | 1,071; 1,055; 1,062 |
 | 088d0b04 again | 18,243; 17,724; 18,027 | 946; 985; 962 |
 | 432bf1dd, which adds the fixes of rights | 17,613; 17,590; 17,493 | 1,005; 1,006; 1,002 |
+| 088d0b04 a third time | 15,699; 15,560; 16,063 | 1,050; 1,062; 1,030 |
+| 2b2d79ac, which adds journals' digests and more | 14,431; 15,086; 15,595 | 1,153; 1,123; 1,094 |
 
-By the medians, 432bf1dd has 2.4% fewer commits, and each takes 4.5% more processor time. No single fix was timed. The compiler's profile is still that of 0.4.0, which may be a part of the cost.
+By the medians, 432bf1dd has 2.4% fewer commits, and each takes 4.5% more processor time. 2b2d79ac has 3.9% fewer, at 7.0% more, and its worst run had 8.1% fewer. No single fix was timed. The compiler's profile is still that of 0.4.0, which may be a part of the cost.
 
 An ordinary role's checkout takes 6.6 round trips in place of 4.4, by one run of each, since a write's count now waits for its rights. That hardly shows on one machine, and will between regions.

@@ -25,3 +25,5 @@ Cost: where it cannot, the position is behind. No answer has both of PostgreSQL'
 ## A second regression
 
 I first moved the snapshot whenever the rows that had been read were unchanged. The next tester showed that this moved a cursor that had read nothing yet (`transactions/asking_for_the_current_lsn_moves_no_cursor.py`). It now moves only if no table has been used. The rest is marked: `feed/the_current_lsn_is_not_behind_after_a_table_was_read.py`. That is worse than 0.4.0, and is kept because 0.4.0's answer loses commits.
+
+A third tester's cursor read its table through a function, and so had used none. Any open cursor now keeps the snapshot: `transactions/asking_for_the_current_lsn_moves_no_cursor_over_a_function.py`.

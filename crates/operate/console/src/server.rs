@@ -24,8 +24,10 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::either::Either;
 
 /// A further one takes the place of the oldest that has not been let in, or else waits in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 64;
+const MAX_CONNECTIONS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// So long may a connection be silent before it gives way.
+const GRACE: Duration = Duration::from_millis(500);
 const GREETING_TIME: Duration = Duration::from_secs(5);
 /// How long the survey goes on after the last visit.
 const ATTENTION_SPAN: Duration = Duration::from_secs(300);
@@ -79,7 +81,7 @@ pub async fn serve(
     let console =
         Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
     let mut connections = JoinSet::new();
-    let mut strangers = VecDeque::<(AbortHandle, Rc<Cell<bool>>)>::new();
+    let mut strangers = VecDeque::<(AbortHandle, Rc<Cell<bool>>, Instant)>::new();
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     let mut upkeep = match &console.guard {
@@ -87,17 +89,19 @@ pub async fn serve(
         None => Box::pin(std::future::pending()),
     };
     loop {
-        strangers.retain(|(task, is_let_in)| !task.is_finished() && !is_let_in.get());
+        strangers.retain(|(task, is_let_in, _)| !task.is_finished() && !is_let_in.get());
         let is_full = connections.len() >= MAX_CONNECTIONS;
+        let has_idler = strangers.front().is_some_and(|(.., came)| came.elapsed() > GRACE);
         tokio::select! {
+            () = tokio::time::sleep(GRACE / 4), if is_full => {}
             never = &mut upkeep => match never {},
-            Ok((socket, _)) = listener.accept(), if !is_full || connections.len() == MAX_CONNECTIONS && !strangers.is_empty() => {
-                if is_full && let Some((oldest, _)) = strangers.pop_front() {
+            Ok((socket, _)) = listener.accept(), if !is_full || connections.len() == MAX_CONNECTIONS && has_idler => {
+                if is_full && let Some((oldest, ..)) = strangers.pop_front() {
                     oldest.abort();
                 }
                 let is_let_in = Rc::<Cell<bool>>::default();
                 let task = connections.spawn_local(console.clone().converse(socket, is_let_in.clone()));
-                strangers.push_back((task, is_let_in));
+                strangers.push_back((task, is_let_in, Instant::now()));
             }
             Some(_) = connections.join_next() => {}
             _ = seconds.tick() => {

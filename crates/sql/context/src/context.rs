@@ -70,6 +70,8 @@ pub struct Context {
     pub isolation: Cell<&'static str>,
     /// If the running statement runs out of memory, that is for the number of its rows, and a rewrite would do.
     pub has_many_changes: Cell<bool>,
+    /// When the running statement began, some cursor or portal had rows yet to make.
+    pub has_cursors: Cell<bool>,
     /// The transaction has read something, so its level is fixed.
     pub has_snapshot: Cell<bool>,
     /// Only the first [`Revocable::obligations`] count.
@@ -248,6 +250,7 @@ impl Context {
             user,
             isolation: Cell::new(settings.isolation),
             has_many_changes: Cell::new(false),
+            has_cursors: Cell::new(false),
             initial_settings: settings,
             state: RefCell::new(state),
             own_settings: RefCell::default(),

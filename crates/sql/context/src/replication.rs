@@ -362,6 +362,7 @@ impl Context {
     /// At READ COMMITTED, clients count on their next statement to see all that came before it.
     pub async fn current_lsn(&self, transaction: &Transaction) -> Outcome<Lsn> {
         match self.is_stricter_than_named() {
+            true if self.has_cursors.get() => Ok(lsn_after(transaction.snapshot().await?)),
             true => Ok(lsn_after(Box::pin(transaction.newest_possible_snapshot()).await?)),
             false => self.services.current_lsn().await,
         }

@@ -51,6 +51,19 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
     );
     let blank = if may_be_null { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
+    // A view may decide by these rows what its reader sees.
+    let tells_rights = table.schema() == INFORMATION_SCHEMA
+        || matches!(table.name, "pg_roles" | "pg_user" | "pg_auth_members");
+    let has_lost_some = || {
+        [context.role(), context.settings().identity.session]
+            .iter()
+            .any(|&it| context.rights.are_reduced_for(it))
+    };
+    let catalog = context
+        .rights
+        .reduction()
+        .filter(|_| tells_rights && has_lost_some())
+        .map_or(catalog, |[_, newest]| newest);
     let catalog_view =
         CatalogView { catalog: context.without_discarded_schemas(catalog), ..CatalogView::of(context) };
     match table.name {

@@ -143,13 +143,7 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
                 row!(rows; relid: table.oid, schemaname: self.schema_name(table.schema), relname: table.name.as_str(),
                     indexrelid: index.oid, indexrelname: index.name.as_str());
             }),
-            "pg_roles" | "pg_user" | "pg_auth_members" => match self.context.rights.reduction() {
-                // A view may decide by these rows what its reader sees.
-                Some([_, catalog]) if self.context.rights.are_reduced_for(self.context.role()) => {
-                    CatalogView { catalog, ..CatalogView::of(self.context) }.roles(rows)
-                }
-                _ => self.roles(rows),
-            },
+            "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
             "pg_tables" | "pg_views" | "pg_matviews" | "pg_indexes" | "pg_statio_all_tables" => {
                 self.relations().for_each(|relation| self.summary(relation, rows))
             }

@@ -36,8 +36,9 @@ const OF_ROUTINE: &str = "SELECT pg_get_functiondef(oid), pg_get_function_argume
     FROM pg_proc WHERE pronamespace = pg_my_temp_schema() AND NOT prosecdef";
 
 /// A tree refers to tables and columns by number. Its aliases, by which the target follows a renaming, mean nothing
-/// unless it uses a whole row, whose fields they name.
+/// unless it uses a whole row or returns a record, whose fields they name.
 const SPELLING: &str = r"\{ALIAS (\\.|[^}\\])*\}|:resname (\\.|[^ \\])+";
+const NAMES_OF_RELATIONS: &str = r":aliasname (\\.|[^ \\])+|\{ALIAS :aliasname (\\.|[^ \\])+ :colnames <>\}";
 const POSITIONS: &str = r":(\w*location|stmt_len) -?\d+";
 
 /// The definition as a text, and as a tree.
@@ -58,7 +59,8 @@ async fn print(source: &mut Connection, entry: &Entry, author: &str) -> Result<[
     };
     let printing = format!(
         "SELECT creation, concat(names, regexp_replace(tree, idle, '<>', 'g')) FROM ({reading}) r (creation, names, tree),
-            concat('{POSITIONS}', CASE WHEN strpos(tree, ':varattno 0 ') = 0 THEN '|{SPELLING}' END) idle"
+            concat('{POSITIONS}', CASE WHEN strpos(tree, ':varattno 0 ') = 0 AND creation !~ 'RETURNS (SETOF )?record'
+                THEN '|{SPELLING}' ELSE '|{NAMES_OF_RELATIONS}' END) idle"
     );
     let mut printed = [creation, String::new()];
     // PostgreSQL moves some casts when it reads its own text again, so the second text is final, and the tree made of that.

@@ -132,6 +132,7 @@ impl Context {
             draws: _,
             own_positions: _,
             has_many_changes: _,
+            has_cursors: _,
         } = self;
         Mark {
             state: state.borrow().clone(),

@@ -92,6 +92,7 @@ impl Session {
         if !context.locks.are_none() {
             self.show_advisory_locks();
         }
+        self.context.has_cursors.set(self.portals.iter().any(Portal::minds_writes));
         let done = async {
             if let Some(spill) = self.spill_due(false)
                 && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))
