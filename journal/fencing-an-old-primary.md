@@ -20,3 +20,4 @@ A third run, in which the primary has burnt down, looks to `promote` just like t
 None of the first three was built: this is an argument, and not a measurement. `backup/a_primary_that_is_cut_off_from_its_backup_takes_no_commit_after_a_promotion.py` stays marked.
 
 A lease that binds only a primary with a standby would spare plain backups. But `backup/an_old_primary_that_was_long_cut_off_meets_the_seal.py` sets its scene with 30 updates that the cut-off primary must acknowledge after the promotion. So any fix of this needs that reproduction replaced too.
+`feed/a_standby_outlasts_renewed_keys_and_a_store_that_fails.py` likewise commits during an outage of a standby's store, as D76 promises: "no commit waits for a consumer or a backup". By the runs above, D76 and a fence against a cut-off primary cannot both hold.

@@ -61,6 +61,10 @@ An earlier guess was that the gate could come with the first release that needs 
 One gap is left. An old binary may start between the check and the commit, or on a machine that was killed before it had saved the new topology. It then cannot decode that topology, its sequencer stops at
 the first new entry, and its greetings are refused. That costs a machine until the new binary is back. The drill does not time this, and the simulator runs only one version.
 
+`backup/an_upgrade_that_fails_shuts_no_machine_out.py` shows it (K25), and stays marked. No design keeps that machine in. Some time passes between a machine's last answer and the commit, and the old binary, which cannot be changed, may start in it.
+Either the machine's disk already bars that binary, or the commit follows and the others do. A pledge was designed, by which each machine would mark its directory before the commit. It would only make the refusal come sooner.
+And an `upgrade` that dies after some pledges would then bar the way back in a cluster whose version never rose. So it was not built.
+
 ## Describing the types
 
 | option | |

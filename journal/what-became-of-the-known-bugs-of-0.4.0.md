@@ -84,7 +84,7 @@ The caveats and contradictions that were listed beside the promises have no rows
 | L19 | not reproduced | A probe, once: 2,803 transactions beside 39 builds and drops of an index (three kinds), and 1,491 pipelines beside 337 `ALTER POLICY`. No error |
 | L20 | not reproduced on idle cores | On saturated cores the DELETE of 24,000 keys of 8 KB timed out "waiting for a checker" 3 of 3 times (a probe). On idle ones a like DELETE committed (a probe, once). **Unexplained:** a probe (moves 1,600 keys of 4 KB beside one waiter; no fault, nothing else of mine running) once gave the waiter 40001 in 18 of 30 rounds, and the mover 40003 in 2. The messages were not kept; the machine's disk was busy. A second run, of 25 rounds, had no error |
 | L21 | seen, no test | Reads failed after up to 2.109 s on saturated cores. On idle ones, with all stores frozen, they failed after 1.954 to 1.962 s |
-| L22 | shown | `backup/an_old_gin_expression_that_fails_stops_no_reindex_or_dump.py` (marked) (the dump's failure was seen once, by a probe). Not reproduced there: the longest key of five shapes of index reindexes, and e0bd83f0 refused both unfit methods that I tried |
+| L22 | fixed | [A failed `REINDEX DATABASE` named no index](bugs/a-failed-reindex-named-no-index.md) (the dump's failure was seen once, by a probe). Not reproduced there: the longest key of five shapes of index reindexes, and e0bd83f0 refused both unfit methods that I tried |
 | L23 | fixed | [A view of a default partition stopped a cut-over](bugs/a-view-of-a-default-partition-stopped-a-cut-over.md), [An import could not log in where libpq could](bugs/an-import-could-not-log-in-where-libpq-could.md) |
 | L24 | fixed | [systemd gave up on a machine after five quick failures](bugs/systemd-gave-up-on-a-machine.md) |
 | L25 | partly fixed | `operate/idle_sockets_do_not_hold_up_the_console.py` (holds now) (10.1 s), `operate/status_warns_before_a_certificate_expires.py` (marked) (no promise names that warning) |

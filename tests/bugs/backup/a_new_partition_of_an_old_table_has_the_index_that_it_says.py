@@ -4,7 +4,6 @@ Promises: D31 and D285. A variant of an_old_index_with_a_list_of_reals_does_what
 Cause: the copy of the index keeps its original's `Resolution::rules`.
 Seen in 2 of 2 runs. With CONTROL=1 this release makes the first table too. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import rig
 from rig import *

@@ -5,7 +5,6 @@ Cause: format 7 never computed a GIN index's expression, so it took rows that Po
 An error that names the index or its table holds too, since the operator can then mend the row.
 Seen in 3 of 3 runs, and 0.4.0 has it too. It holds with CONTROL=1, where every row is valid.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _upgrade import upgraded
 

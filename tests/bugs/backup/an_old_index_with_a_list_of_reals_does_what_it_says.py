@@ -4,7 +4,6 @@ Promises: D31 and D143.
 Cause: it is read by 0.4.0's rules, since its entries rest on those. Nothing rebuilds it under the new ones.
 With CONTROL=1 this release writes the rows too. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import rig
 from rig import *

@@ -6,10 +6,13 @@
 
 mod columns;
 mod export;
+mod outdated;
+mod own_session;
 mod restore;
 mod schema;
 mod upgrade;
 
 pub use export::{Exported, export};
+pub use outdated::rebuild_outdated_indexes;
 pub use restore::restore_table;
 pub use upgrade::Upgrade;

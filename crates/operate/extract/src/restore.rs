@@ -8,19 +8,16 @@
 
 mod definition;
 
+use crate::own_session::{self, Loader, Piece};
 use crate::schema::{Schema, decode, living_catalog, plain, storage_of};
 use anyhow::{Context, Result};
 use backup::{Cluster, Rows, Snapshot, TIMEOUT};
-use bytes::Bytes;
-use catalog::{CATALOG, Column, FOUNDER_NAME, Table};
+use catalog::{CATALOG, Column, Table};
 use definition::Catalogs;
-use futures_util::future::LocalBoxFuture;
 use parser::split_identifiers;
-use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
-use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
-use types::{Environment, Value, code, quote_identifier};
+use types::{Value, code, quote_identifier};
 
 /// Pieces of `COPY` data that the reader may be ahead of the session. It waits while there are more.
 const PIECES_AHEAD: usize = 8;
@@ -93,9 +90,6 @@ fn try_once(
     })
 }
 
-/// Some rows in `COPY`'s text format, or `None` after the last.
-type Piece = Option<Bytes>;
-
 async fn send_rows(
     snapshot: &Snapshot,
     schema: &Schema,
@@ -149,89 +143,11 @@ fn write_field(value: &Value, column: &Column, schema: &Schema, out: &mut Vec<u8
 /// Runs `script` and commits it. Returns the number of rows that were copied.
 fn load(cluster: &Cluster, database_name: &str, script: &[String], mut loader: Loader) -> Result<u64> {
     cluster.visit(async |database| {
-        let engine = Engine::new(database.clone(), Rc::new(Machine));
-        // It renews the lease on the rows that the load has staged.
-        tokio::task::spawn_local(engine.clone().tidy());
-        let startup = [("user", FOUNDER_NAME), ("database", database_name)].map(|(key, value)| (key.into(), value.into()));
-        let mut session = Session::new(engine, 1, &startup).map_err(plain)?;
-        session.withhold_default_privileges();
-        session.enter_database(&startup, None).await?;
-        // Whatever defaults the database has are meant for applications.
-        let settings = "SET ROLE NONE; SET statement_timeout = 0; SET statement_time_limit = 0; SET default_transaction_read_only = off";
-        for statement in [settings].into_iter().chain(script.iter().map(String::as_str)) {
+        let mut session = own_session::open(database, database_name, &mut loader).await?;
+        for statement in script {
             session.simple(statement, &mut loader).await?;
         }
         let rows = loader.rows;
         Ok(session.simple("COMMIT", &mut loader).await.map(|()| rows)?)
     })
-}
-
-struct Machine;
-
-impl Host for Machine {
-    fn now_micros(&self) -> i64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
-    }
-
-    fn random(&self) -> u64 {
-        rand::random()
-    }
-}
-
-/// The session's client. It has data for `COPY`, and asks for no rows.
-struct Loader {
-    copy_data: mpsc::Receiver<Piece>,
-    /// The count in the last command tag.
-    rows: u64,
-}
-
-impl Client for Loader {
-    fn read_copy_data(&mut self) -> LocalBoxFuture<'_, types::Result<Option<Bytes>>> {
-        let given_up = || types::Error::new(code::QUERY_CANCELED, "the backup could not be read");
-        Box::pin(async move { self.copy_data.recv().await.ok_or_else(given_up) })
-    }
-
-    fn complete(&mut self, completion: Completion) {
-        self.rows = completion.rows.unwrap_or(0);
-    }
-
-    /// Data that has been read is gone, so no statement may be run again.
-    fn sent_position(&self) -> u64 {
-        self.position()
-    }
-
-    fn rewind(&mut self, _: u64) -> bool {
-        false
-    }
-
-    fn position(&self) -> u64 {
-        0
-    }
-
-    fn is_full(&self) -> bool {
-        false
-    }
-
-    fn flush(&mut self) -> LocalBoxFuture<'_, types::Result<()>> {
-        Box::pin(async { Ok(()) })
-    }
-
-    fn row(
-        &mut self,
-        _: &[Value],
-        _: &[OutputColumn],
-        _: &Formats,
-        _: &dyn Environment,
-    ) -> types::Result<()> {
-        Ok(())
-    }
-
-    fn columns(&mut self, _: &[OutputColumn], _: &Formats) {}
-    fn empty(&mut self) {}
-    fn suspended(&mut self) {}
-    fn notice(&mut self, _: &'static str, _: &types::Error) {}
-    fn begin_copy_in(&mut self, _: usize, _: bool) {}
-    fn begin_copy_out(&mut self, _: usize, _: bool) {}
-    fn write_copy_data(&mut self, _: &[u8]) {}
-    fn end_copy_out(&mut self) {}
 }

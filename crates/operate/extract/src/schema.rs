@@ -42,6 +42,15 @@ impl Schema {
         Ok(Schema { catalog, names_objects: false })
     }
 
+    /// Those of all databases, by name.
+    pub fn all(rows: &Rows) -> Result<Vec<(String, Schema)>> {
+        let first = context::catalog_store::from_rows(rows.clone(), FIRST_DATABASE).map_err(plain)?;
+        let names = first
+            .objects()
+            .filter_map(|it| if let Object::Database(it) = it { Some(&it.name) } else { None });
+        names.map(|name| Ok((name.clone(), Schema::of(name, rows)?))).collect()
+    }
+
     /// `name` is as in SQL, and in `public` unless it names a schema.
     pub fn table(&self, name: &str) -> Result<Rc<Table>> {
         let parts = split_identifiers(name, '.');

@@ -12,7 +12,7 @@ use crate::schema::{Schema, plain};
 use anyhow::{Context, Result, ensure};
 use backup::{Batch, Cluster, LegacyBackup, Release, Rows};
 use bytes::Bytes;
-use catalog::{Catalog, FIRST_DATABASE, FOUNDER, KeySource, Object, Oid, Privileges, SEQUENCES};
+use catalog::{Catalog, FOUNDER, KeySource, Oid, Privileges, SEQUENCES};
 use planner::bind::{BindContext, Binder};
 use planner::plan::{Layout, Statistics};
 use protocol::row::{self, Cell};
@@ -62,11 +62,9 @@ impl Tables {
     fn of(rows: &Rows) -> Result<Tables> {
         let is_of_catalog = |(key, _): &(Key, Bytes)| key.table() == Some(catalog::CATALOG);
         let rows: Rows = rows.iter().filter(|row| is_of_catalog(row)).cloned().collect();
-        let first = context::catalog_store::from_rows(rows.clone(), FIRST_DATABASE).map_err(plain)?;
         let mut tables = BTreeMap::new();
-        for object in first.objects() {
-            let Object::Database(database) = object else { continue };
-            let schema = Rc::new(Schema::of(&database.name, &rows)?);
+        for (_, schema) in Schema::all(&rows)? {
+            let schema = Rc::new(schema);
             for table in schema.catalog.tables() {
                 let layout = Binder::new(&*schema, &schema.catalog).layout(table).map_err(plain);
                 let layout = layout.with_context(|| format!("this release cannot serve {}", table.name))?;

@@ -99,6 +99,11 @@ pub struct Export {
 /// Loads a backup that has been checked.
 type Load = Box<dyn FnOnce(&Cluster) -> Result<()> + Send>;
 
+/// The running cluster that `directory` is a part of.
+pub fn reach(directory: &Directory) -> Result<Cluster> {
+    Target { directory: directory.clone(), threads: None }.reach()
+}
+
 impl Target {
     fn reach(&self) -> Result<Cluster> {
         let topology = status::observe(&self.directory, async |monitor| {

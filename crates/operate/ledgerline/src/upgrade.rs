@@ -6,10 +6,10 @@
 
 use crate::directory::Directory;
 use crate::{scale, status};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use console::{Monitor, Process};
 use futures_util::future::join_all;
-use protocol::{ClusterVersion, Node, Report, Topology};
+use protocol::{ClusterVersion, Node, Report, Standing, Topology};
 use runtime::{Access, Call, NoCommonProtocol};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -47,6 +47,15 @@ pub fn run(directory: &Directory) -> Result<()> {
         false => format!(
             "The cluster's version has risen from {before} to {TARGET}. Older releases are now refused."
         ),
+    })?;
+    let cluster = crate::backups::reach(directory)?;
+    // A standby gets its indexes from its primary.
+    if matches!(cluster.topology.standing, Standing::Standby { .. } | Standing::Sealed) {
+        return Ok(());
+    }
+    let tell = |index: &str| crate::say(format_args!("Rebuilding {index}, which an older release misread."));
+    extract::rebuild_outdated_indexes(&cluster, tell).with_context(|| {
+        format!("the cluster has version {TARGET}, but some indexes may keep their old meaning")
     })
 }
 

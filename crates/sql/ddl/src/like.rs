@@ -34,7 +34,10 @@ impl Editor<'_> {
         if let Object::Table(old) = source.clone() {
             let new_place =
                 |place| table.columns.len() + old.visible().filter(|(other, _)| *other < place).count();
-            source.sql_mut().into_iter().for_each(|sql| *sql = sql.moved(new_place));
+            for sql in source.sql_mut() {
+                *sql = sql.moved(new_place);
+                sql.read_by(self.rules());
+            }
         }
         let fields = source.fields().filter(|_| source.identity().2 == name.name);
         for column in fields.ok_or_else(|| wrong_kind(name, "table, view or composite type"))? {

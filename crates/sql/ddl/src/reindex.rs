@@ -86,7 +86,7 @@ impl Editor<'_> {
             if self.online {
                 self.add_stand_ins(&table, &wanted)?;
             } else {
-                self.make_steady(&table, &wanted)?;
+                self.read_afresh(&table, &wanted)?;
                 self.refill(table.oid, &wanted)?;
             }
         }
@@ -113,6 +113,6 @@ impl Editor<'_> {
             self.stand_ins.push(oid);
         }
         self.catalog.put(table);
-        self.make_steady(&self.catalog.table(old.oid).clone(), &self.stand_ins.clone())
+        self.read_afresh(&self.catalog.table(old.oid).clone(), &self.stand_ins.clone())
     }
 }

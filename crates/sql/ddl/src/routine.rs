@@ -50,7 +50,7 @@ impl Editor<'_> {
         refuse([(name.schema == Some("pg_catalog"), "a routine in a system schema")])?;
         let mut routine = Routine::new(name.name, Language::Sql, String::new());
         (routine.schema, routine.is_procedure) = (self.schema_for(name)?, create.is_procedure);
-        routine.rules = catalog::Rules::of(self.context.services.database.cluster_version());
+        routine.rules = self.rules();
         self.require(Privileges::CREATE, routine.schema)?;
         for parameter in &create.parameters {
             self.add_parameter(&mut routine, unpack!(parameter, FunctionParameter)?)?;

@@ -9,7 +9,7 @@
 use std::rc::Rc;
 
 use catalog::{Catalog, ForeignKey, Object, Oid, Table, Validity};
-use context::failure::Outcome;
+use context::failure::{Failure, Outcome};
 use context::services::leases::{Part, Purpose};
 use context::stale::layout_to_fill;
 use context::survey::Work;
@@ -219,6 +219,7 @@ impl Task {
             Task::Fill { index, .. } => {
                 stage_index(context, transaction, &layout, index, self.reader(&layout, Reading::Untracked))
                     .await
+                    .map_err(|failure| self.locate(context, failure))
             }
             Task::Validate { constraint, ref former_parent, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
@@ -288,7 +289,24 @@ impl Task {
             losses += 1;
             self.advance(context, transaction, so_far, protection, is_contested, losses - 1).await
         };
-        context.services.patiently(batch).await.inspect(|progress| context.count_progress(progress.rows, 0))
+        let outcome =
+            context.services.patiently(batch).await.map_err(|failure| self.locate(context, failure));
+        outcome.inspect(|progress| context.count_progress(progress.rows, 0))
+    }
+
+    /// Says which index could not be computed for a row, since one statement may fill those of a whole database.
+    fn locate(&self, context: &Context, mut failure: Failure) -> Failure {
+        if let (Task::Fill { table, index, replaces }, Failure::Sql(error)) = (self, &mut failure)
+            && error.code.as_str().starts_with("22")
+            && let Some(Object::Table(table)) = context.catalog().get(*table)
+            && let Some(index) =
+                table.indexes.iter().find(|it| it.oid == replaces.map_or(*index, |it| it.index))
+        {
+            error
+                .context
+                .get_or_insert_with(|| format!("index \"{}\" of table \"{}\"", index.name, table.name));
+        }
+        failure
     }
 
     /// Does the next batch, under the schema of its own snapshot: other changes go on meanwhile.

@@ -37,8 +37,12 @@ impl Editor<'_> {
                 search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
                 settings: Some(author_settings(self.context)?),
             },
-            catalog::Rules::of(self.context.services.database.cluster_version()),
+            self.rules(),
         ))
+    }
+
+    pub(super) fn rules(&self) -> catalog::Rules {
+        catalog::Rules::of(self.context.services.database.cluster_version())
     }
 
     /// Makes drafts again of the expressions that concern a column whose type is about to change. As in PostgreSQL,
@@ -81,8 +85,9 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// Has those of these indexes that are [unsteady](IndexLayout::is_unsteady) mean what they do to this session.
-    pub(super) fn make_steady(&mut self, old: &Rc<Table>, indexes: &[Oid]) -> Result<()> {
+    /// Has indexes that are about to be filled mean what their text does to this session. They may be
+    /// [unsteady](IndexLayout::is_unsteady), or be read by older rules.
+    pub(super) fn read_afresh(&mut self, old: &Rc<Table>, indexes: &[Oid]) -> Result<()> {
         let (binder, mut table) = (self.binder(), Table::clone(old));
         let layout = binder.layout(old)?;
         let is_meant = |holder: Holder| {
@@ -92,6 +97,11 @@ impl Editor<'_> {
         for ((_, known), sql) in old.sql().zip(table.sql_mut()).filter(|((holder, _), _)| is_meant(*holder)) {
             *sql = Sql::redraft(&binder.print(known, Subject::Table(old)));
         }
+        table
+            .indexes
+            .iter_mut()
+            .filter(|it| indexes.contains(&it.oid))
+            .for_each(|it| it.read_by(self.rules()));
         self.catalog.put(table);
         Ok(())
     }

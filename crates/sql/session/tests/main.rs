@@ -45,6 +45,7 @@ mod support;
 mod tenants;
 mod timeouts;
 mod turns;
+mod upgrades;
 
 #[test]
 fn every_file_of_tests_is_a_module() {

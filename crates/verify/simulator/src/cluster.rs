@@ -62,6 +62,13 @@ impl Cluster {
         Cluster::start_with(Plan::ordinary())
     }
 
+    /// An ordinary cluster that has yet to be upgraded.
+    pub fn start_at(version: protocol::ClusterVersion) -> Cluster {
+        let mut plan = Plan::ordinary();
+        Arc::make_mut(&mut plan.topology).cluster_version = version;
+        Cluster::start_with(plan)
+    }
+
     /// An ordinary cluster with other settings.
     pub fn start_adjusted(adjust: impl FnOnce(&mut Settings)) -> Cluster {
         let mut plan = Plan::ordinary();

@@ -307,6 +307,14 @@ impl Sql {
         paths.for_each(change);
     }
 
+    /// Only for SQL that nothing stored rests on yet.
+    pub fn read_by(&mut self, rules: super::Rules) {
+        self.resolution
+            .iter_mut()
+            .filter(|it| it.rules != rules)
+            .for_each(|it| Rc::make_mut(it).rules = rules);
+    }
+
     /// A copy for a table that has the columns in other places.
     pub fn moved(&self, new_place: impl Fn(usize) -> usize) -> Sql {
         let mut moved = self.clone();
@@ -405,6 +413,11 @@ impl super::Index {
 
     fn sql_mut(&mut self) -> impl Iterator<Item = &mut Sql> {
         self.keys.iter_mut().filter_map(|key| key.source.sql_mut()).chain(&mut self.predicate)
+    }
+
+    /// See [`Sql::read_by`].
+    pub fn read_by(&mut self, rules: super::Rules) {
+        self.sql_mut().for_each(|sql| sql.read_by(rules));
     }
 
     /// See [`Resolution::first_writer`].

@@ -164,7 +164,8 @@ impl Editor<'_> {
             return Ok(());
         }
         let (oid, name) = (self.catalog.allocate_oid(), self.name_for_copy(child, model)?);
-        let copy = Index { oid, storage: oid, name, comment: None, ..model.clone() };
+        let mut copy = Index { oid, storage: oid, name, comment: None, ..model.clone() };
+        copy.read_by(self.rules());
         child.inherited.insert(oid, model.oid);
         let before = self.context.catalog();
         let old = table_in(&before, child.oid);
