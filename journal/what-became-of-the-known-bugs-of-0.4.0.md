@@ -3,7 +3,8 @@
 A model that read 0.4.0's documents and history listed the bugs that it knew of without a test (K), the testers' leads (L), and the tests that had been eased (T).
 Rows that speak of a probe are in the words of another model, which tried them on 4663694d, on three cores of a busy machine. Its probes are not in the repository. Tests are in `tests/bugs`.
 
-The caveats and contradictions that were listed beside the promises have no rows yet.
+It also listed the manual's caveats that allow a loss, a wrong answer or a leak (C), and the documents that contradict each other or the requirements (X).
+"Stands" means that the behaviour is unchanged, and is judged to break no promise, for the reason given. Those judgements are a model's, by reading.
 
 | id | outcome | where, or what was run |
 |---|---|---|
@@ -40,7 +41,7 @@ The caveats and contradictions that were listed beside the promises have no rows
 | K31 | fixed | `locks/a_slow_lone_serializable_transaction_outlasts_a_scale.py` (holds now). Four kinds of slow writer at the default level, and 3,000 and 9,000 writes at READ COMMITTED, outlasted 4 of 4 changes (a probe) |
 | K32 | partly fixed | [A router held each large commit twice](bugs/a-router-held-large-commits-twice.md). One commit of 245 MB is still marked |
 | K33 | a stated miss | It is speed work |
-| K34 | not tried | The weaker documents are still listed at the end of `tests/promises/PROMISES.md` |
+| K34 | stands, and shown | Two stalls of a gateway are a fault, which D27 lets take a lock. A gateway that is cut off for 20 s is the load's own, which D41 excepts. D129 allows the refusal of a swap. The regions' gaps are K28 |
 | K35 | partly fixed | [A lost message made reads wait for a paused leader](bugs/a-lost-message-made-reads-wait-for-a-paused-leader.md), [Snapshots did not ask a voter that was leaving](bugs/snapshots-did-not-ask-a-leaving-voter.md). A pause during a change of voters is left, with no test |
 | K36 | fixed | [A row lock passed its partition's lock](bugs/a-row-lock-passed-its-partitions-lock.md), [Bookings a year apart met](bugs/bookings-a-year-apart-met.md). A restart still skips numbers |
 | K37 | fixed | `import/the_imports_check_names_a_trigger_that_fails_on_the_data.py` (holds now) |
@@ -99,3 +100,31 @@ The caveats and contradictions that were listed beside the promises have no rows
 | T4 | not tried |  |
 | T7 | not tried |  |
 | T12 | undone | `outcomes/stopped_clocks_and_stalls_spare_a_default_sequence.py` (holds now) runs all six with the default cache. The default's stall is now 9.5 s, and was 5 |
+| C1 | shown | Three faults: `cluster/three_faults_that_leave_no_witness_lose_no_commit.py` (marked) |
+| C2 | partly fixed | `force-rejoin` no longer [takes a damaged log](bugs/force-rejoin-took-a-damaged-log.md) or [an image](bugs/force-rejoin-trusted-an-image.md) unasked. Several damaged logs are K5 |
+| C3 | shown | Two primaries are K8. That an unplanned promotion lacks the last commits stands, since no commit waits for a backup (D76, D354) |
+| C4 | fixed | An empty pod under `newCluster`: a founding needs all three of the sequencer's machines to be empty. `cluster/an_emptied_machine_that_reaches_no_other_founds_no_cluster.py` |
+| C5 | stands | A trimmed slot says that it is lost (D76). A rewrite sends no rows in PostgreSQL either |
+| C6, X3 | fixed | A `CALL` that has committed a part fails with 40003 |
+| C7 | stands | A cut-off holder of an advisory lock cannot be told, but commits nothing more (D92) |
+| C8 | stands | PostgreSQL too repeats changes after a crash, and reuses ids. The NULL of a swap is within one transaction, so no reader of the subscriber sees it. A consumer of single events does |
+| C9, X15 | stands | A standby's sequence repeats only the numbers of commits that it lacks (D354). "Up to 48" is of a quiet sequence, and "1.5 seconds' worth" of a busy one |
+| C10 | stands | `SKIP LOCKED` promises no row twice (D37), and no order. The default level has one snapshot, which is how it loses no update |
+| C11 | fixed | [Standard bodies were bound at each call](bugs/standard-bodies-were-bound-at-each-call.md) |
+| C12 | fixed | As K11. A stored `tsvector` is data, and is copied as `pg_dump` would |
+| C13 | fixed | [A name that was no role was a superuser](bugs/a-name-that-was-no-role-was-a-superuser.md) |
+| C14 | fixed | [A count told a revoked value](bugs/a-count-told-a-revoked-value.md). An open cursor stays readable in PostgreSQL too |
+| C15 | fixed | An import [gave rights to a namesake](bugs/an-import-gave-a-roles-rights-to-any-namesake.md), [kept revoked ones](bugs/an-import-kept-rights-that-its-source-had-revoked.md) and [opened `CONNECT`](bugs/an-import-let-in-a-role-that-could-not-connect-to-its-source.md) |
+| C16 | stands | Keys, replication and backups pass policies in PostgreSQL too |
+| C17 | partly fixed | [A revoked key kept its connections](bugs/a-revoked-key-kept-its-connections.md). Encryption at rest and certificates that expire would be features |
+| C18 | fixed | [The console took a retired password in an outage](bugs/the-console-took-a-retired-password-in-an-outage.md) |
+| X1, X13 | shown | The recorder now judges a read by 2 s. What passes that is among the known issues, and L21 |
+| X2 | stands | No protocol can tell a client whose gateway is cut off that its commit failed, so 40003 stays. The promises' page now lists 55000 too |
+| X4 | stands | A write set goes to one journal. Which one is a matter of speed |
+| X5 | stands | It takes an owner's setting, which asks for PostgreSQL's behaviour |
+| X6 | stands | The rate and the size are stated as misses (K33) |
+| X7 | shown | K28 |
+| X9, X10, X11, X14 | fixed | The manual was wrong, and now has each exception beside its rule |
+| X12 | shown | The marked tests of loads, in `schema` |
+| X16 | fixed | `backup/an_old_unique_index_that_asks_for_the_time_admits_no_duplicate.py`. Such an index refuses a row, and gives no wrong answer |
+| X17 | shown | Each of those has a test. They count as S5 only where no wrong value is stored or returned |

@@ -8,7 +8,7 @@ clusterFile: ""
 # The Secret that holds what `ledgerline certificates` made. By default it is named after the release.
 credentialsSecret: ""
 
-# While this is true, a pod with an empty disk takes the cluster for a new one unless another pod answers. Set it for
+# While this is true, the sequencer's three pods found a new cluster if their disks are all empty. Set it for
 # the first installation only, and turn it off as soon as the pods are ready. That restarts nothing.
 newCluster: false
 

@@ -6,7 +6,7 @@ use simulator::Cluster;
 
 #[test]
 fn an_old_index_means_what_it_says_once_it_is_copied_or_rebuilt() {
-    let mut world = World::on(Cluster::start_at(ClusterVersion::V8));
+    let mut world = World::on(Cluster::start_at(ClusterVersion::OLDEST));
     world.set_up(
         "CREATE TABLE fees (event int, rate real, usual real) PARTITION BY LIST (event);
          CREATE UNIQUE INDEX ON fees (event) WHERE rate IN (1.1, 2.2, usual);
