@@ -14,7 +14,7 @@ Only a copy was replaced.
 
 The statement first drops such triggers, for which it needs to own the partition.
 
-The same find showed that a table which lacks its parent's check is attached, and given the check. That was left, since no row is wrong and migrations of 0.4.0 may rely on it. It has its own marked test, `a_table_that_lacks_its_parents_check_is_not_attached.py`.
+The same find showed that a table which lacks its parent's check is attached, and given the check. That was [mended later](a-table-was-attached-without-its-parents-check.md).
 
 ## Test
 

@@ -14,7 +14,7 @@ The flag was copied.
 
 The copy is valid.
 
-The other cases of `stored/a_replaced_view_keeps_its_columns_domains.py` were not tried. Three would reject definitions that work in 0.4.0, and an index on a `bytea` as text would depend on `bytea_output`.
+The other cases of `stored/a_replaced_view_keeps_its_columns_domains.py` were [mended later](definitions-were-judged-otherwise.md).
 
 ## Test
 

@@ -4,7 +4,6 @@ Promises: D50, D285.
 Cause: `inherit_check` in `ddl/src/partition/conform.rs` adds whatever is missing. To reject it would fail migrations that work in 0.4.0.
 Seen 3 of 3 on 4663694d. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

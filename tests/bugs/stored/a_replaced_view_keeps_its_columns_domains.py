@@ -6,7 +6,6 @@ Causes: `Cast::volatility` in `types/src/cast.rs` judges these casts otherwise, 
 That of the view was not traced.
 Seen 3 of 3 on 4663694d. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

@@ -7,7 +7,6 @@ Cause: a write computes the old row's index keys again to find its entries (`inv
 its like for B-trees), and neither change is refused for the index's sake.
 Seen 3 of 3 on 4663694d. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

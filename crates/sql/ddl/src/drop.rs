@@ -460,7 +460,8 @@ impl Editor<'_> {
         drop_dependent_triggers(table, &what, cascade, |it| it.names_column(place))?;
         let oid = table.oid;
         drop_dependent_policies(table, &what, cascade, |it| it.names_column(oid, place))?;
-        self.drop_uses(&what, &|sql| sql.selects_column(oid, place), cascade, &[oid])?;
+        let needs_it = |sql: &Sql| sql.selects_column(oid, place) || sql.names_field(oid, place);
+        self.drop_uses(&what, &needs_it, cascade, &[oid])?;
         self.forget_column_grants(oid, place);
         self.unpublish_for_column(oid, place, &what, cascade)?;
         while let Some(generated) =

@@ -81,7 +81,11 @@ impl Editor<'_> {
                     old.name == new.name
                         && (old.ty, old.modifier, old.collation) == (new.ty, new.modifier, new.collation)
                 });
-                if kept.count() < old.columns.len() {
+                let mut is_alike = kept.count() == old.columns.len();
+                for place in 0..old.columns.len() {
+                    is_alike = is_alike && self.binder().have_same_domain([old, &view], place)?;
+                }
+                if !is_alike {
                     return Err(Error::new(
                         code::INVALID_TABLE_DEFINITION,
                         "cannot drop, rename or retype columns of a view",

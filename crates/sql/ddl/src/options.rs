@@ -101,14 +101,18 @@ fn real(written: &str) -> Option<f64> {
             let mut values = whole.chars().chain(fraction.chars()).map(|it| it.to_digit(16).map(f64::from));
             let first = values.next()??;
             let mantissa = values.try_fold(first, |sum, digit| Some(sum * 16. + digit?))?;
-            let exponent = exponent.parse::<i64>().ok()? as f64;
-            (mantissa * (exponent - 4. * fraction.len() as f64).exp2(), digits)
+            let exponent = exponent.parse::<i64>().ok()? as f64 - 4. * fraction.len() as f64;
+            let size = mantissa * exponent.exp2();
+            // Even a tiny multiple of a power of two has all of its digits.
+            (Some(size).filter(|it| it.is_normal() || it.is_subnormal()), digits)
         }
         None if unsigned.starts_with(['+', '-']) => return None,
-        None => (unsigned.parse().ok()?, unsigned.split('e').next()?),
+        None => {
+            (Some(unsigned.parse::<f64>().ok()?).filter(|it| it.is_normal()), unsigned.split('e').next()?)
+        }
     };
     let is_zero = digits.chars().all(|it| matches!(it, '0' | '.'));
-    let size = if is_zero { 0. } else { Some(size).filter(|it: &f64| it.is_normal())? };
+    let size = if is_zero { 0. } else { size? };
     Some(if value.starts_with('-') { -size } else { size })
 }
 

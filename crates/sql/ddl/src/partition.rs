@@ -190,6 +190,7 @@ impl Editor<'_> {
         let mut child = self.own_table(required(&command.name)?)?;
         self.require_idle(&child, "ALTER TABLE")?;
         self.attach(parent, &mut child, required(&command.bound)?)?;
+        conform::require_same_checks(parent, &child)?;
         self.catalog.put(child);
         Ok(())
     }

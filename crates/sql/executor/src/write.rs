@@ -8,6 +8,7 @@ pub(crate) mod conflicts;
 pub(crate) mod deferred;
 pub(crate) mod exclusion;
 pub(crate) mod foreign;
+mod lost_entries;
 mod merge;
 pub(crate) mod mirror;
 pub(crate) mod routing;

@@ -72,7 +72,7 @@ pub use self::write::check_distinct;
 use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
-use crate::plan::expression::{Expr, Slot};
+use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{
     Cte, Label, Layout, Nesting, OutputColumn, PinnedSettings, Plan, Program, RowUse, Statistics,
     TimeLiterals,
@@ -222,6 +222,8 @@ pub struct Binder<'a> {
 struct SlotInfo {
     name: Text,
     modifier: i32,
+    /// Its modifier is that of a cast, and so is surely the one that it has in PostgreSQL.
+    is_cast_to_modifier: bool,
     /// The table and attribute number that it is read from.
     origin: (Oid, i16),
     domain: Option<Oid>,
@@ -490,6 +492,7 @@ impl<'a> Binder<'a> {
         self.slots.push(SlotInfo {
             name: name.into(),
             modifier: NO_MODIFIER,
+            is_cast_to_modifier: false,
             origin: (0, 0),
             domain: None,
             collation: Default::default(),
@@ -503,6 +506,11 @@ impl<'a> Binder<'a> {
     fn slot_like(&mut self, output: &Output) -> Slot {
         let slot = self.new_slot(output.name.clone());
         self.slots[slot].modifier = self.modifier(&output.value);
+        self.slots[slot].is_cast_to_modifier = match &output.value.op {
+            Op::Cast(cast) => cast.modifier != NO_MODIFIER,
+            Op::Slot(source) => self.slots[*source].is_cast_to_modifier,
+            _ => false,
+        };
         self.slots[slot].domain = self.domain_of(&output.value);
         self.slots[slot].shapes = self.shapes([&output.value]);
         self.slots[slot].collation =
@@ -521,6 +529,11 @@ impl<'a> Binder<'a> {
     /// Whether this is stored SQL, and no draft, or may be a dump's. An earlier release may have taken what is now rejected.
     fn was_accepted_before(&self) -> bool {
         self.is_in_stored_text() && !self.is_noting() || self.is_lenient() || self.may_be_restoring()
+    }
+
+    /// Whether a user has just written it. The same text is drafted again when one of its columns gets another type.
+    fn is_newly_written(&self) -> bool {
+        !self.was_accepted_before() && self.within.as_ref().is_none_or(|within| !within.is_redraft)
     }
 
     /// A dump makes its definitions with no schema in its path.

@@ -174,6 +174,23 @@ impl Cast {
         if depends { Volatility::Stable } else { Volatility::Immutable }
     }
 
+    /// What PostgreSQL declares, which decides whether it takes the cast in an index.
+    pub fn declared_volatility(&self) -> Volatility {
+        let is_string = |ty: Type| ty.category() == Category::String;
+        let [from, to] = [self.from, self.to].map(Type::element_or_self);
+        let is_array = |ty: Type| ty.element().is_some() && !array::is_vector(ty);
+        if is_array(self.from) && is_string(self.to)
+            || is_string(self.from) && is_array(self.to)
+            || is_string(from) && to == Type::INTERVAL
+        {
+            Volatility::Stable
+        } else if from == Type::BYTEA {
+            Volatility::Immutable
+        } else {
+            self.volatility()
+        }
+    }
+
     #[inline]
     pub fn apply(&self, value: Value, environment: &dyn Environment) -> Result<Value> {
         let bytes = value.string_bytes();

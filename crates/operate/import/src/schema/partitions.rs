@@ -79,6 +79,22 @@ async fn drop_all(target: &mut Connection, names: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// The statement that gives `child` the checks of `parent`, which it must have got at the source before it was attached.
+fn copy_missing_checks(parent: &str, child: &str) -> String {
+    let [parent, child] = [parent, child].map(literal);
+    let block = format!(
+        "DECLARE missing record; BEGIN
+           FOR missing IN SELECT conname, pg_get_constraintdef(oid) AS definition FROM pg_constraint
+             WHERE conrelid = {parent}::regclass AND contype = 'c'
+               AND conname NOT IN (SELECT conname FROM pg_constraint WHERE conrelid = {child}::regclass)
+           LOOP
+             EXECUTE format('ALTER TABLE %s ADD CONSTRAINT %I %s', {child}, missing.conname, missing.definition);
+           END LOOP;
+         END"
+    );
+    format!("DO {}", literal(&block))
+}
+
 impl Rearrangement {
     pub async fn of(
         source: &mut Connection,
@@ -107,8 +123,9 @@ impl Rearrangement {
                 if is_kept(name) {
                     change.defaults.extend((bound == "DEFAULT").then(|| name.clone()));
                 } else if existing.get(name) == Some(&None) && key.is_empty() {
+                    let checks = copy_missing_checks(parent, name);
                     change.attachments.push(format!(
-                        "TRUNCATE {name}; ALTER TABLE {parent} ATTACH PARTITION {name} {bound}"
+                        "TRUNCATE {name}; {checks}; ALTER TABLE {parent} ATTACH PARTITION {name} {bound}"
                     ));
                 } else {
                     change.dropped.extend((existing.get(name) == Some(&None)).then(|| name.clone()));

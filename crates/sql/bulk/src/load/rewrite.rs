@@ -163,8 +163,8 @@ impl<'a> Telling<'a> {
         let is_moved = new.is_some_and(|new| layout.row_key(new, scratch) != key);
         let (left, mut gained) = (new.map(|new| layout.encode(new, scratch)), Vec::new());
         if let Some(new) = new {
-            let had = unique_keys(context, layout, old, scratch)?;
-            gained = unique_keys(context, layout, new, scratch)?;
+            let had = unique_keys(context, layout, old, scratch);
+            gained = unique_keys(context, layout, new, scratch);
             gained.retain(|key| !had.contains(key));
         }
         self.waiting_bytes += found.len() + left.as_ref().map_or(0, Bytes::len);

@@ -320,6 +320,14 @@ pub(super) fn require_same_columns(parent: &Table, child: &Table) -> Result<()> 
     Ok(())
 }
 
+/// A table that is attached must have its parent's checks already. They are compared as they are inherited.
+pub(super) fn require_same_checks(parent: &Table, child: &Table) -> Result<()> {
+    let is_missing = |theirs: &&Check| governor::paced(child.own_checks()).all(|own| own.name != theirs.name);
+    let Some(missing) = parent.own_checks().find(is_missing) else { return Ok(()) };
+    let message = format!("child table is missing constraint \"{}\"", missing.name);
+    Err(Error::new(code::DATATYPE_MISMATCH, message))
+}
+
 /// The parent, with parts that name columns by their places in the child.
 pub(super) fn in_shape_of(parent: &Table, child: &Table) -> Table {
     let new_place = |place: usize| child.place_of(&parent.columns[place].name).unwrap_or(place);

@@ -19,6 +19,7 @@ use types::{Error, Result, Value, code};
 
 use super::exclusion::{Broken, Excluder};
 use super::foreign;
+use super::lost_entries::LostEntries;
 use super::mirror::mirror;
 use super::unsteady;
 use super::update::Delta;
@@ -317,7 +318,7 @@ pub(crate) async fn write_part(
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
     // The unique keys that rows give up, and the key locks of those rows.
     let (locks_keys, mut vacated) = (wait.is_some() && context.locks_keys(), Vec::new());
-    let mut departures = Departures::default();
+    let (mut departures, mut lost) = (Departures::default(), LostEntries::default());
     // The entries that have moved in the indexes of exclusion constraints.
     let mut claims = Vec::new();
     for (place, change) in changes.rows.iter().enumerate() {
@@ -332,7 +333,10 @@ pub(crate) async fn write_part(
         let mut row_keys = [None, None];
         for (index, definition) in layout.table.indexes.iter().enumerate() {
             if layout.indexes[index].is_inverted() {
-                let [gone, added] = layout.inverted_changes(index, [old, new], context)?;
+                let [gone, added] = layout.inverted_changes(index, [old, new], context).or_else(|error| {
+                    lost.add(layout, index, old, error)?;
+                    layout.inverted_changes(index, [None, new], context)
+                })?;
                 gone.into_iter().try_for_each(|key| transaction.delete(key))?;
                 let entry = row_keys[1].as_ref().map(Layout::encode_pointer).unwrap_or_default();
                 puts.extend(added.into_iter().map(|key| (key, entry.clone())));
@@ -342,7 +346,13 @@ pub(crate) async fn write_part(
                 row.map_or(Ok(None), |row| layout.entry(index, row, context, &mut scratch))
             };
             let is_same = old.zip(new).is_some_and(|(old, new)| layout.has_same_entry(index, old, new));
-            let before = entry(old)?;
+            let before = match entry(old) {
+                Ok(before) => before,
+                Err(_) if old.zip(new).is_some_and(|(old, new)| layout.leaves_alone(index, old, new)) => {
+                    continue;
+                }
+                Err(error) => lost.add(layout, index, old, error).map(|()| None)?,
+            };
             let after = if is_same { before.clone() } else { entry(new)? };
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
@@ -387,6 +397,9 @@ pub(crate) async fn write_part(
         }
     }
     context.services.scratch.set(scratch);
+    if !lost.is_empty() {
+        vacated.extend(rarely(|| lost.remove(transaction, layout)).await?);
+    }
     if let Some(wait) = wait.filter(|_| locks_keys) {
         // Whether a key is taken is known only once those who are adding or removing it have ended.
         vacated.extend_from_slice(&probed);

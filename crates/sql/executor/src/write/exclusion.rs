@@ -122,7 +122,8 @@ impl<'a> Excluder<'a> {
         broken: Option<&Broken>,
     ) -> Outcome<()> {
         if self.context.locks_keys() {
-            let claims = old.iter().chain(new).filter_map(|row| self.claim_of(row).transpose());
+            let given_up = old.iter().filter_map(|row| self.known_claim_of(row)).map(Ok);
+            let claims = given_up.chain(new.iter().filter_map(|row| self.claim_of(row).transpose()));
             let groups = claims.map(|claim| Ok(claim?.group)).collect::<Result<BTreeSet<_>>>()?;
             self.take_turn(&Vec::from_iter(groups), wait).await?;
         }
@@ -303,8 +304,7 @@ impl<'a> Excluder<'a> {
     pub(super) fn hand_overs(self, rows: &[[Option<&[Value]>; 2]]) -> Result<Vec<(usize, usize)>> {
         let (mut given_up, mut taken, mut pairs) = (Vec::new(), Vec::new(), Vec::new());
         for (place, sides) in rows.iter().enumerate() {
-            let [old, new] = sides.map(|row| row.map_or(Ok(None), |row| self.claim_of(row)));
-            let (old, new) = (old?, new?);
+            let [old, new] = sides.map(|row| self.known_claim_of(row?));
             if old.as_ref().map(|it| &it.key) != new.as_ref().map(|it| &it.key) {
                 given_up.extend(old.map(|claim| (claim, place)));
                 taken.extend(new.map(|claim| (claim, place)));
@@ -345,6 +345,11 @@ impl<'a> Excluder<'a> {
         let nulls_distinct = self.layout.table.indexes[self.index].nulls_distinct;
         let claim = entry.map(|entry| self.read(entry.key)).transpose()?;
         Ok(claim.filter(|claim| !(nulls_distinct && claim.values.iter().any(Value::is_null))))
+    }
+
+    /// As [`Self::claim_of`], for a row whose entry may be [lost](super::lost_entries).
+    fn known_claim_of(self, row: &[Value]) -> Option<Claim> {
+        self.claim_of(row).ok()?
     }
 
     fn read(self, key: Key) -> Result<Claim> {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Check, Column, Domain, Meaning, Object, Oid, Rules, Sql, Table, UserType};
+use catalog::{Check, Column, Domain, Meaning, Object, Oid, Rules, Sql, Table, UserType, View};
 use parser::{Name, ast, refuse, syntax_error};
 use types::{Collation, Function, Kind, Result, Type};
 
@@ -169,15 +169,34 @@ impl Binder<'_> {
         }
         let is_variable = matches!(argument.op, Op::Parameter(_)) && self.scope.is_some();
         refuse([(is_variable && argument.ty == Type::RECORD, "pg_typeof of a variable that holds a row")])?;
-        // Arrays, aggregates and window functions may keep a domain in PostgreSQL, and do not here.
+        refuse([(self.may_have_lost_domain(argument), "this use of pg_typeof beside a domain")])?;
+        Ok(None)
+    }
+
+    /// Whether two views have the same domain, or none, for the column at this place. In doubt they do.
+    pub fn have_same_domain(&self, views: [&View; 2], place: usize) -> Result<bool> {
+        let [own, other] = views.map(|view| view.columns[place].domain);
+        if own.is_some() == other.is_some() {
+            return Ok(own == other);
+        }
+        let plain = &views[usize::from(own.is_some())].query;
+        let select = parser::parse(&plain.text)?.pop().ok_or_else(parser::malformed)?;
+        let mut binder = self.for_stored().unrestricted();
+        binder.enter(plain, 0);
+        // A view that cannot be bound can still be replaced.
+        let query = binder.within_level(|binder| binder.statement(&select)).unwrap_or_default();
+        Ok(query.outputs.get(place).is_none_or(|output| binder.may_have_lost_domain(&output.value)))
+    }
+
+    /// Arrays, aggregates and window functions may keep a domain in PostgreSQL, and do not here.
+    fn may_have_lost_domain(&self, value: &Expr) -> bool {
         let has_domains = self.casts_to_domain || self.slots.iter().any(|slot| slot.domain.is_some());
         let may_have_lost_one = &mut |part: &Expr| match part.op {
             Op::Slot(slot) => self.slots[slot].origin.0 == 0 && self.slots[slot].domain.is_none(),
             Op::Subquery(_) => true,
             _ => part.ty.element().is_some(),
         };
-        refuse([(has_domains && argument.any(may_have_lost_one), "this use of pg_typeof beside a domain")])?;
-        Ok(None)
+        has_domains && value.any(may_have_lost_one)
     }
 
     /// The result of `json_populate_record` and its kin is in the domain of their first argument.

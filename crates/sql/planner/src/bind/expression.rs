@@ -129,7 +129,12 @@ impl Binder<'_> {
             Some(None) => Err(syntax_error("* is not allowed here")),
             None => self.column_or_variable(&strings(&reference.fields)?),
         };
-        let value = value?;
+        let value = match value {
+            Err(missing) if missing.code == code::UNDEFINED_COLUMN && !self.is_resolved() => {
+                return self.call_as_column(reference, missing);
+            }
+            value => value?,
+        };
         self.note_column(reference, &value);
         self.note_whole_row(&value, reference);
         Ok(value)

@@ -116,11 +116,16 @@ impl Binder<'_> {
         let mut read = self.used_uncast(&cast_columns, selection, having.as_ref());
         let level = self.levels.last_mut().expect("a SELECT has a level");
         let texts = level.subquery_texts.clone();
+        // An expression that is left with an input may have lost its marks.
+        let spellings = replacements.iter().filter(|(_, key)| key.has_subquery());
+        let spellings = Vec::from_iter(
+            spellings.flat_map(|(slot, key)| [key.clone(), unmarked(key.clone())].map(|it| (*slot, it))),
+        );
         for expr in selection.late_expressions(level).chain(&mut having) {
             replace_keys(expr, &replacements, inputs, is_strict);
             // In a total, PostgreSQL computes a copy of a key from whichever row it has read last.
             let mut without_copies = expr.clone();
-            replace_copies(&mut without_copies, &replacements, &texts, inputs)?;
+            replace_copies(&mut without_copies, &spellings, &texts, inputs)?;
             let is_correlated = &mut |part: &Expr| {
                 matches!(part.op, Op::Subquery(_)) && part.reads(|slot| inputs.contains(&slot))
             };

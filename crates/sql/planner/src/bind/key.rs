@@ -139,9 +139,10 @@ impl Binder<'_> {
         found
     }
 
-    /// Whether this cast only repeats how a table's column is declared, and so is that column to GROUP BY.
+    /// Whether this cast only repeats how a column is declared, and so is that column to GROUP BY.
     pub(super) fn repeats_declaration(&self, expr: &Expr, to: Type, modifier: i32) -> bool {
-        let is_column = |slot: Slot| self.slots[slot].origin.0 != 0 && self.column_in(slot) == Some(expr);
+        let is_sure = |slot: Slot| self.slots[slot].origin.0 != 0 || self.slots[slot].is_cast_to_modifier;
+        let is_column = |slot: Slot| is_sure(slot) && self.column_in(slot) == Some(expr);
         self.grouping_here() != Grouping::None
             && modifier != NO_MODIFIER
             && (expr.ty, self.modifier(expr), self.domain_of(expr)) == (to, modifier, None)

@@ -310,7 +310,13 @@ impl Binder<'_> {
         }
         let value = self.coerce_for(&function, value, function.arguments[0])?;
         self.settle_first_subscript(&array);
-        let mut array = self.coerce(array, array_of(function.arguments[1])?)?;
+        let ty = array_of(function.arguments[1])?;
+        // Rows are records as they stand. A cast would not count as immutable, and 0.4.0 makes one.
+        let is_relabelled = element.is_record()
+            && function.arguments[1] == Type::RECORD
+            && self.row_width.is_some()
+            && self.rules() != catalog::Rules::OfVersion8;
+        let mut array = if is_relabelled { Expr { ty, ..array } } else { self.coerce(array, ty)? };
         super::vector::renumber(&mut array);
         let (test, [value, mut array]) = self.collated_test(function, [value, array])?;
         let mut sorted = false;

@@ -194,7 +194,7 @@ impl Binder<'_> {
 
     /// Notes which source a view's column or whole row names. No schema may be needed to tell that, since the source
     /// may come to be in another. `may_edit` is false if something else replaces the whole reference.
-    fn note_qualifier(&self, reference: &ast::ColumnRef, may_edit: bool) {
+    pub(super) fn note_qualifier(&self, reference: &ast::ColumnRef, may_edit: bool) {
         let fields = reference.fields.iter().filter(|_| self.is_noting());
         let mut parts: Vec<_> =
             fields.map(|it| unpack!(it, String).ok().map(|it| it.sval.as_str())).collect();

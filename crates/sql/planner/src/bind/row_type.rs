@@ -38,9 +38,13 @@ impl Binder<'_> {
             Some(relation) => self.present_name(relation, name),
             None => Some(name),
         };
-        let field = self.fields(record)?.into_iter().find(|field| Some(field.name.as_str()) == present);
+        let field =
+            self.fields(record).map(|all| all.into_iter().find(|it| Some(it.name.as_str()) == present));
+        if !matches!(field, Ok(Some(_))) {
+            self.refuse_call_as_field(record, name)?;
+        }
         let message = || format!("could not identify column \"{name}\" in record data type");
-        let value = field.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, message()))?.value;
+        let value = field?.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, message()))?.value;
         let Some((location, number)) = anchor.filter(|_| self.is_noting()) else { return Ok(value) };
         if let Some(relation) = relation
             && let Some((place, _)) = fields_of(relation).find(|(_, field)| field.name == name)
@@ -52,6 +56,41 @@ impl Binder<'_> {
             );
         }
         Ok(value)
+    }
+
+    /// `relation.function` is another way to write `function(relation.*)`, if that column is `missing`. A draft is made to
+    /// say the latter, which no new column can hide.
+    pub(super) fn call_as_column(&mut self, written: &ast::ColumnRef, missing: Error) -> Result<Expr> {
+        let (names, location) = (parser::strings(&written.fields)?, written.location);
+        let [qualifier @ .., name] = &names[..] else { return Err(missing) };
+        let Some(relation) = Name::from_parts(qualifier).and_then(|it| self.relation(it)).ok() else {
+            return Err(missing);
+        };
+        // The call would find a column by the name that an alias has hidden.
+        if self.fields(&relation.as_record()).into_iter().flatten().any(|field| field.name == *name) {
+            return Err(missing);
+        }
+        let mut fields = written.fields.clone();
+        let funcname = fields.split_off(qualifier.len());
+        fields.push(parser::node(Syntax::AStar(ast::AStar {})));
+        let args = vec![parser::node(Syntax::ColumnRef(ast::ColumnRef { fields, location: -1 }))];
+        let means_none = [code::UNDEFINED_FUNCTION, code::FEATURE_NOT_SUPPORTED];
+        let call = self
+            .call(&ast::FuncCall { funcname, args, location, ..Default::default() })
+            .map_err(|error| if means_none.contains(&error.code.as_str()) { missing } else { error })?;
+        self.note_qualifier(written, false);
+        let row = Vec::from_iter(qualifier.iter().map(|part| quote_identifier(part))).join(".");
+        self.note_edit(location, || Edit::Replace(format!("{}({row}.*)", quote_identifier(name))));
+        Ok(call)
+    }
+
+    /// `(value).function` is a call too, which is refused rather than taken for a missing field.
+    fn refuse_call_as_field(&self, value: &Expr, name: &str) -> Result<()> {
+        let takes_it =
+            |routine: &&Rc<catalog::Routine>| routine.passed().next().is_some_and(|it| it.ty == value.ty);
+        let is_call = Function::resolve(name, &[value.ty]).is_ok()
+            || self.catalog.overloads(Name::bare(name), &self.search_path).iter().any(takes_it);
+        parser::refuse([(is_call && !self.is_resolved(), "calling a function as a field of a value")])
     }
 
     /// Has a draft say `(row).field` for `field(row)`, since only that can follow the field.
@@ -167,10 +206,7 @@ impl Binder<'_> {
     /// As in PostgreSQL, an anonymous record can get a composite type only where it is spelt out, and an array of such
     /// never. Otherwise a view could not follow its type.
     pub(super) fn may_cast_record(&self, record: &Expr) -> bool {
-        matches!(record.op, Op::Record(_))
-            || self.records_may_have_types()
-            || self.was_accepted_before()
-            || self.within.as_ref().is_some_and(|within| within.is_redraft)
+        matches!(record.op, Op::Record(_)) || self.records_may_have_types() || !self.is_newly_written()
     }
 
     /// Whether a `record` here may have a composite type in PostgreSQL, as one from a variable or a parameter often has.

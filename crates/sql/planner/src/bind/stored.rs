@@ -523,11 +523,19 @@ impl Binder<'_> {
 
     pub(super) fn immutable(&mut self, clause: &'static str, sql: &Sql) -> Result<Expr> {
         let value = self.stored_expression(clause, sql)?;
-        if value.volatility() != Volatility::Immutable {
+        let is_new = self.is_newly_written();
+        let is_rejected = &mut |part: &Expr| match &part.op {
+            Op::Cast(cast) if is_new => cast.declared_volatility() != Volatility::Immutable,
+            op => op.volatility() != Volatility::Immutable,
+        };
+        if value.any(is_rejected) {
             return Err(Error::new(
                 code::INVALID_OBJECT_DEFINITION,
                 format!("functions in {clause} must be marked IMMUTABLE"),
             ));
+        } else if value.volatility() != Volatility::Immutable {
+            let error = Error::unsupported(format_args!("a cast of bytea to text in any {clause}"));
+            return Err(error.with_hint("Its result depends on bytea_output. Use encode."));
         }
         Ok(value)
     }

@@ -324,6 +324,14 @@ impl Binder<'_> {
                 }
             }
         }
+        if let Some(own) = self.own_row_type.filter(|_| self.is_newly_written()) {
+            let is_own = |it: &&mut Expr| it.ty == own || self.are_own_rows(it, own);
+            let is_bare =
+                |it: &&mut Expr| matches!(it.op, Op::Record(_)) && it.ty == Type::RECORD && !is_own(it);
+            if branches.iter().any(is_own) && branches.iter().any(is_bare) {
+                common_type(construct, &[own, Type::RECORD])?;
+            }
+        }
         let mut types: Vec<_> = branches.iter().map(|branch| branch.ty).collect();
         if types.iter().any(|ty| ty.composite_id().is_some()) && self.records_may_have_types() {
             types.retain(|&ty| ty != Type::RECORD);

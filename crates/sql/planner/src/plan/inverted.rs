@@ -71,13 +71,8 @@ impl Layout {
         [old, new]: [Option<&[Value]>; 2],
         environment: &dyn Environment,
     ) -> Result<[Vec<Key>; 2]> {
-        if let (Some(old), Some(new)) = (old, new) {
-            let (layout, differs) =
-                (&self.indexes[index], |place: usize| !old[place].is_identical(&new[place]));
-            let mut parts = layout.keys.iter().chain(&layout.predicate);
-            if !self.key.iter().copied().any(differs) && !parts.any(|part| part.reads(differs)) {
-                return Ok(Default::default());
-            }
+        if old.zip(new).is_some_and(|(old, new)| self.leaves_alone(index, old, new)) {
+            return Ok(Default::default());
         }
         let keys =
             |row: Option<_>| row.map_or(Ok(Vec::new()), |row| self.inverted_keys(index, row, environment));

@@ -273,6 +273,15 @@ impl Layout {
             && (index == 0 || self.key.iter().copied().all(is_same))
     }
 
+    /// Whether an update changes nothing that the row's entries in an index are made from.
+    pub fn leaves_alone(&self, index: usize, old: &[Value], new: &[Value]) -> bool {
+        let IndexLayout { keys, predicate, .. } = &self.indexes[index];
+        let differs = |place: usize| !old[place].is_identical(&new[place]);
+        !self.key.iter().copied().any(differs)
+            && !keys.iter().chain(predicate).any(|part| part.reads(differs))
+            && !self.changes_included(index, old, new)
+    }
+
     #[inline]
     pub(super) fn check_key_size(&self, index: usize, key: &Key) -> Result<()> {
         if key.len() > MAX_KEY_BYTES {

@@ -108,8 +108,12 @@ INSERT INTO keyed VALUES (1), (2);
 --> INSERT 0 2
 DROP FUNCTION inner_key;
 --> DROP FUNCTION
+BEGIN;
+--> BEGIN
 DELETE FROM keyed;
---> ERROR 42883
+--> DELETE 2
+ROLLBACK;
+--> ROLLBACK
 CREATE FUNCTION inner_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
 --> ERROR 23505
 CREATE FUNCTION inner_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 10';
@@ -131,3 +135,18 @@ ALTER TABLE pairs RENAME a TO c;
 SELECT a, pg_get_viewdef('first_of_pair') LIKE '%z.k AS a%' AS is_column FROM first_of_pair;
 --> a:int4 | is_column:bool
 --> 1 | t
+-- A row whose entry cannot be computed gets no new one. PostgreSQL's session would go on without the domain's check.
+CREATE DOMAIN small AS int;
+--> CREATE DOMAIN
+CREATE TABLE outgrown (id int PRIMARY KEY, n int);
+--> CREATE TABLE
+CREATE INDEX ON outgrown ((n::small));
+--> CREATE INDEX
+INSERT INTO outgrown VALUES (1, 500);
+--> INSERT 0 1
+ALTER DOMAIN small ADD CHECK (VALUE < 100);
+--> ALTER DOMAIN
+UPDATE outgrown SET n = 600;
+--> ERROR 23514
+UPDATE outgrown SET id = 2;
+--> ERROR 23514

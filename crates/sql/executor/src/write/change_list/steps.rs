@@ -43,19 +43,23 @@ fn sides(change: &Change) -> [Option<&[Value]>; 2] {
     }
 }
 
-/// The keys that `row` has in the unique indexes of its table.
-pub fn unique_keys(
+/// The keys that `row` has in the unique indexes of its table, but for those that cannot be computed. If it needs a new
+/// entry for such a one, its write fails.
+pub fn unique_keys(context: &Context, layout: &Layout, row: &[Value], scratch: &mut Vec<u8>) -> Vec<Key> {
+    each_unique_key(context, layout, row, scratch).flatten().collect()
+}
+
+fn each_unique_key(
     context: &Context,
     layout: &Layout,
     row: &[Value],
     scratch: &mut Vec<u8>,
-) -> Result<Vec<Key>> {
-    let mut keys = Vec::new();
-    for (index, _) in layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready) {
-        let entry = layout.entry(index, row, context, scratch)?;
-        keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
-    }
-    Ok(keys)
+) -> impl Iterator<Item = Result<Key>> {
+    let unique = layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready);
+    unique.filter_map(move |(index, _)| {
+        let entry = layout.entry(index, row, context, scratch);
+        entry.map(|entry| entry.filter(|it| it.unique).map(|it| it.key)).transpose()
+    })
 }
 
 /// One statement's changes to one table, on their way into the change list.
@@ -161,8 +165,8 @@ impl<'a> Steps<'a> {
         }
     }
 
-    fn unique_keys(&mut self, row: Option<&[Value]>) -> Result<Vec<Key>> {
-        row.map_or(Ok(Vec::new()), |row| unique_keys(self.context, self.layout, row, &mut self.scratch))
+    fn unique_keys(&mut self, row: Option<&[Value]>) -> Vec<Key> {
+        row.map_or(Vec::new(), |row| unique_keys(self.context, self.layout, row, &mut self.scratch))
     }
 
     fn find_hand_overs(&mut self) -> Result<HandOvers> {
@@ -170,7 +174,7 @@ impl<'a> Steps<'a> {
         for (place, change) in rows.iter().enumerate() {
             pace(1);
             let [old, new] = sides(change);
-            let (old, mut new) = (self.unique_keys(old)?, self.unique_keys(new)?);
+            let (old, mut new) = (self.unique_keys(old), self.unique_keys(new));
             givers.extend(old.iter().filter(|key| !new.contains(key)).map(|key| (key.clone(), place)));
             new.retain(|key| !old.contains(key));
             taken.extend(Some((place, new)).filter(|it| !it.1.is_empty()));
@@ -219,7 +223,7 @@ impl<'a> Steps<'a> {
         if layout.table.indexes[index_of(layout, key)].exclusion.is_some() {
             return self.split(place, key, &row);
         }
-        let held = self.unique_keys(Some(&row))?;
+        let held = self.unique_keys(Some(&row));
         if !held.contains(key) {
             return Ok(());
         }
@@ -228,8 +232,8 @@ impl<'a> Steps<'a> {
             let mut parked = row.clone();
             parked[column] = Value::Null;
             if complete_row(layout, &mut parked, context, |_| false).is_ok()
-                && let Ok(keys) = self.unique_keys(Some(&parked))
-                && keys.iter().all(|kept| kept != key && held.contains(kept))
+                && each_unique_key(context, layout, &parked, &mut self.scratch)
+                    .all(|kept| kept.is_ok_and(|kept| kept != *key && held.contains(&kept)))
             {
                 self.add_change(place, Some(&parked));
                 self.parked.insert(place, Some(parked));
