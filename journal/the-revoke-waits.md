@@ -5,7 +5,7 @@ Every figure had been of the first superuser, who cannot lose a right, so none s
 **The decision.** A write goes by what its gateway has heard, under a lease that is counted in epochs. The commit's deadline enforces the lease, and a `REVOKE` waits for every gateway or for the lease's end.
 **The number.** An ordinary role's checkout takes 4.3 round trips. The common path has no further message and no further key.
 
-Since then, [a write waits for its rights too](bugs/a-count-told-a-revoked-value.md), because its count told of rows. The figures below are from before that.
+Since then, [a write waits for its rights too](bugs/a-count-told-a-revoked-value.md), because its count told of rows. Later, [every statement came to ask first](bugs/the-time-of-a-refusal-told-a-revoked-value.md), and only the wait of the `REVOKE` is left. The figures below are from before both.
 
 ## What has to hold
 

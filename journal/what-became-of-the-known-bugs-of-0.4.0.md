@@ -19,7 +19,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K9 | fixed | [The first superuser's login lacked its defaults](bugs/a-login-lacked-its-defaults.md) |
 | K10 | partly tried | The 264 statements were never recorded. [154 from like scripts](what-differs-in-the-regression-scripts.md) show no wrong value |
 | K11 | fixed | [Equal text queries fell into several groups](bugs/equal-text-queries-fell-into-several-groups.md), [An INSERT that had waited copied newer rows](bugs/an-insert-that-waited-copied-newer-rows.md). No role can be renamed (0A000), so the `aclitem` could not be made stale. `SET LOGGED` was not tried |
-| K12 | fixed | [A count told a revoked value](bugs/a-count-told-a-revoked-value.md). One bit is left: `access/a_paused_gateway_tells_no_revoked_value_by_the_time_of_its_refusal.py` (marked) |
+| K12 | fixed | [A count told a revoked value](bugs/a-count-told-a-revoked-value.md). [So did the time of a refusal](bugs/the-time-of-a-refusal-told-a-revoked-value.md) |
 | K13 | fixed | [An import kept rights that its source had revoked](bugs/an-import-kept-rights-that-its-source-had-revoked.md), [An import gave a role's rights to any namesake](bugs/an-import-gave-a-roles-rights-to-any-namesake.md) |
 | K14 | fixed | `access/a_revoked_key_loses_its_open_connections.py` (holds now), `access/a_console_that_cannot_read_takes_no_retired_password.py` (holds now). Certificates end in the year 4096 (openssl; no test). A stranger at the nodes' ports: not tried |
 | K15 | shown | `storage/a_sale_right_after_a_load_fails_no_request.py` (marked) |
@@ -88,7 +88,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | L22 | fixed | [A failed `REINDEX DATABASE` named no index](bugs/a-failed-reindex-named-no-index.md) (the dump's failure was seen once, by a probe). Not reproduced there: the longest key of five shapes of index reindexes, and e0bd83f0 refused both unfit methods that I tried |
 | L23 | fixed | [A view of a default partition stopped a cut-over](bugs/a-view-of-a-default-partition-stopped-a-cut-over.md), [An import could not log in where libpq could](bugs/an-import-could-not-log-in-where-libpq-could.md) |
 | L24 | fixed | [systemd gave up on a machine after five quick failures](bugs/systemd-gave-up-on-a-machine.md) |
-| L25 | partly fixed | `operate/idle_sockets_do_not_hold_up_the_console.py` (holds now) (10.1 s), `operate/status_warns_before_a_certificate_expires.py` (marked) (no promise names that warning) |
+| L25 | fixed | `operate/idle_sockets_do_not_hold_up_the_console.py` (holds now) (10.1 s), `operate/status_warns_before_a_certificate_expires.py` (holds now) |
 | L26 | fixed | `feed/an_export_takes_an_empty_folder_of_a_bucket.py` (holds now), `backup/a_backup_reaches_an_http_endpoint_or_says_how.py` (holds now). Three `demote`s in a row now all end with 0 (a probe, once) |
 | L27 | fixed | [pg_dumpall failed](bugs/pg-dumpall-failed.md), [A schema's owner could not drop its objects](bugs/a-schemas-owner-could-not-drop-its-objects.md), [`NOT IN` implied nothing, and followed from nothing](bugs/not-in-implied-nothing.md) |
 | L28 | fixed | [Frequent elections put off every repair](bugs/elections-put-off-every-repair.md) |

@@ -19,7 +19,9 @@ We looked for writes that could stay exempt, and found none. An update by key te
 
 The limit on a commit's deadline stays, as a second guard. Three tests in `round_trips.rs` and the scenario `rights` allowed or expected the early count, and now forbid it.
 
-## What is still open
+## What was left open
+
+[It has been closed since.](the-time-of-a-refusal-told-a-revoked-value.md)
 
 A refused statement has still run, so the time until its refusal may depend on rows, and with that whether its timeout comes first. `tests/bugs/access/a_paused_gateway_tells_no_revoked_value_by_a_timeout.py` shows that.
 No fix has been tried. Asking before every later statement would close it, cost each later query a round trip, and leave the lease unused.

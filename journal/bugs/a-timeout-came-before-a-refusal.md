@@ -14,7 +14,7 @@ The wait for the confirmation of rights was itself ended by the statement's time
 
 After a failure, the confirmation has 250 ms in which nothing ends it. To make it wholly uninterruptible would have let a stall hold a timeout up for 2 s.
 
-**The time of the refusal still tells that bit.** Stopping the statement when the answer comes only shortens the difference. Only asking first removes it, at a round trip for each later query. That has a marked test.
+**The time of the refusal still tells that bit.** Stopping the statement when the answer comes only shortens the difference. Only asking first removes it, at a round trip for each later query. [That was done later](the-time-of-a-refusal-told-a-revoked-value.md), and took the place of this fix.
 
 Cost: during a stall, an ordinary role's timeout may be 250 ms late.
 

@@ -12,14 +12,19 @@ PostgreSQL tests a check when a row is written, and calls it valid ever after. T
 
 A check that reads the clock or the session, or calls a user's function that may, is added at the switch as `NOT VALID` (`schema/momentary.rs`). It is validated afterwards. If old rows fail it, it stays as it is, and the importer says so.
 
-## What is left
+## Other settings, and domains
 
-A domain's check cannot be put off in this way: `ALTER DOMAIN … NOT VALID` was tried, and is refused with 0A000. To refuse all such domains would stop imports that work, as with `VALUE <= now()`.
-`an_import_copies_rows_that_have_outlived_their_domains_check.py` is expected to fail.
+A later tester, a model, showed that `at::date = day` fails in the same way for a row from another time zone. The rule had listed functions. Now any that is not immutable counts, and so does any cast through text.
+
+A domain's check could not be put off, since `ALTER DOMAIN … NOT VALID` was refused. To refuse all such domains would stop imports that work, as with `VALUE <= now()`. So that form and `VALIDATE CONSTRAINT` now work, and the importer treats domains as it does tables.
+The stored form had the flag already, so nothing waits for an upgrade.
+
+That showed another bug: a row with such a value could not be updated in any column, because a table's copy of the check was tested at every write. As in PostgreSQL, a column that neither the statement nor a trigger sets is no longer tested.
 
 ## Tests
 
-- `tests/bugs/import/an_import_copies_rows_that_have_outlived_their_check.py`
+- `tests/bugs/import/an_import_copies_rows_that_have_outlived_their_check.py`, `…_have_outlived_their_domains_check.py` and `…_passed_their_check_in_another_time_zone.py`
+- `tests/bugs/stored/an_update_does_not_test_a_domain_that_it_leaves_alone.py`
 
 ## Cost
 

@@ -12,6 +12,9 @@ A known issue, found by a model that tested the import. A trigger matched names 
 
 It lists a routine or a trigger with such a regular expression, template or JSON path as one that only a call can judge, as it does for `EXECUTE`. The import's check names those. It still runs no query, so it does not know whether the data holds a refused pattern.
 
+A later tester, a model, found that this missed `~ ANY` and `~ ALL`, and flags that are no constant. They count now, and each pattern of a constant array is tried. It costs nothing outside that check.
+
 ## Tests
 
+- `tests/bugs/import/the_imports_check_names_a_trigger_that_matches_any_of_its_patterns.py`
 - `tests/bugs/import/the_imports_check_names_a_trigger_that_fails_on_the_data.py`

@@ -19,3 +19,12 @@ Cost: the routers serve up to 17 such reads a second, as they did at 1,000 machi
 ## Test
 
 `tests/bugs/access/a_console_that_cannot_read_takes_no_retired_password.py`
+
+## Larger clusters
+
+Every console already asks the sequencer how it is. That answer now has the epoch of the last change of schema. Above 33 machines, a console that cannot read the catalog takes no password if there was a change after its last read.
+To read at each change was rejected: a thousand consoles would do so at once, which has stalled the stream before.
+
+Cost: if an outage begins within a console's interval after any change of schema, that console stays shut until it ends. So it may if the sequencer could not rule a change out. `ledgerline status` and the metrics' token still work.
+
+The test is `tests/bugs/access/a_large_clusters_console_takes_no_retired_password.py`. Its first draft ran 100 processes on two cores of a machine with a load of 110, and its set-up got "the cluster is overloaded". It now has just over 33.

@@ -27,3 +27,16 @@ Cost: where it cannot, the position is behind. No answer has both of PostgreSQL'
 I first moved the snapshot whenever the rows that had been read were unchanged. The next tester showed that this moved a cursor that had read nothing yet (`transactions/asking_for_the_current_lsn_moves_no_cursor.py`). It now moves only if no table has been used. The rest is marked: `feed/the_current_lsn_is_not_behind_after_a_table_was_read.py`. That is worse than 0.4.0, and is kept because 0.4.0's answer loses commits.
 
 A third tester's cursor read its table through a function, and so had used none. Any open cursor now keeps the snapshot: `transactions/asking_for_the_current_lsn_moves_no_cursor_over_a_function.py`.
+
+## The position is the present one again
+
+Three things are wanted: the position covers every acknowledged commit, later statements see all before it, and the transaction has one snapshot. If a row that was read has changed, and is read again, no answer has all three. That statement now fails with 40001, and nothing else gives way.
+
+The call gives the present position, and the transaction remembers it (`state/told.rs`). Before the next statement that reads a table, open cursors are run ahead and the snapshot tries to move there.
+If it cannot, each lookup is also made at that position, and must give the same answer. A volatile routine's later statements are held to that too. A lone statement still gives its own snapshot, which is as fresh as it need be.
+
+Two options were rejected on paper. To move the snapshot unchecked would break snapshot isolation. To fail every later read would also stop those of tables that have not changed.
+
+Cost: a transaction that reads a busy table, asks for the position, and reads that table again fails, where the first fix let it succeed. Storage may end the two pages of a long scan at different rows, which also counts as a difference.
+
+Tests: the marked one, and `no_statement_misses_a_commit_before_a_told_position` in `round_trips.rs`.

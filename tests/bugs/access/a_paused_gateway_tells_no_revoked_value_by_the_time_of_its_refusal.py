@@ -5,7 +5,6 @@ Cause: a later statement of a transaction runs while the gateway asks about its 
 A fix: ask before it runs, which costs every such query a round trip.
 Control: with CONTROL=1 the gateway is not paused.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

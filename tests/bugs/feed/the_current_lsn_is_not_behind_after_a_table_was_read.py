@@ -3,7 +3,6 @@
 Promise: D50. 0.4.0 gave the present position, and a consumer that copied tables after that missed commits.
 Cause: `Context::current_lsn` (crates/sql/context/src/replication.rs). It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

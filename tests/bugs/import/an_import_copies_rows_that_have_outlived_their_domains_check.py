@@ -3,7 +3,6 @@
 Cause: the importer creates the check before the copy. It cannot put that off as it does for a table, since a domain's check cannot be `NOT VALID` here.
 To go on, drop the check on both sides.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, cluster, expect, ledgerline, postgres
 
 with postgres() as p, cluster(gateways=1) as c:

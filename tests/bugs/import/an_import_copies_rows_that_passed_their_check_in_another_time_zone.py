@@ -4,7 +4,6 @@ Promise: D78, and docs/import.md (a check that "reads the clock or a setting" be
 Cause: `momentary::CONDITION` (crates/operate/import/src/schema/momentary.rs, 086a5c2e) passes over stable built-in functions that take arguments, but for two.
 Seen 3 of 3 on 2b2d79ac. It holds with CONTROL=1, where the row is written in UTC.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, cluster, expect, ledgerline, postgres

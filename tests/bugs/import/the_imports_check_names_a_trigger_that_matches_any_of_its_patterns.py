@@ -4,7 +4,6 @@ Promise: D142. No fault. 0.4.0 has the bug too.
 Cause, by reading: `pattern_of` (crates/sql/planner/src/bind/dry_run.rs, af687012) is asked only of plain calls. It also overlooks flags that are no constant.
 Seen 3 of 3 on 2b2d79ac. It holds with CONTROL=1, which uses `bool_or`.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, cluster, expect, ledgerline, postgres

@@ -5,7 +5,6 @@ Promise: none names this warning. audit.md offers renewal without a restart, and
 Cause: `status` does not look at the dates.
 Seen in 3 of 3 runs, and 0.4.0 has it too. With CONTROL=1 the certificate has ten years left, and no warning is due.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 IS_DUE = not os.environ.get("CONTROL")

@@ -155,6 +155,10 @@ pub struct Report {
 impl Report {
     /// The metric that says how much processor time the node's process has used.
     pub const PROCESSOR_TIME: &str = "process_cpu_microseconds_total";
+    /// The metric that says for how much longer the node's certificate is valid, if it has one.
+    pub const CERTIFICATE_TIME_LEFT: &str = "certificate_remaining_seconds";
+    /// The metric that has the `schema_changed` of a sequencer's newest cut.
+    pub const SCHEMA_CHANGED: &str = "sequencer_schema_changed_epoch";
     /// The metric that says how late the machine's host has lately woken a sleeping thread, on average.
     /// Only the machine's [lookout](Topology::lookout) reports it.
     pub const LATENESS: &str = "machine_lateness_microseconds";

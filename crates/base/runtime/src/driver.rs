@@ -213,7 +213,7 @@ impl<N: Node> Driver<N> {
             match event {
                 Event::Received(from, Message::Admin(Admin::Inspect)) => {
                     let (pid, topology_version) = (std::process::id(), node.topology().version);
-                    let report = report(node, incoming_metrics);
+                    let report = report(node, incoming_metrics, &network.access.security);
                     context.send(from, Admin::Report { report, pid, topology_version });
                 }
                 Event::Received(from, Message::Admin(Admin::Ping(ping))) => {
@@ -243,7 +243,9 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, message) => node.receive(from, message, context),
                 Event::Arriving { peer, id, bytes } => node.answer_is_arriving(peer, id, bytes, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
-                Event::WantsReport(asker) => drop(asker.send(report(node, incoming_metrics))),
+                Event::WantsReport(asker) => {
+                    drop(asker.send(report(node, incoming_metrics, &network.access.security)))
+                }
             }
         }
         network.driver.set(Some(task.waker().clone()));
@@ -366,10 +368,11 @@ async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     Ok(())
 }
 
-fn report(node: &impl Node, of_visitor: &SharedMetrics) -> Report {
+fn report(node: &impl Node, of_visitor: &SharedMetrics, security: &crate::Security) -> Report {
     let mut report = node.report();
     report.metrics.extend_from_slice(&of_visitor.lock().expect("a panic ends the process"));
     report.metrics.extend(metrics::of_process());
+    report.metrics.extend(security.seconds_left().map(|it| (Report::CERTIFICATE_TIME_LEFT.to_owned(), it)));
     report.metrics.push((Report::STALLS.to_owned(), crate::stalls::count()));
     report
         .metrics

@@ -56,6 +56,8 @@ pub struct Tls {
     pub channel_binding: Option<Vec<u8>>,
     /// Why a peer with the same authorities would refuse this node.
     pub flaw: Option<rustls::Error>,
+    /// The earliest [`expiry`] in its chain.
+    expiry: Option<u64>,
 }
 
 /// The date, but never one before 1976. Our certificates begin in 1975, and a clock that has lost its battery in 1970.
@@ -93,6 +95,7 @@ impl Tls {
         let as_callee = verifier.verify_server_cert(own, intermediates, &node_name(), &[], Calendar::now());
         let flaw = as_callee.and(verifier.verify_client_cert(own, intermediates, Calendar::now())).err();
         let channel_binding = channel_binding(own);
+        let expiry = chain.iter().filter_map(|it| expiry(it)).min();
         let to_peers = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .dangerous()
@@ -112,6 +115,7 @@ impl Tls {
             verifier,
             channel_binding,
             flaw,
+            expiry,
         })
     }
 }
@@ -126,6 +130,11 @@ impl Security {
 
     pub(crate) fn uses_tls(&self) -> bool {
         self.certificates.is_some()
+    }
+
+    /// For how much longer its certificate is valid.
+    pub(crate) fn seconds_left(&self) -> Option<u64> {
+        Some(self.certificates.as_ref()?.current().expiry?.saturating_sub(Calendar::now().as_secs()))
     }
 
     pub(crate) async fn as_caller(&self, socket: Stream) -> io::Result<Stream> {
@@ -153,6 +162,11 @@ fn node_name() -> ServerName<'static> {
 
 fn sections<T: PemObject>(text: &str) -> Result<Vec<T>, Error> {
     Ok(T::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
+}
+
+/// In seconds since 1970.
+fn expiry(certificate: &[u8]) -> Option<u64> {
+    x509_parser::parse_x509_certificate(certificate).ok()?.1.validity().not_after.timestamp().try_into().ok()
 }
 
 /// The certificate's digest, by the function that its own signature uses.

@@ -442,6 +442,7 @@ impl Node for Sequencer {
             ("sequencer_generations_total", self.generations),
             ("sequencer_kept_cuts", self.history.as_ref().map_or(0, History::len) as u64),
             ("sequencer_throttled", newest.is_some_and(|cut| !cut.throttled.is_empty()).into()),
+            (Report::SCHEMA_CHANGED, newest.map_or(0, |cut| cut.schema_changed.0)),
             ("sequencer_unwanted_epoch", newest.map_or(0, |cut| cut.unwanted.0)),
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.to_owned(), value));

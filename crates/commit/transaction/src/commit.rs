@@ -218,7 +218,6 @@ impl Transaction {
     }
 
     async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {
-        let latest_deadline = self.latest_deadline(voids).await?;
         let topology = self.database.assigned_topology().await?;
         if self.state().last_generation.is_some_and(|last| last < topology.generation) {
             return Err(Error::Conflict(Key::default()));
@@ -260,7 +259,6 @@ impl Transaction {
                     changes,
                     voids,
                     may_hurry,
-                    latest_deadline,
                     is_urgent: state.is_internal || state.queue_entries.holds_contested_row,
                     trace: state.trace.clone(),
                 }),

@@ -25,7 +25,7 @@ use crate::sequences::Owners;
 use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
 use crate::stream::notifications::Listeners;
-use crate::stream::{SchemaLease, SchemaLog, Stream};
+use crate::stream::{SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Shapes, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::append::AppendReply;
@@ -434,8 +434,16 @@ impl Database {
         look(&self.parts().stream.schema_log)
     }
 
-    pub(crate) fn schema_lease(&self, change: impl FnOnce(&mut SchemaLease)) {
-        change(&mut self.parts().stream.lease)
+    /// From now on no statement of this thread overlooks the changes of schema up to `change`.
+    pub fn heed_change(&self, change: Epoch) {
+        let announced = &mut self.parts().stream.announced_change;
+        *announced = change.max(*announced);
+    }
+
+    /// Whether the stream has brought a change of schema after `version`, or its author has told of one.
+    pub fn knows_change_after(&self, version: Epoch) -> bool {
+        let announced = self.parts().stream.announced_change;
+        announced > version || self.newest_schema_version() > Some(version)
     }
 
     pub(crate) fn read(

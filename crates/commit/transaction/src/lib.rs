@@ -8,6 +8,7 @@ pub mod admission;
 mod cadence;
 mod commit;
 mod database;
+mod heed;
 mod locks;
 mod oneshot;
 mod poison;
@@ -69,10 +70,9 @@ pub enum Error {
     /// 40001.
     #[error("the schema changed during the transaction")]
     SchemaChanged,
-    /// A statement may have overlooked a change of schema. The commit may be made again after
-    /// [`Transaction::excuse_lease`]. 40001.
-    #[error("the gateway heard too late of a change of schema")]
-    LeaseBroken,
+    /// See [`Transaction::tell_position`]. 40001.
+    #[error("rows changed between the transaction's snapshot and the position that it was told")]
+    BehindToldPosition,
     /// Says what was waited for in vain. 40001.
     #[error("timed out waiting for {0}")]
     Unavailable(&'static str),

@@ -12,7 +12,6 @@ mod few_rows;
 mod following;
 pub(crate) mod found_rows;
 mod gaps;
-pub(crate) mod lease;
 mod left_behind;
 mod long_holders;
 mod merge;
@@ -32,6 +31,7 @@ mod short_read;
 pub(crate) mod staged;
 mod summary;
 mod tentative;
+mod told;
 pub(crate) mod versions;
 mod vouching;
 
@@ -121,6 +121,7 @@ pub(crate) struct State {
     pub last_generation: Option<protocol::Generation>,
     pub snapshot: Option<Epoch>,
     pub tentative: Option<Tentative>,
+    told: told::Told,
     /// The attempt about which checkers have been asked before COMMIT.
     pub early_attempt: Option<AttemptId>,
     in_use: Option<InUse>,
@@ -651,7 +652,7 @@ impl Transaction {
         let is_plain = past.is_none() && filters.is_empty() && earlier_snapshot(reading).is_none();
         if keys.is_empty() {
             Ok(Vec::new())
-        } else if is_plain && keys.len() < prefetch::MOST_ROWS {
+        } else if is_plain && keys.len() < prefetch::MOST_ROWS && self.position_ahead().is_none() {
             self.get_few(keys, reading).await
         } else {
             rarely(|| self.get_any(past, keys, filters, reading)).await
@@ -820,8 +821,10 @@ impl Transaction {
             }
             let snapshot = self.working_snapshot().await?;
             let mark = self.state().writes.mark();
-            let Some((mut answers, missing)) =
-                self.look_in_cache(items, &lookup, earlier.is_none().then_some(snapshot), may_await_cache)
+            let ahead = self.position_ahead().filter(|_| earlier.is_none());
+            // The cache may end a page elsewhere than storage does, so its pages cannot be compared.
+            let cached = (earlier.is_none() && ahead.is_none()).then_some(snapshot);
+            let Some((mut answers, missing)) = self.look_in_cache(items, &lookup, cached, may_await_cache)
             else {
                 may_await_cache = false;
                 self.database.await_cache(snapshot).await;
@@ -853,6 +856,13 @@ impl Transaction {
                     }
                     answer => answers[place] = Some(answer?),
                 }
+            }
+            self.confirm_catalog().await?;
+            if let Some(position) = ahead {
+                let answered =
+                    |(item, answer): (_, _)| lookup(&self.state().writes, item).zip(Option::as_ref(answer));
+                let answered = items.iter().zip(&answers).filter_map(answered).collect();
+                rarely(|| self.check_same_at(position, answered)).await?;
             }
             // A cursor may have been left waiting here while later statements ran.
             let mut state = self.state();

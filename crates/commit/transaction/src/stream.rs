@@ -8,11 +8,9 @@
 //! routers a message, and this thread a wake-up, for nearly every cut. It changes when things are heard, never what.
 
 pub mod notifications;
-mod schema_lease;
 mod schema_log;
 mod settled;
 
-pub use schema_lease::{LEASE, SchemaLease};
 pub use schema_log::SchemaLog;
 
 use crate::commit::attempts::Attempts;
@@ -65,7 +63,8 @@ pub struct Stream {
     followed: Arc<Topology>,
     pub lockers: Lockers,
     pub schema_log: SchemaLog,
-    pub lease: SchemaLease,
+    /// The newest change of schema that this thread has promised to heed. The stream may not have got there yet.
+    pub announced_change: Epoch,
     pub(crate) listeners: notifications::Listeners,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
@@ -121,7 +120,7 @@ impl Stream {
             followed: seed,
             lockers: Lockers::new(),
             schema_log: SchemaLog::default(),
-            lease: SchemaLease::default(),
+            announced_change: Epoch::default(),
             listeners: notifications::Listeners::default(),
             waiters: VecDeque::new(),
             next_limit: Time::NEVER,
@@ -212,22 +211,6 @@ impl Stream {
             && self.newest_epoch().is_none_or(|present| self.lockers.is_overlooked(present))
     }
 
-    /// Whether the authors of changes of schema know of this gateway, and so wait for it.
-    fn is_member(&self) -> bool {
-        self.gateway.is_none_or(|gateway| self.followed.nodes.contains_key(&gateway))
-    }
-
-    /// The last epoch at which work may commit that assumes `version` to be the newest. `None` if it may not assume that.
-    pub fn end_of_lease(&self, version: Epoch) -> Option<Epoch> {
-        let position = self.position.filter(|position| *position >= self.lease.announced)?;
-        (self.schema_log.version(position) <= version && self.is_member()).then(|| position.after(LEASE))
-    }
-
-    /// See [`SchemaLease::has_held`].
-    pub fn has_lease_held(&self, version: Epoch, present: Epoch) -> bool {
-        self.is_member() && self.lease.has_held(version, present)
-    }
-
     pub fn is_flowing(&self, now: Time) -> bool {
         self.position.is_some() && self.silence(now) < 10 * Cut::IDLE_INTERVAL
     }
@@ -303,7 +286,6 @@ impl Stream {
                 Event::Batch { after, through, epochs, .. } => {
                     if self.position.is_none() {
                         self.schema_log = SchemaLog::starting_after(after);
-                        self.lease.start_after(after);
                     }
                     epochs
                         .iter()
@@ -317,7 +299,6 @@ impl Stream {
                 Event::Snapshot { ticket, snapshot } => {
                     self.generation = self.generation.max(snapshot.generation);
                     self.lockers.date(ticket, snapshot.epoch);
-                    self.lease.date(ticket, snapshot.epoch);
                     for waiter in &mut self.waiters {
                         if matches!(waiter.wants, Wants::Ticket(own) if own <= ticket) {
                             waiter.wants = Wants::Exactly(snapshot);
@@ -350,7 +331,6 @@ impl Stream {
                 attempts.committed(change.attempt, epoch, now);
             } else if change.operation != Operation::Mark {
                 self.schema_log.record(epoch, guarded_table(change.key));
-                self.lease.hear(epoch, || self.subscriber.request_snapshot());
             }
         }
     }

@@ -43,6 +43,7 @@ pub(crate) struct State {
     next_follow: Time,
     /// The newest version that some node has been asked to send in this round.
     requested_version: u64,
+    schema_changed: Epoch,
 }
 
 #[derive(Default)]
@@ -85,6 +86,7 @@ impl Monitor {
             next_round: Time::ZERO,
             next_survey: Time::ZERO,
             next_follow: Time::ZERO,
+            schema_changed: Epoch::default(),
         })))
     }
 
@@ -126,6 +128,11 @@ impl Monitor {
         let state = self.0.borrow();
         let replicas = &state.topology.sequencer;
         replicas.iter().filter(|node| state.report(**node).is_some()).count() > replicas.len() / 2
+    }
+
+    /// No change of schema is later, as far as the sequencer has ever told.
+    pub fn schema_changed(&self) -> Epoch {
+        self.0.borrow().schema_changed
     }
 
     /// The replicas of the sequencer that last said that they lead.
@@ -176,6 +183,9 @@ impl State {
 
     fn start_round(&mut self, context: &mut Context) {
         let topology = self.topology.clone();
+        let metrics = topology.sequencer.iter().filter_map(|it| self.report(*it)).flat_map(|it| &it.metrics);
+        let changes = metrics.filter(|(name, _)| name == Report::SCHEMA_CHANGED).map(|it| Epoch(it.1));
+        self.schema_changed = changes.fold(self.schema_changed, Epoch::max);
         let survey_is_due = context.now >= self.next_survey;
         if survey_is_due {
             self.next_survey = context.now + SURVEY_INTERVAL;

@@ -11,6 +11,8 @@ const LOW_DISK_PERCENT: u64 = 10;
 const OLD_SNAPSHOT_SECONDS: u64 = 300;
 /// A slot is warned of once it is this far behind. Readers that keep up move theirs several times a minute.
 const SLOT_BEHIND_MINUTES: u64 = 5;
+/// A certificate is warned of once it has less time left.
+const EXPIRY_DAYS: u64 = 14;
 
 pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec<String> {
     let maintenance = topology.maintenance.iter().map(|(machine, until)| {
@@ -25,7 +27,8 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
             .then(|| format!("the slot {name} is {minutes} min behind, and storage keeps changes for it"))
     });
     let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
-    let rest = old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology));
+    let rest =
+        old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology)).chain(expiry(processes));
     maintenance.chain(disks.into_values()).chain(slow_disks(processes)).chain(slots).chain(rest).collect()
 }
 
@@ -68,6 +71,18 @@ fn standing(topology: &Topology) -> Option<String> {
     }
     let seconds = standby_lag(topology)?.as_secs_f64();
     Some(format!("the cluster is a standby, {seconds:.1} s behind its source, and lets no client in"))
+}
+
+fn expiry(processes: &[Process]) -> Option<String> {
+    let hours_left = |it: &Process| Some(it.metrics.get(Report::CERTIFICATE_TIME_LEFT)? / 3600);
+    let all = processes.iter().filter_map(|it| Some((hours_left(it)?, &it.machine)));
+    let due = BTreeSet::from_iter(all.filter(|(hours, _)| *hours < 24 * EXPIRY_DAYS));
+    let (hours, machine) = due.first()?;
+    let line = format!("the certificate of {machine} expires within {} h", hours + 1);
+    Some(match BTreeSet::from_iter(due.iter().map(|(_, machine)| machine)).len() {
+        1 => line,
+        count => format!("{line}, and those of {count} machines in all within {EXPIRY_DAYS} days"),
+    })
 }
 
 fn mixed_releases(processes: &[Process]) -> Option<String> {

@@ -19,7 +19,8 @@ use crate::sql::{self, ARGUMENT_TYPES, IS_USERS, identifier, literal, qualified}
 const RECORD: &str = "ledgerline_import.catalogs";
 
 /// The kinds that the switch makes anew, and that are therefore not recorded.
-const LATE_KINDS: [&str; 4] = ["foreign key", "unvalidated check", "trigger", "policy"];
+const LATE_KINDS: [&str; 5] =
+    ["foreign key", "unvalidated check", "unvalidated domain check", "trigger", "policy"];
 
 struct Entry {
     kind: String,
@@ -109,7 +110,8 @@ async fn read(connection: &mut Connection, is_put_off: &str) -> Result<Catalog> 
                  UNION ALL SELECT kind, typnamespace, typname::text, '', part, '',
                         concat(beginning, format_type(typbasetype, -1), ending), typowner,
                         false, t.oid IN (SELECT objid FROM pg_depend WHERE deptype = 'e')
-                   FROM (SELECT 'domain check', contypid, conname::text, {CONDITION} || '(SELECT NULL::', ') d (value)'
+                   FROM (SELECT CASE WHEN convalidated AND NOT ({is_put_off}) THEN '' ELSE 'unvalidated ' END || 'domain check',
+                                contypid, conname::text, {CONDITION} || '(SELECT NULL::', ') d (value)'
                            FROM pg_constraint k WHERE contype = 'c' AND contypid >= 16384
                          UNION ALL SELECT 'domain default', oid, '', concat('SELECT (', pg_get_expr(typdefaultbin, 0), ')::'), ' AS e'
                            FROM pg_type WHERE typtype = 'd' AND typdefault IS NOT NULL
@@ -130,7 +132,7 @@ async fn read(connection: &mut Connection, is_put_off: &str) -> Result<Catalog> 
             _ => format!("the {kind} {} of {name}", identifier(&part)),
         };
         let entry = Entry {
-            relation: format!("the {} {name}", if kind.starts_with("domain") { "type" } else { "relation" }),
+            relation: format!("the {} {name}", if kind.contains("domain") { "type" } else { "relation" }),
             kind,
             part,
             definition: checksum(&format!("{properties} {code}")),

@@ -300,6 +300,25 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
                 });
                 vec![Statement::new(Stage::BeforeCopy, parts::without(text, &cut))]
             }
+            NodeEnum::CreateDomainStmt(create) => {
+                let (domain, mut cut) = (trial::dotted(&create.domainname), parts::of(text)?);
+                cut.retain(|part| part.kind == parts::Kind::Check && facts.is_momentary(&domain, &part.name));
+                vec![Statement::new(Stage::BeforeCopy, parts::without(text, &cut))]
+            }
+            NodeEnum::AlterDomainStmt(alter) => match alter.def.and_then(|it| it.node) {
+                Some(NodeEnum::Constraint(check))
+                    if facts.is_momentary(&trial::dotted(&alter.type_name), &check.conname) =>
+                {
+                    Vec::new()
+                }
+                Some(NodeEnum::Constraint(check)) if check.skip_validation => {
+                    let (domain, name) = (trial::dotted(&alter.type_name), identifier(&check.conname));
+                    // The operator may have repeated the migration that added it.
+                    let removal = format!("ALTER DOMAIN {domain} DROP CONSTRAINT IF EXISTS {name}");
+                    vec![Statement::new(Stage::AtSwitch, format!("{removal}; {text}"))]
+                }
+                _ => one(Stage::BeforeCopy),
+            },
             NodeEnum::CreatePolicyStmt(policy) => {
                 let offset = (raw.stmt_location + raw.stmt_len) as usize - text.len();
                 let text = match &facts.superusers {
@@ -355,8 +374,8 @@ fn translate(dump: &str, facts: &Facts) -> Result<Vec<Statement>> {
 }
 
 impl Facts<'_> {
-    fn is_momentary(&self, table: &str, check: &str) -> bool {
-        self.momentary_checks.iter().any(|it| it.table == table && it.name == check)
+    fn is_momentary(&self, subject: &str, check: &str) -> bool {
+        self.momentary_checks.iter().any(|it| it.subject == subject && it.name == check)
     }
 
     /// It must come with the grants. An importer that carries none may be no superuser, and must not be bound by it.

@@ -1,7 +1,8 @@
 //! The console's password, which is that of the user `ledgerline` in SQL.
 //!
 //! Invariant: the cluster's first password opens the console only if the catalog has been seen to have no other. While
-//! the catalog cannot be read, what it said last holds, since that is when the console is needed most.
+//! the catalog cannot be read, what it said last holds, since that is when the console is needed most. But a large
+//! cluster is read too seldom for that, so there it holds only if the schema has not changed since.
 
 use crate::directory::Site;
 use anyhow::{Result, anyhow};
@@ -10,9 +11,9 @@ use catalog::{Role, Verifier};
 use console::{Monitor, Passwords};
 use context::catalog_store;
 use futures_util::future::LocalBoxFuture;
-use protocol::Node;
+use protocol::{Epoch, Node};
 use runtime::Access;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use tokio::sync::{Mutex, oneshot};
 use transaction::Isolation;
@@ -29,8 +30,10 @@ pub struct ConsolePassword {
     first: Verifier,
     /// When the catalog was last asked. Held while it is, so that a crowd asks once.
     asked: Mutex<Option<Instant>>,
-    /// `None` until the catalog has been read.
-    founder: RefCell<Option<Role>>,
+    /// With the epoch at which it was read. `None` until then.
+    founder: RefCell<Option<(Role, Epoch)>>,
+    /// The last attempt to read it did.
+    has_failed: Cell<bool>,
 }
 
 impl ConsolePassword {
@@ -43,6 +46,7 @@ impl ConsolePassword {
             first: Verifier::new(&credentials.password()?, rand::random::<[u8; 16]>().into()),
             asked: Mutex::default(),
             founder: RefCell::default(),
+            has_failed: Cell::default(),
         }))
     }
 
@@ -65,7 +69,9 @@ impl ConsolePassword {
         let cluster = Cluster { topology: self.monitor.topology(), access: self.access.clone(), threads: 1 };
         let (sender, answer) = oneshot::channel();
         std::thread::spawn(move || _ = sender.send(read_founder(&cluster)));
-        if let Ok(Ok(founder)) = answer.await {
+        let answer = answer.await;
+        self.has_failed.set(!matches!(answer, Ok(Ok(_))));
+        if let Ok(Ok(founder)) = answer {
             self.founder.replace(Some(founder));
         }
         *asked = Some(Instant::now());
@@ -77,7 +83,10 @@ impl Passwords for ConsolePassword {
         Box::pin(async {
             self.refresh().await;
             let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
-            self.founder.borrow().as_ref().map(|role| {
+            let is_current =
+                |read_at| self.interval() <= FRESH_FOR || self.monitor.schema_changed() <= read_at;
+            let founder = self.founder.borrow();
+            founder.as_ref().filter(|it| !self.has_failed.get() || is_current(it.1)).map(|(role, _)| {
                 role.verifier_given(&self.first).is_some_and(|it| it.accepts(password))
                     && role.may_give_password_at(now)
             })
@@ -101,10 +110,10 @@ impl Passwords for ConsolePassword {
     }
 }
 
-fn read_founder(cluster: &Cluster) -> Result<Role> {
+fn read_founder(cluster: &Cluster) -> Result<(Role, Epoch)> {
     cluster.visit(async |database| {
         let transaction = database.begin(Isolation::Snapshot);
         let founder = tokio::time::timeout(READ_TIMEOUT, catalog_store::load_founder(&transaction)).await?;
-        founder.map_err(|_| anyhow!("the catalog cannot be read"))
+        Ok((founder.map_err(|_| anyhow!("the catalog cannot be read"))?, transaction.snapshot().await?))
     })
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use types::{Error, code};
 
-use crate::{Catalog, Meaning, Object, Oid, Privileges, Routine, Sql};
+use crate::{Catalog, Definition, Meaning, Object, Oid, Privileges, Routine, Sql};
 
 /// For an open transaction, whose own catalog would go on showing what has since been hidden.
 pub fn security_has_changed(name: &str) -> Error {
@@ -41,6 +41,7 @@ impl Catalog {
         let is_withdrawn = |object| {
             self.is_redefined_in(later, object) && self.decides_rights(object)
                 || self.loses_deciding_name_in(later, std::iter::once(object))
+                || self.may_be_misled_in(later, object, role)
         };
         self.get(oid).is_some_and(is_withdrawn) && role.is_none_or(|role| !later.acts_as(role, owner()))
     }
@@ -70,6 +71,7 @@ impl Catalog {
         self.roles().any(has_joined)
             || lasting().any(|it| may_hide(it) || self.is_shut_away_in(later, it))
             || self.loses_deciding_name_in(later, lasting())
+            || self.renames_parts_of_values_in(later)
             || lasting().any(|it| !later.exists(it.oid()))
                 && governor::paced(lasting()).any(asks_for_privileges)
     }
@@ -98,9 +100,51 @@ impl Catalog {
             && governor::paced(self.objects()).any(|user| misses_one(user) && self.decides_rights(user))
     }
 
+    /// Whether `user` decides rights by names that come to mean something else. No statement asks about a type or a
+    /// sequence as it does about a table, so it is their user that counts as changed.
+    fn may_be_misled_in(&self, later: &Catalog, user: &Object, role: Option<Oid>) -> bool {
+        let seeks_lost_name = |routine: &Routine| {
+            let is_unasked = |it: &&Object| matches!(it, Object::Sequence(_) | Object::Type(_));
+            let unasked = governor::paced(self.objects()).filter(is_unasked);
+            routine.standard_body.is_none()
+                && mentions_any(
+                    routine,
+                    &Vec::from_iter(unasked.flat_map(|it| self.names_lost_in(later, it))),
+                )
+        };
+        let is_misled = match user {
+            Object::Table(table) => {
+                table.row_security.is_enabled
+                    && role.is_none_or(|role| self.policies_for(role, table).is_some())
+                    && self.renames_parts_of_values_in(later)
+            }
+            Object::Routine(routine) => seeks_lost_name(routine) || self.renames_parts_of_values_in(later),
+            _ => self.renames_parts_of_values_in(later),
+        };
+        is_misled && self.decides_rights(user)
+    }
+
+    /// Whether a label or a field is renamed, or a column takes another's name. Any code may go by those, through a
+    /// value's text or JSON, without having them in its own text.
+    fn renames_parts_of_values_in(&self, later: &Catalog) -> bool {
+        let renames = |old: &Object| {
+            let Some(new) = later.get(old.oid()).filter(|new| *new != old) else { return false };
+            let kept = parts_of(new);
+            parts_of(old).into_iter().any(|(number, name)| match kept.get(&number) {
+                Some(&same) if same == name => false,
+                Some(_) if matches!(old, Object::Type(_)) => true,
+                _ => kept.values().any(|&taken| taken == name),
+            })
+        };
+        governor::paced(self.objects()).filter(|it| self.is_lasting(it.oid())).any(renames)
+    }
+
     /// Each with the name by which a body gets there: the object's own, or those of its columns.
     fn names_lost_in<'a>(&self, later: &Catalog, old: &'a Object) -> Vec<[&'a str; 2]> {
-        let is_sought = matches!(old, Object::Table(_) | Object::View(_) | Object::Routine(_));
+        let is_sought = matches!(
+            old,
+            Object::Table(_) | Object::View(_) | Object::Routine(_) | Object::Sequence(_) | Object::Type(_)
+        );
         let Some(new) = later.get(old.oid()).filter(|_| is_sought) else { return Vec::new() };
         if name_of(old) != name_of(new)
             || self.get(old.identity().1).map(name_of) != later.get(new.identity().1).map(name_of)
@@ -109,9 +153,9 @@ impl Catalog {
         } else if old == new {
             return Vec::new();
         }
-        let kept = columns_of(new);
+        let kept = parts_of(new);
         let lost =
-            columns_of(old).into_iter().filter(|(number, name)| kept.get(number).is_none_or(|it| it != name));
+            parts_of(old).into_iter().filter(|(number, name)| kept.get(number).is_none_or(|it| it != name));
         // A body may get the row from elsewhere, and then reads whichever column has the name.
         let is_taken = |name| kept.values().any(|it| *it == name);
         lost.map(|(_, name)| [if is_taken(name) { name } else { name_of(old) }, name]).collect()
@@ -200,13 +244,18 @@ fn name_of(object: &Object) -> &str {
     if let Object::Routine(routine) = object { &routine.name } else { object.identity().2 }
 }
 
-/// By their numbers.
-fn columns_of(object: &Object) -> BTreeMap<i64, &str> {
+/// Its columns, fields or labels, by their numbers.
+fn parts_of(object: &Object) -> BTreeMap<i64, &str> {
     match object {
         Object::Table(table) => {
             table.visible().map(|(place, it)| (table.attribute_number(place).into(), &*it.name)).collect()
         }
         Object::View(view) => (1..).zip(view.columns.iter().map(|it| &*it.name)).collect(),
+        Object::Type(ty) => match &ty.definition {
+            Definition::Enum(members) => members.iter().map(|(rank, label)| (*rank, &**label)).collect(),
+            Definition::Composite(fields) => (1..).zip(fields.iter().map(|it| &*it.name)).collect(),
+            Definition::Domain(_) => BTreeMap::new(),
+        },
         _ => BTreeMap::new(),
     }
 }

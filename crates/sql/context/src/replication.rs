@@ -361,11 +361,20 @@ impl Context {
 
     /// At READ COMMITTED, clients count on their next statement to see all that came before it.
     pub async fn current_lsn(&self, transaction: &Transaction) -> Outcome<Lsn> {
-        match self.is_stricter_than_named() {
-            true if self.has_cursors.get() => Ok(lsn_after(transaction.snapshot().await?)),
-            true => Ok(lsn_after(Box::pin(transaction.newest_possible_snapshot()).await?)),
-            false => self.services.current_lsn().await,
+        if !self.is_stricter_than_named() {
+            return self.services.current_lsn().await;
+        } else if self.is_alone.get() {
+            // Its snapshot has every commit that was acknowledged before it was sent.
+            return Ok(lsn_after(transaction.snapshot().await?));
         }
+        let catalog = self.catalog();
+        let is_routine = |oid| matches!(catalog.get(oid), Some(catalog::Object::Routine(_)));
+        let position = Box::pin(transaction.tell_position()).await?;
+        // Otherwise a cursor or a loop may have rows yet to make, and the snapshot moves with the next statement.
+        if !self.has_cursors.get() && transaction.used_tables().iter().all(|(table, _)| is_routine(table.0)) {
+            Box::pin(transaction.try_to_reach_told_position()).await?;
+        }
+        Ok(lsn_after(position))
     }
 
     /// Of two sessions that mark a slot and then ask, at least one sees the other.

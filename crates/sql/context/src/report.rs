@@ -44,6 +44,11 @@ impl Failure {
                  owner runs ALTER DATABASE ... SET {READ_COMMITTED} = 'postgresql'."
             ));
         }
+        if cause == Cause::BehindToldPosition {
+            error = error.with_hint(
+                "Retry the transaction. To avoid this, call pg_current_wal_lsn() before it reads any table.",
+            );
+        }
         if cause == Cause::TOO_MANY_WRITES {
             error = error.with_hint(
                 "Divide it into several transactions. A transaction may be of any size if the tables that it writes \

@@ -150,7 +150,6 @@ impl Editor<'_> {
         if constraint.contype() != ast::ConstrType::ConstrCheck {
             return Err(syntax_error("this kind of constraint is not possible for domains"));
         }
-        refuse([(constraint.skip_validation, "a constraint of a domain that is NOT VALID")])?;
         let mut table =
             Table { name: ty.name.clone(), checks: std::mem::take(&mut domain.checks), ..Table::default() };
         super::constraint::check_constraint_is_new(&table, &constraint.conname)?;
@@ -166,7 +165,7 @@ impl Editor<'_> {
                 oid: self.catalog.allocate_oid(),
                 name,
                 expression,
-                validated: true,
+                validated: !constraint.skip_validation,
                 is_tentative: false,
                 from_domain: None,
                 options: Default::default(),
@@ -193,7 +192,7 @@ impl Editor<'_> {
                 self.context.notice(format!("{message}, skipping"));
             }
             "X" => domain.checks.retain(|check| check.name != alter.name),
-            _ => {}
+            _ => domain.checks.iter_mut().for_each(|check| check.validated |= check.name == alter.name),
         }
         let (oid, mut altered) =
             (ty.oid, Object::from(UserType { definition: Definition::Domain(Box::new(domain)), ..ty }));
@@ -204,7 +203,7 @@ impl Editor<'_> {
             let uses_it = |column: &Column| self.catalog.domains(column.domain).any(|(ty, _)| ty.oid == oid);
             let places: Vec<_> =
                 table.visible().filter(|(_, column)| uses_it(column)).map(|(place, _)| place).collect();
-            places.iter().try_for_each(|&place| self.copy_domain_checks(&mut table, place))?;
+            places.iter().try_for_each(|&place| self.copy_checks(&mut table, place, false))?;
             if !places.is_empty() {
                 self.cascade_to(table);
             }
@@ -214,6 +213,11 @@ impl Editor<'_> {
 
     /// Gives a table the constraints that the domain of one of its columns now has, and has the new ones validated.
     pub(super) fn copy_domain_checks(&mut self, table: &mut Table, place: usize) -> Result<()> {
+        self.copy_checks(table, place, true)
+    }
+
+    /// Only values that `enter` the domain now must pass its checks that are `NOT VALID`.
+    fn copy_checks(&mut self, table: &mut Table, place: usize, enter: bool) -> Result<()> {
         let old: Vec<_> = table
             .checks
             .extract_if(.., |check| check.from_domain.is_some_and(|it| it.column == place))
@@ -222,18 +226,31 @@ impl Editor<'_> {
         for (_, domain) in self.catalog.domains(column.domain) {
             if domain.base.not_null {
                 // Unlike IS NOT NULL, this does not look into the fields of a record.
-                wanted.push((String::new(), Sql::around("num_nulls(", Meaning::Column(place), ") = 0")));
+                wanted.push((
+                    String::new(),
+                    Sql::around("num_nulls(", Meaning::Column(place), ") = 0"),
+                    true,
+                ));
             }
-            wanted.extend(domain.checks.iter().map(|it| (it.name.clone(), it.expression.moved(|_| place))));
+            wanted.extend(
+                domain
+                    .checks
+                    .iter()
+                    .map(|it| (it.name.clone(), it.expression.moved(|_| place), it.validated || enter)),
+            );
         }
-        for (name, expression) in wanted {
+        for (name, expression, is_valid) in wanted {
             let known = old.iter().find(|check| check.name == name && check.expression == expression);
             let oid: Oid = known.map_or_else(|| self.catalog.allocate_oid(), |check| check.oid);
-            self.tasks.extend(known.is_none().then_some(match name.is_empty() {
+            let was_valid = known.is_some_and(|check| check.validated);
+            self.tasks.extend((is_valid && !was_valid).then_some(match name.is_empty() {
                 true => Task::NotNull { table: table.oid, column: place, stand_in: None },
-                false => {
-                    Task::Validate { table: table.oid, constraint: oid, is_new: true, former_parent: None }
-                }
+                false => Task::Validate {
+                    table: table.oid,
+                    constraint: oid,
+                    is_new: known.is_none(),
+                    former_parent: None,
+                },
             }));
             let copied = Some(DomainConstraint { column: place, is_not_null: name.is_empty() });
             add_check(
@@ -242,7 +259,7 @@ impl Editor<'_> {
                     oid,
                     name,
                     expression,
-                    validated: true,
+                    validated: is_valid || was_valid,
                     is_tentative: false,
                     from_domain: copied,
                     options: Default::default(),

@@ -124,6 +124,7 @@ impl Execution<'_> {
         }
         let code = activation.code;
         let imposed = Imposed::by(&code.routine, self.context)?;
+        let _heeding = self.transaction.heeding();
         match &code.source {
             Source::Sql(statements) => pinned(|| activation.run_statements(statements)).await?,
             Source::PlPgSql(body) => pinned(|| activation.run_body(body)).await?,

@@ -84,7 +84,8 @@ impl CatalogView<'_> {
             "pg_get_constraintdef"
                 if let Some((_, check)) = self.domain_checks().find(|it| it.1.oid == oid()) =>
             {
-                format!("CHECK ({})", self.domain_condition(check, says_yes)).into()
+                let suffix = if check.validated { "" } else { " NOT VALID" };
+                format!("CHECK ({}){suffix}", self.domain_condition(check, says_yes)).into()
             }
             "pg_get_constraintdef" => self
                 .constraints()

@@ -66,7 +66,8 @@ impl CatalogView<'_> {
                 self.pg_constraint(rows);
                 for (ty, check) in self.domain_checks() {
                     row!(rows; oid: check.oid, conname: check.name.as_str(), connamespace: ty.schema, contype: "c",
-                        contypid: ty.oid, connoinherit: false, conbin: self.domain_condition(check, false));
+                        contypid: ty.oid, connoinherit: false, convalidated: check.validated,
+                        conbin: self.domain_condition(check, false));
                 }
             }
             "pg_extension" => {

@@ -323,3 +323,61 @@ fn no_write_at_a_sleeping_gateway_reads_by_a_lost_right() {
         assert_eq!(timed(&mut world, &mut clerk, "SELECT 1").1, "ERROR 25P02");
     }
 }
+
+#[test]
+fn a_silent_gateway_costs_a_revoke_the_lease_on_which_older_releases_rely() {
+    let (mut world, mut owner, _clerk, _) = clerk_at_work();
+    world.are_surveys_lost.set(true);
+    let (time, answer) = timed(&mut world, &mut owner, "REVOKE ALL ON notes FROM clerk");
+    assert!(answer == "REVOKE" && time > Duration::from_millis(450), "{answer} after {time:?}");
+}
+
+#[test]
+fn a_first_statement_runs_on_no_row_that_it_has_lost_the_right_to() {
+    let lookups = |guess: u32| {
+        let probe = format!(
+            "UPDATE cards SET pin = pin, uses = CASE WHEN pin = {guess} THEN (SELECT n FROM other WHERE id = 1) END WHERE id = 1"
+        );
+        let (mut world, mut eve) = left_behind(
+            "CREATE TABLE cards (id int PRIMARY KEY, pin int, uses int); INSERT INTO cards VALUES (1, 4711);
+             CREATE TABLE other (id int PRIMARY KEY, n int); CREATE ROLE eve; GRANT ALL ON cards, other TO eve",
+            &["SET ROLE eve", &probe],
+            "REVOKE ALL ON cards FROM eve",
+        );
+        let before = count(&eve, "lookups");
+        assert_eq!(world.ask(&mut eve, &probe), "ERROR 42501");
+        count(&eve, "lookups") - before
+    };
+    assert_eq!(lookups(4711), lookups(1234));
+}
+
+#[test]
+fn no_statement_misses_a_commit_before_a_told_position() {
+    let mut world = World::new();
+    let mut shop =
+        world.set_up("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE shows (id int PRIMARY KEY)");
+    let mut consumer = world.connect();
+    for (id, first, then, answer) in
+        [(1, "shows", "orders", "1"), (2, "orders", "shows", "0"), (3, "orders", "orders", "ERROR 40001")]
+    {
+        world.ask(&mut consumer, &format!("BEGIN; TABLE {first}"));
+        world.ask(&mut shop, &format!("INSERT INTO orders VALUES ({id})"));
+        let reached = world.ask(&mut shop, "SELECT pg_current_wal_lsn()");
+        assert_eq!(world.ask(&mut consumer, &format!("SELECT pg_current_wal_lsn() >= '{reached}'")), "t");
+        assert_eq!(world.ask(&mut consumer, &format!("SELECT count(*) FROM {then}")), answer);
+        world.ask(&mut consumer, "ROLLBACK");
+    }
+}
+
+#[test]
+fn renamed_parts_of_a_type_stop_an_open_transactions_view() {
+    let mut world = World::new();
+    let mut owner = world.set_up(
+        "CREATE TYPE audience AS ENUM ('all'); CREATE TABLE papers (a audience); INSERT INTO papers VALUES ('all');
+         CREATE VIEW shown AS SELECT 1 AS n FROM papers WHERE a::text = 'all'; CREATE USER eve; GRANT ALL ON shown TO eve",
+    );
+    let mut eve = world.connect_as("eve");
+    world.ask(&mut eve, "BEGIN; SELECT 1");
+    assert_eq!(world.ask(&mut owner, "ALTER TYPE audience RENAME VALUE 'all' TO 'none'"), "ALTER TYPE");
+    assert_eq!(timed(&mut world, &mut eve, "TABLE shown").1, "ERROR 40001");
+}

@@ -220,7 +220,7 @@ impl Client {
 fn name_of(error: &Error) -> &'static str {
     match error {
         Error::Conflict(_) => "client_conflicts_total",
-        Error::SchemaChanged | Error::LeaseBroken => "client_schema_changes_total",
+        Error::SchemaChanged | Error::BehindToldPosition => "client_schema_changes_total",
         Error::Unavailable(_) => "client_timeouts_total",
         Error::Overloaded => "client_overloads_total",
         Error::SnapshotTooOld | Error::RowsUntraceable => "client_old_snapshots_total",

@@ -39,8 +39,6 @@ pub struct Attempt {
     pub voids: u32,
     /// The commit is young enough for [`OrderingTime`] to cut this attempt short.
     pub may_hurry: bool,
-    /// The end of the [lease](crate::state::lease) on which its statements have relied.
-    pub latest_deadline: Option<Epoch>,
     /// Others are likely to wait for it, whether or not a checker has said so.
     pub is_urgent: bool,
     pub trace: Trace,
@@ -440,7 +438,6 @@ impl Attempts {
             changes,
             voids,
             may_hurry,
-            latest_deadline,
             is_urgent,
             trace,
         } = attempt;
@@ -453,7 +450,6 @@ impl Attempts {
         // A large attempt queues behind other large ones, and costs much more to repeat than to wait for.
         let allowed = (usual + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
-        let deadline = latest_deadline.map_or(deadline, |latest| deadline.min(latest));
         let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
         grants.require_lease_ids(lease_ids);
         for checker in grants.drop_others(|checker| read_write_sets.contains_key(&checker)) {
@@ -580,14 +576,10 @@ mod tests {
 
     /// Whether `next`, heard after the cut of epoch 10, shows that the entry at [`PLACE`] has committed.
     fn acknowledges(next: Cut) -> bool {
-        acknowledges_by(None, next)
+        acknowledges_write(TableId::SCHEMA, next)
     }
 
-    fn acknowledges_by(latest_deadline: Option<Epoch>, next: Cut) -> bool {
-        acknowledges_write(TableId::SCHEMA, latest_deadline, next)
-    }
-
-    fn acknowledges_write(table: TableId, latest_deadline: Option<Epoch>, next: Cut) -> bool {
+    fn acknowledges_write(table: TableId, next: Cut) -> bool {
         let key = Key::new(0, table, &[]);
         let (id, (sender, fate)) = (AttemptId::default(), crate::oneshot::channel());
         let attempt = Attempt {
@@ -599,7 +591,6 @@ mod tests {
             changes: [Change { key: &key, attempt: id, operation: Operation::Touch }].into_iter().collect(),
             voids: 0,
             may_hurry: true,
-            latest_deadline,
             is_urgent: false,
             trace: Trace::default(),
         };
@@ -612,15 +603,9 @@ mod tests {
     }
 
     #[test]
-    fn an_entry_is_void_beyond_the_lease_of_its_statements() {
-        assert!(acknowledges_by(Some(Epoch(20)), cut(10, 20, PLACE)));
-        assert!(!acknowledges_by(Some(Epoch(19)), cut(10, 20, PLACE)));
-    }
-
-    #[test]
     fn no_commit_waits_for_the_stream_because_another_changes_the_schema() {
         let next = Cut { schema_changed: Epoch(11), ..cut(10, 11, PLACE) };
-        assert!(acknowledges_write(TableId::FIRST_FOR_USERS, None, next));
+        assert!(acknowledges_write(TableId::FIRST_FOR_USERS, next));
     }
 
     #[test]

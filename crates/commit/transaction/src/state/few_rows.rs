@@ -56,6 +56,12 @@ impl Transaction {
                     state.nearby.keep(keys[place].clone(), rows[place].clone());
                 }
             }
+            if self.is_tentative() {
+                self.confirm_catalog().await?;
+                if self.state().snapshot != Some(snapshot) || self.state().writes.mark() != mark {
+                    continue;
+                }
+            }
             let state = &mut *self.state();
             let source = if awaited.is_empty() { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", keys.len()));

@@ -58,19 +58,6 @@ impl Transaction {
         Ok(())
     }
 
-    /// Moves the snapshot to the present, unless a table has been used, if only by a cursor. Returns where it then is.
-    pub async fn newest_possible_snapshot(&self) -> Result<Epoch> {
-        let (is_first, from) = (!self.has_snapshot(), self.snapshot().await?);
-        let may_move = !is_first && self.used_tables().is_empty() && self.state().can_refresh();
-        if may_move {
-            match self.refresh(Key::default(), self.present().await?.max(from)).await {
-                Ok(()) | Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        self.snapshot().await
-    }
-
     /// For a commit that a checker has refused because of `key`: moves to the present, unless that change matters.
     pub(crate) async fn pass_harmless_change(&self, key: Key) -> Result<()> {
         if self.state().dependence_on(&key).is_none_or(|(reads, _)| reads.is_empty()) {

@@ -11,7 +11,6 @@
 //! snapshot to the commit, the checkers answer for the guards.
 
 use crate::state::State;
-use crate::state::lease::Reliance;
 use crate::{Database, Error, Result, Transaction};
 use protocol::{Epoch, Key, TableId};
 use smallvec::SmallVec;
@@ -36,7 +35,6 @@ pub(crate) struct SchemaUse {
     pub has_own_changes: bool,
     /// How often the statement has been run again by [`Transaction::catch_up_with_schema`] without getting a newer schema.
     pub idle_catch_ups: u32,
-    pub reliance: Option<Reliance>,
 }
 
 /// A table whose definition the transaction has used.

@@ -10,6 +10,7 @@
 //!
 //! Invariant: nothing that is read at a tentative snapshot reaches the client before that move. Whatever lacks
 //! a grant waits for the fresh snapshot, and the statement is run again if it has read anything unproven.
+//! The statement itself gets no row until the fresh snapshot has shown that its catalog, and so its rights, still stand.
 
 use crate::commit::grants::{Evidence, Grants};
 use crate::oneshot::Receiver;
@@ -104,15 +105,27 @@ impl Transaction {
         }
     }
 
-    async fn leave_tentative_snapshot(&self) -> Result<()> {
+    /// Due before a statement gets rows. Even the time that it takes over them would tell a role that has lost its right.
+    #[inline]
+    pub(super) async fn confirm_catalog(&self) -> Result<()> {
+        if self.is_tentative() { rarely(|| self.await_fresh_snapshot()).await.map(drop) } else { Ok(()) }
+    }
+
+    /// Fails if it has another schema than the tentative one. `None` if that has been left meanwhile.
+    async fn await_fresh_snapshot(&self) -> Result<Option<(Epoch, Duration)>> {
         let arrival = poll_fn(|task| match &self.state().tentative {
             Some(tentative) => tentative.fresh.poll_copy(task).map(Some),
             None => Poll::Ready(None),
         });
-        let Some((fresh, waited)) = arrival.await.transpose()? else { return Ok(()) };
+        let Some((fresh, waited)) = arrival.await.transpose()? else { return Ok(None) };
         if self.database.schema_log(|log| log.version(fresh)) > self.schema_version().await? {
             return Err(Error::SchemaChanged);
         }
+        Ok(Some((fresh, waited)))
+    }
+
+    async fn leave_tentative_snapshot(&self) -> Result<()> {
+        let Some((fresh, waited)) = self.await_fresh_snapshot().await? else { return Ok(()) };
         let came = self.database.now();
         let is_proven = self.await_evidence(fresh, waited).await == Evidence::Unchanged;
         let waited = waited + (self.database.now() - came);

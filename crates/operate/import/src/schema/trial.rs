@@ -339,6 +339,12 @@ pub fn oid_of_check(table: &str, name: &str) -> String {
     format!("SELECT oid FROM pg_constraint WHERE conrelid = {table} AND conname = {}", literal(name))
 }
 
+/// `domain` is quoted.
+pub fn oid_of_domain_check(domain: &str, name: &str) -> String {
+    let [domain, name] = [domain, name].map(literal);
+    format!("SELECT oid FROM pg_constraint WHERE contypid = to_regtype({domain}) AND conname = {name}")
+}
+
 /// An expression for the oid of what `statement` creates, if that is something which can fail when it runs.
 pub fn oid_of(statement: &NodeEnum) -> Option<String> {
     let relation = |schema: &str, name: &str| oid_of_relation(&qualified(schema, name));
@@ -362,6 +368,10 @@ pub fn oid_of(statement: &NodeEnum) -> Option<String> {
             added.raw_expr.as_ref()?;
             Some(oid_of_check(&table(&alter.relation)?, &added.conname))
         }
+        NodeEnum::AlterDomainStmt(alter) => {
+            let NodeEnum::Constraint(added) = alter.def.as_ref()?.node.as_ref()? else { return None };
+            Some(oid_of_domain_check(&dotted(&alter.type_name), &added.conname))
+        }
         NodeEnum::CreateFunctionStmt(create) => {
             let inputs = sql::list(create.parameters.iter().filter_map(input_type));
             Some(format!("to_regprocedure({})", literal(&format!("{}({inputs})", dotted(&create.funcname)))))
@@ -378,7 +388,7 @@ fn input_type(parameter: &Node) -> Option<String> {
     Some(dotted(&ty.names) + &"[]".repeat(ty.array_bounds.len()))
 }
 
-fn dotted(names: &[Node]) -> String {
+pub fn dotted(names: &[Node]) -> String {
     let quoted = |name: &Node| match &name.node {
         Some(NodeEnum::String(name)) => Some(identifier(&name.sval)),
         _ => None,

@@ -138,6 +138,7 @@ impl Import<'_> {
     pub(super) async fn finish(&mut self, state: &State) -> Result<()> {
         const UNDEFINED_OBJECT: &str = "42704";
         const CHECK_VIOLATION: &str = "23514";
+        const DATA_EXCEPTIONS: &str = "22";
         assert_eq!(state.phase, Phase::Live, "the slot is needed until the target is open");
         let Import { arguments, source, target, .. } = self;
         let stopped = fence::sequences::stop(source, &state.name).await;
@@ -152,7 +153,9 @@ impl Import<'_> {
                 Ok(()) => {}
                 // A partition may have its table's foreign key under another name. To validate the table's covers that one.
                 Err(error) if error.code() == UNDEFINED_OBJECT => {}
-                Err(error) if error.code() == CHECK_VIOLATION => {
+                Err(error)
+                    if error.code() == CHECK_VIOLATION || error.code().starts_with(DATA_EXCEPTIONS) =>
+                {
                     println!(
                         "As in the source, old rows no longer pass this check. It binds new ones, and stays NOT VALID: {error}"
                     )

@@ -2,12 +2,10 @@
 //!
 //! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in a catalog that is
 //! no older than the statement. So neither an open transaction nor an imported snapshot outlives a REVOKE.
-//! As a rule a statement does not wait to hear of that second catalog: see [`deferred`].
+//! A client's statement does not begin until it has heard of that second catalog: even the time that it takes tells of rows.
 //!
 //! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
 //! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
-
-mod deferred;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -17,10 +15,10 @@ use protocol::Epoch;
 use transaction::Transaction;
 use types::{Error, Result, code};
 
-use self::deferred::Deferred;
 use super::Context;
 use crate::failure::Outcome;
 use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set};
+use crate::survey::Question;
 
 /// What has become of the roles since the transaction's snapshot.
 #[derive(Default)]
@@ -35,7 +33,6 @@ pub struct Rights {
     news_count: Cell<u64>,
     /// What is being bound has a catalog that is no older than itself, as a client's statement has at READ COMMITTED.
     pub has_own_catalog: Cell<bool>,
-    deferred: RefCell<Option<Deferred>>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
@@ -58,7 +55,6 @@ impl Rights {
     /// Notes whether the next statement may have been sent after the rights were last looked at.
     pub fn set_behind(&self, may_be_behind: bool) {
         self.may_be_behind.set(may_be_behind);
-        self.deferred.take();
         self.news_count.update(|count| count + 1);
     }
 
@@ -147,8 +143,8 @@ impl Context {
     #[inline]
     pub fn has_stale_rights(&self) -> bool {
         self.can_lose_rights()
-            && (self.rights.may_be_behind.get() && !self.has_deferred_rights()
-                || self.services.database.newest_schema_version() > Some(self.rights.known_until.get()))
+            && (self.rights.may_be_behind.get()
+                || self.services.database.knows_change_after(self.rights.known_until.get()))
     }
 
     /// Compares the roles at the snapshot of `transaction` with those of the present. Due before every statement, a
@@ -168,6 +164,17 @@ impl Context {
             .reduced
             .replace(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
         Ok(self.require_standing()?)
+    }
+
+    /// Due after the commit of a transaction that began with the catalog `before`, and has changed it.
+    pub async fn enforce_revocations(&self, before: &Catalog) -> Outcome<()> {
+        if !before.loses_lasting_rights_in(&self.catalog()) {
+            return Ok(());
+        }
+        let tell_everyone = async |change, topology_version| {
+            self.services.host.survey(&Question::Heed { change, topology_version }).await.is_complete()
+        };
+        Ok(self.services.database.enforce_changes(tell_everyone).await?)
     }
 
     /// Fails if the session could no longer become who it is: its role has been dropped, or it has lost the right by

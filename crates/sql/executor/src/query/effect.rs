@@ -27,9 +27,6 @@ impl Execution<'_> {
         if !is_only_a_gap {
             self.transaction.confirm_snapshot().await?;
         }
-        if !matches!(effect, Effect::RowId | Effect::Notify | Effect::TransactionId) {
-            context.confirm_rights().await?;
-        }
         let tells_nothing_of_others = matches!(
             effect,
             Effect::NextValue

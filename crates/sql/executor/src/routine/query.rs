@@ -152,7 +152,7 @@ impl<'a> Activation<'a> {
     }
 
     pub async fn evaluate(&self, expression: &Sql) -> Outcome<Typed> {
-        self.review_rights().await?;
+        self.begin_statement().await?;
         let plan = self.fresh_plan(expression).await?;
         let (program, parameters) = (&plan.program, self.parameters_of(&plan));
         let [output] = &program.outputs[..] else {
@@ -219,7 +219,7 @@ impl<'a> Activation<'a> {
     }
 
     pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
-        self.review_rights().await?;
+        self.begin_statement().await?;
         if !is_planned(&sql.syntax) {
             return self.afresh(|| self.run_utility(&sql.syntax)).await;
         }
@@ -237,7 +237,7 @@ impl<'a> Activation<'a> {
     async fn run_dynamic(&self, text: &Sql, arguments: &[Sql], wanted: Wanted) -> Outcome<Answer> {
         let (dynamic, mut answer) = (self.dynamic(text, arguments).await?, Answer::default());
         for statement in &dynamic.statements {
-            self.review_rights().await?;
+            self.begin_statement().await?;
             answer = if is_planned(statement) {
                 let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
                 self.run_program(&plan.program, &parameters, wanted).await?
@@ -250,7 +250,7 @@ impl<'a> Activation<'a> {
 
     /// The plan of a loop's query, and its parameters.
     pub async fn plan_for_loop(&self, query: &Query) -> Outcome<(Rc<Planned>, Vec<Value>)> {
-        self.review_rights().await?;
+        self.begin_statement().await?;
         let unfit = || {
             Error::new(code::INVALID_CURSOR_DEFINITION, "cannot loop over a statement that returns no rows")
         };
@@ -293,8 +293,11 @@ impl<'a> Activation<'a> {
     }
 
     /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
-    async fn review_rights(&self) -> Outcome<()> {
+    async fn begin_statement(&self) -> Outcome<()> {
         let Execution { context, transaction, .. } = *self.caller;
+        if self.code.routine.is_volatile() {
+            transaction.heed_told_position();
+        }
         context.rights.has_own_catalog.set(false);
         if context.has_stale_rights() { rarely(|| context.review_rights(transaction)).await } else { Ok(()) }
     }

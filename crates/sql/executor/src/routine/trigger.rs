@@ -148,6 +148,17 @@ impl Agenda {
 }
 
 impl Operation {
+    /// The columns of domains that neither the statement nor a trigger has set.
+    pub(crate) fn kept_in_domains(&self, old: Option<&[Value]>, new: &[Value]) -> Vec<usize> {
+        let Some(old) = old else { return Vec::new() };
+        let of_domains = self
+            .layout
+            .table
+            .visible()
+            .filter(|(_, it)| it.domain.is_some() && it.generated != Generated::Stored);
+        of_domains.map(|it| it.0).filter(|&it| !self.assigned.contains(&it) && old[it] == new[it]).collect()
+    }
+
     pub(crate) fn has_triggers_before_row(&self) -> bool {
         self.triggers(Timing::Before, true).next().is_some()
     }
@@ -232,8 +243,10 @@ impl Execution<'_> {
         if let Some(new) = &mut new {
             // A trigger may have set any column.
             let is_all_new = old.is_none() || has_triggers;
-            let is_assigned = |place| is_all_new || operation.assigned.contains(&place);
-            let is_excused = |column| excused.contains(&column);
+            let kept = operation.kept_in_domains(old.as_deref(), new);
+            let is_assigned =
+                |place| is_all_new && !kept.contains(&place) || operation.assigned.contains(&place);
+            let is_excused = |column| excused.contains(&column) || kept.contains(&column);
             match checked {
                 // It may yet move to another partition, whose constraints are those that count.
                 Some(write) if write.layout.family.is_some() => {

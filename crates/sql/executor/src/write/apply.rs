@@ -65,7 +65,8 @@ pub fn complete_row(
 }
 
 /// The same for a row of which an update has set the columns that `is_assigned`. A generated column that reads none of
-/// them keeps its value, which others may refer to, although its function may have been replaced since.
+/// them keeps its value, which others may refer to, although its function may have been replaced since. Any other
+/// column that `is_in_domain` is not tested against that again, since its value may be older than a check.
 pub fn complete_update(
     layout: &Layout,
     row: &mut [Value],
@@ -76,7 +77,7 @@ pub fn complete_update(
     generate(layout, row, context, |place, value| is_assigned(place) || value.reads(&is_assigned))?;
     require_timely_keys(layout, row, context, &is_assigned)?;
     let is_excused = |column: usize| {
-        row[column].is_null()
+        (row[column].is_null() || !is_assigned(column))
             && layout.table.columns[column].generated != catalog::Generated::Stored
             && is_in_domain(column)
     };

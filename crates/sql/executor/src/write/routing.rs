@@ -99,7 +99,11 @@ impl Execution<'_> {
         let (new, checks) =
             (family.shared_row(leaf, &own), write.checks.as_ref().expect("a routed write has checks"));
         self.assert_of(write, &new, if old.is_some() { &checks.updated } else { &checks.inserted }).await?;
-        complete_update(&leaf.layout, &mut own, self.context, |_| false, |_| false)?;
+        let has_domains = leaf.layout.table.checks.iter().any(|it| it.from_domain.is_some());
+        let kept = old.as_ref().filter(|_| has_domains).map_or(Vec::new(), |old| {
+            operation(leaf, Event::Update, assigned).kept_in_domains(Some(&leaf.own_row(old)), &own)
+        });
+        complete_update(&leaf.layout, &mut own, self.context, |_| false, |it| kept.contains(&it))?;
         self.assert_of(write, &new, &checks.in_views).await?;
         Ok(Some(Change::Row { old, new: Some(new) }))
     }

@@ -111,6 +111,9 @@ impl<'a> DryRun<'a> {
         expr.arguments.iter().try_for_each(|argument| self.expression(argument))?;
         match &expr.op {
             Op::Call(function) => self.call(function, &expr.arguments)?,
+            Op::Quantified { test, .. } if let Op::Call(function) = &**test => {
+                self.call_for_each(function, &expr.arguments)?
+            }
             Op::Subquery(subquery) => self.query(&mut subquery.plan.clone(), [&subquery.output])?,
             Op::Inline(inline) => self.expression(&inline.body)?,
             Op::Routine(callee) if !self.callees.contains(&callee.routine) => {
@@ -121,8 +124,24 @@ impl<'a> DryRun<'a> {
         Ok(())
     }
 
+    /// For `ANY` and `ALL`.
+    fn call_for_each(&mut self, function: &Function, arguments: &[Expr]) -> Result<()> {
+        let [value, array] = arguments else { return Ok(()) };
+        let known = (!varies(array)).then(|| array.compute(&[], self.environment).ok()).flatten();
+        let mut unvisited = vec![known.map_or(Op::Operand, Op::Constant)];
+        while let Some(element) = unvisited.pop() {
+            if let Op::Constant(Value::Array(inner)) = &element {
+                unvisited.extend(inner.iter().cloned().map(Op::Constant));
+            } else {
+                let element = Expr::new(element, Vec::new(), array.ty.element_or_self());
+                self.call(function, &[value.clone(), element])?;
+            }
+        }
+        Ok(())
+    }
+
     fn call(&mut self, function: &Function, arguments: &[Expr]) -> Result<()> {
-        self.has_unknown_pattern |= pattern_of(function, arguments).is_some_and(varies);
+        self.has_unknown_pattern |= patterns_of(function, arguments).any(varies);
         let is_harmless =
             function.volatility != Volatility::Volatile || matches!(function.name, "gen_salt" | "set_config");
         let value = |(position, argument)| self.argument(function, position, argument);
@@ -156,12 +175,17 @@ fn varies(argument: &Expr) -> bool {
         || argument.is_volatile()
 }
 
-/// The argument that is a regular expression, a template of a date or a number, or a path in JSON.
-fn pattern_of<'e>(function: &Function, arguments: &'e [Expr]) -> Option<&'e Expr> {
+/// The arguments that are a regular expression or its flags, a template of a date or a number, or a path in JSON.
+fn patterns_of<'e>(function: &Function, arguments: &'e [Expr]) -> impl Iterator<Item = &'e Expr> {
     let takes_one = function.name.starts_with("regexp_")
         || matches!(
             function.name,
             "~" | "~*" | "!~" | "!~*" | "substring" | "to_char" | "to_date" | "to_timestamp"
         );
-    arguments.get(1).filter(|it| takes_one && it.ty.category() == Category::String || it.ty == Type::JSONPATH)
+    let is_text = |it: &Expr| it.ty.category() == Category::String;
+    let pattern = arguments.get(1).filter(|it| takes_one && is_text(it) || it.ty == Type::JSONPATH);
+    let before_flags = if function.name == "regexp_replace" { 3 } else { 2 };
+    let flags =
+        arguments.iter().skip(before_flags).find(|it| function.name.starts_with("regexp_") && is_text(it));
+    pattern.into_iter().chain(flags)
 }

@@ -152,9 +152,6 @@ impl Session {
         }
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
-            if open.transaction.leased_version().is_some() && self.commits_staged_work() {
-                rarely(|| self.interruptible(self.context.confirm_lease(&open.transaction))).await?;
-            }
             if self.context.has_obligations() {
                 let checks = executor::check_deferred(&self.context, &open.transaction, true);
                 rarely(|| self.interruptible(checks)).await?;
@@ -203,15 +200,6 @@ impl Session {
         let committed = match committed {
             Ok(epoch) if has_new_catalog => {
                 rarely(|| self.context.enforce_revocations(&open.before.catalog)).await.map(|()| epoch)
-            }
-            // A deferred check's error may quote a row, and so may a conflict's.
-            Err(failure)
-                if (matches!(failure, Failure::Sql(_))
-                    || failure.is_conflict()
-                    || failure.is_lock_not_available())
-                    && self.context.has_unconfirmed_writes(&open.transaction) =>
-            {
-                rarely(|| self.context.confirm_lease(&open.transaction)).await.and(Err(failure))
             }
             committed => committed,
         };

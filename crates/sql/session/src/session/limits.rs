@@ -211,9 +211,6 @@ impl Session {
             let mut rivals = 0;
             loop {
                 match transaction.commit_unless(&mut None, &stop, wait).await {
-                    Err(transaction::Error::LeaseBroken) => {
-                        rarely(|| self.context.confirm_lease(transaction)).await?
-                    }
                     Err(transaction::Error::Conflict(key))
                         if rivals < MOST_RIVAL_ENTRIES
                             && rarely(|| {

@@ -292,7 +292,6 @@ impl Rest {
             if sink.kept.is_some() {
                 memory.add_row(&row)?;
             } else if sink.is_full() {
-                context.confirm_rights().await?;
                 sink.client.flush().await?;
                 context.rights.note_news();
             }

@@ -172,7 +172,6 @@ pub(super) fn run_utility<'a>(
     statement: &'a Syntax,
 ) -> LocalBoxFuture<'a, Outcome<Option<u64>>> {
     Box::pin(async move {
-        context.confirm_rights().await?;
         match statement {
             Syntax::VariableSetStmt(set) => return Ok(set_variable(context, set).map(|()| None)?),
             Syntax::ListenStmt(_) | Syntax::UnlistenStmt(_) => {

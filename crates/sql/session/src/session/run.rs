@@ -148,6 +148,10 @@ impl Session {
     pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
         let transaction = self.load_catalog().await?;
         let mut program = self.program(call)?;
+        if transaction.has_unheeded_position() && (program.nesting.reads() || program.writes) {
+            rarely(|| self.heed_told_position()).await?;
+            program = self.program(call)?;
+        }
         // The locks come before the samples, which would tie the statement to its tables as they were before its wait.
         if program.writes && (self.context.locks_keys() || table_locks::are_due(&self.context, &program)) {
             program = rarely(|| self.plan_under_table_locks(call)).await?;
@@ -222,7 +226,6 @@ impl Session {
             || (self.status != Status::Idle && !self.context.state.borrow().read_only);
         let open = self.open.as_ref().expect("a statement runs in a transaction");
         open.transaction.announce_statement(if may_write { Class::Writer } else { Class::Reader });
-        self.context.defer_rights(&open.transaction);
         let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
         let mut tentative = self.begin_tentatively(call.statement, types).await?.then(|| self.context.mark());
         let mut plans = 1;
@@ -233,10 +236,6 @@ impl Session {
                 }
                 (Err(Failure::PlanOutdated), _) if plans < MOST_PLANS => {
                     (plans, self.begin().is_snapshot_spent) = (plans + 1, true)
-                }
-                (done, _) if self.context.must_confirm_rights(done.as_ref().err()) => {
-                    let has_failed = done.is_err();
-                    return rarely(|| self.confirm_rights(has_failed)).await.and(done);
                 }
                 (done, _) => return done,
             }
@@ -509,7 +508,6 @@ pub(super) async fn stream(
         if holds_rows {
             memory.add_row(&row)?;
         } else if sink.is_full() {
-            context.confirm_rights().await?;
             sink.client.flush().await?;
             context.rights.note_news();
         }

@@ -10,10 +10,7 @@
 //!
 //! Under PostgreSQL's READ COMMITTED, the same goes for every later statement too.
 
-use futures_util::future::{Either, select};
-use protocol::timing;
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -115,12 +112,6 @@ impl Session {
         }
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
         let transaction = open.transaction.clone();
-        if context.has_unconfirmed_writes(&transaction) {
-            // The two questions travel together.
-            transaction.begin_confirming_lease();
-            rarely(|| self.unless_long_stopped(context.review_rights(&transaction))).await?;
-            rarely(|| self.unless_long_stopped(context.confirm_lease(&transaction))).await?;
-        }
         if !context.has_snapshot.get() {
             transaction.set_isolation(context.isolation_level());
             if context.state.borrow().settings.has_patient_reads {
@@ -150,22 +141,6 @@ impl Session {
         Ok(transaction)
     }
 
-    /// Ends a statement that [must have its rights confirmed](Context::must_confirm_rights).
-    pub(super) async fn confirm_rights(&self, has_failed: bool) -> Outcome<()> {
-        let mut confirming = pin!(self.context.confirm_rights());
-        // A statement may run into its timeout only for some rows. So a refusal that is at hand must win.
-        let grace = || self.context.services.database.sleep(timing::FAILURE_TIMEOUT);
-        let confirmed = if has_failed
-            && let Either::Left((confirmed, _)) = select(confirming.as_mut(), pin!(grace())).await
-        {
-            confirmed
-        } else {
-            self.watch(confirming).await
-        };
-        self.context.stop_deferring_rights();
-        confirmed
-    }
-
     /// Loads the catalog for work that reads no rows: the transaction's, or else that of a provisional snapshot.
     pub(super) async fn preview_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         if self.needs_new_snapshot() {
@@ -182,6 +157,16 @@ impl Session {
             rarely(|| self.follow_schema(&transaction)).await?;
         }
         Ok(transaction)
+    }
+
+    /// Due before a statement that reads tables, if the transaction [has an unheeded position](Transaction::tell_position).
+    pub(super) async fn heed_told_position(&mut self) -> Outcome<()> {
+        // A cursor's rows are those of the snapshot at which it was opened.
+        self.run_started_portals_ahead().await?;
+        let transaction = self.begin().transaction.clone();
+        self.unless_stopped(transaction.try_to_reach_told_position()).await?;
+        transaction.heed_told_position();
+        self.load_catalog().await.map(drop)
     }
 
     pub(super) fn needs_new_snapshot(&self) -> bool {

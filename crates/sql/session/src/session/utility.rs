@@ -438,10 +438,6 @@ impl Session {
             self.run_portals_ahead().await?;
         }
         let transaction = self.preview_catalog().await?;
-        // A check's error may quote a row.
-        if self.context.has_unconfirmed_writes(&transaction) {
-            Box::pin(self.interruptible(self.context.confirm_lease(&transaction))).await?;
-        }
         self.context.set_constraint_modes(set)?;
         self.within_statement(
             &transaction,
