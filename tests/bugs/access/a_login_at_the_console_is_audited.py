@@ -6,7 +6,6 @@ Promise: D181 (the audit log has every login); docs/runbook.md ("The audit log h
 Cause: `Console::answer` (crates/operate/console/src/server.rs) logs only `Refusal::Stranger`.
 Seen 3 of 3 times. 0.4.0 has it too. CONTROL=1 logs in by SQL.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _console import *
 

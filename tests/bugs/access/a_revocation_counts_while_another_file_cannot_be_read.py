@@ -7,7 +7,6 @@ Promise: D84, D333; docs/audit.md ("If the new files do not work together, a pro
 Cause: `Known::renew` (crates/base/runtime/src/security/renewal.rs) returns at `(self.read)()?`, before it looks at the revocations.
 Seen 3 of 3 times. 0.4.0 has it too. With CONTROL=1 `node.key` is there, and empty.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import THREE, Fleet

@@ -6,7 +6,6 @@ Promise: D84, D333; docs/audit.md ("A revoked intermediate vouches for nobody");
 Cause: `count_revoked` (crates/base/runtime/src/security/screened.rs) looks only at the certificates that the peer sent, and not at the anchor.
 Seen 3 of 3 times. 0.4.0 has it too, since it closes no connection at all. With CONTROL=1 the machine's `node.pem` has the intermediate as well.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import THREE, Fleet

@@ -7,7 +7,6 @@ Promise: D80, D330 (with credentials, clients and the console need a password); 
 Cause: `Credentials::password` (crates/operate/ledgerline/src/credentials.rs) does not check the text.
 Seen 3 of 3 times. 0.4.0 has it too. It also holds if `up` refuses the file. CONTROL=1 leaves the file as it was made.
 """
-# Expected to fail until its bug is fixed.
 import asyncio
 
 import asyncpg

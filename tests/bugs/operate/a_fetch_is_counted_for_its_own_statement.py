@@ -8,7 +8,6 @@ Cause: `Conversation::bound` (crates/sql/gateway/src/conversation.rs) is one sha
 under it whatever the portal.
 Seen 3 of 3 times. 0.4.0 has it too. With CONTROL=1 the query is read to its end before the updates.
 """
-# Expected to fail until its bug is fixed.
 import asyncio
 
 import asyncpg

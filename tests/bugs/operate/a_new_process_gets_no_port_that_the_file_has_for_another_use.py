@@ -7,7 +7,6 @@ Cause: `add_on` (crates/operate/placement/src/sites.rs) takes the port after a m
 By reading, `Step::add` (crates/operate/ledgerline/src/scale/reconcile.rs) likewise spares the clients' and the console's port, but not the balancer's.
 Seen N times. With CONTROL=1 the console's port is below the nodes'.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

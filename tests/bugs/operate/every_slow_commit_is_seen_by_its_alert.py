@@ -6,7 +6,6 @@ Promise: D400 ("Time that the gateway took for each COMMIT, or write outside a t
 Cause: `Timings::shape_of` (crates/sql/gateway/src/metrics.rs) goes by the text's first word, and the commit at a Sync message is not timed.
 Seen 3 of 3 times. 0.4.0 has it too. CONTROL=1 tries only a plain INSERT.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import re
 import urllib.request

@@ -50,6 +50,8 @@ pub struct Tls {
     to_peers: TlsConnector,
     from_peers: TlsAcceptor,
     verifier: Arc<Verifier>,
+    /// The revoked ones too.
+    authorities: Arc<[CertificateDer<'static>]>,
     /// For those who prove who they are in another way, such as a password.
     pub from_clients: TlsAcceptor,
     /// The certificate's `tls-server-end-point` of RFC 5929, if its kind of signature has one.
@@ -81,8 +83,8 @@ impl Tls {
     pub fn new(pem: &Pem) -> Result<Tls, Error> {
         let mut roots = RootCertStore::empty();
         let revocations = Revocations::from_pem(&pem.revoked)?;
-        let authorities = sections::<CertificateDer>(&pem.authorities)?.into_iter();
-        authorities.filter(|it| !revocations.covers(it)).try_for_each(|authority| roots.add(authority))?;
+        let authorities = sections::<CertificateDer>(&pem.authorities)?;
+        revocations.spare(&authorities).into_iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), provider());
         let chain: Vec<CertificateDer> = sections(&pem.chain)?;
         let (own, intermediates) = chain.split_first().ok_or("the node has no certificate")?;
@@ -113,6 +115,7 @@ impl Tls {
             from_peers: Arc::new(from_peers).into(),
             from_clients: Arc::new(from_clients).into(),
             verifier,
+            authorities: authorities.into(),
             channel_binding,
             flaw,
             expiry,

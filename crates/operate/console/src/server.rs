@@ -40,6 +40,10 @@ pub struct Guard {
     pub metrics_token: Option<String>,
 }
 
+const OPERATOR: &str = "ledgerline";
+/// The SQLSTATE that a gateway logs for the same.
+const INVALID_PASSWORD: &str = "28P01";
+
 /// Knows the password of the user `ledgerline`, which may change.
 pub trait Passwords {
     /// `None` if it cannot tell.
@@ -147,14 +151,19 @@ impl Console {
             .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
         let (response, kind, body) = match self.admit(&request).await {
             Ok(visitor) => {
-                is_let_in.set(true);
+                // As in SQL, a connection logs in once.
+                if !is_let_in.replace(true) && self.guard.is_some() && matches!(visitor, Visitor::Operator) {
+                    let client = client.to_string();
+                    tracing::info!(target: "audit", user = OPERATOR, client, application = "console", password = true, "logged in");
+                }
                 let (status, kind, body) = self.page(request.uri().path(), visitor).await;
                 (response.status(status), kind, body)
             }
             Err(Refusal::Stranger) => {
                 // A browser first asks without a password.
-                if request.headers().contains_key(header::AUTHORIZATION) {
-                    tracing::warn!(%client, reason = "the console was given a wrong password or token", "refused a login");
+                if let Some(offered) = request.headers().get(header::AUTHORIZATION) {
+                    let user = operators_password(offered.as_bytes()).map(|_| OPERATOR);
+                    tracing::warn!(user, %client, code = %INVALID_PASSWORD, reason = "the console was given a wrong password or token", "refused a login");
                 }
                 let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
                 let challenge = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="Ledgerline""#);

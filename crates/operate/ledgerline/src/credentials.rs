@@ -135,8 +135,10 @@ impl Credentials {
     }
 
     fn certificates(&self) -> Result<Certificates> {
-        let files = self.clone();
-        Certificates::new(move || Ok(files.pem()?))
+        let (files, lists) = (self.clone(), self.0.join(REVOCATION_LIST));
+        let read_revoked =
+            move || String::from_utf8_lossy(&fs::read(&lists).unwrap_or_default()).into_owned();
+        Certificates::new(move || Ok(files.pem()?), read_revoked)
             .map_err(|error| anyhow!("cannot use the certificates in {}: {error:#}", self.0.display()))
     }
 
@@ -178,7 +180,13 @@ impl Credentials {
     }
 
     pub fn password(&self) -> Result<String> {
-        Ok(self.read(PASSWORD)?.trim_end().to_owned())
+        let password = self.read(PASSWORD)?.trim_end().to_owned();
+        ensure!(
+            !password.is_empty(),
+            "{} is empty, and must hold a password",
+            self.0.join(PASSWORD).display()
+        );
+        Ok(password)
     }
 
     fn read(&self, name: &str) -> Result<String> {

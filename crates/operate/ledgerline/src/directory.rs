@@ -143,6 +143,8 @@ pub enum Place {
         client_port: u16,
         /// Absent if the supervisor is of an older version than this process.
         balancer_port: Option<u16>,
+        /// Likewise.
+        console_port: Option<u16>,
         switch_port: u16,
     },
 }
@@ -169,6 +171,14 @@ impl Site {
             Place::Loopback(_) => "127.0.0.1",
             Place::Machine { host, .. } => host,
         }
+    }
+
+    /// Those that every machine uses for something other than nodes.
+    pub fn other_ports(&self) -> Vec<u16> {
+        let Place::Machine { client_port, balancer_port, console_port, .. } = self.place else {
+            return Vec::new();
+        };
+        [Some(client_port), balancer_port, console_port].into_iter().flatten().collect()
     }
 
     /// Where its gateway answers load balancers. On loopback all gateways share one host, so there is no such place.

@@ -52,6 +52,7 @@ impl Arguments {
             host: host.clone(),
             client_port: file.ports.clients,
             balancer_port: Some(file.ports.balancer),
+            console_port: Some(file.ports.console),
             switch_port: file.ports.switch(),
         };
         let credentials = self.credentials.as_ref().map(|credentials| credentials.of_machine(&host));

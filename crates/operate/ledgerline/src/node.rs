@@ -114,6 +114,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         Role::Sequencer => {
             let disk = open_log(&data)?;
             let config = placement::Config::with_range_bytes(u64::from(site.tuning.range_size) << 20);
+            let config = placement::Config { other_ports: site.other_ports(), ..config };
             let placement = placement::Placement::new(me, seed.clone(), config);
             let visitor = endpoint.reporting_visitor();
             // On a thread of its own, so that no cut waits for a plan.

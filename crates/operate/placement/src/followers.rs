@@ -55,7 +55,7 @@ impl Followers {
         let Some((place, spare)) = self.exchange(topology, survey) else { return };
         let leaver = std::mem::replace(&mut topology.sequencer[place], spare);
         tracing::info!(%leaver, %spare, "replacing a follower of the sequencer, whose machine is starved");
-        add_on(topology, &topology.nodes[&leaver].machine.clone(), Role::Sequencer);
+        add_on(topology, survey, &topology.nodes[&leaver].machine.clone(), Role::Sequencer);
         topology.drain(leaver);
         steps.count("follower_moves");
         let has_cooled = std::mem::take(&mut self.quiet_rounds) > 2 * config.rounds_until_cool;

@@ -244,7 +244,7 @@ impl Planner<'_> {
         if Some(least) >= crowding(leaver) {
             return None;
         }
-        add_on(self.topology, &machine, role).map(|_| spare)
+        add_on(self.topology, self.survey, &machine, role).map(|_| spare)
     }
 
     fn retire(&mut self, leaver: NodeId, successor: NodeId, step: &'static str) {

@@ -29,6 +29,8 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Those that machines use for clients, the console and balancers. No node is given one.
+    pub other_ports: Vec<u16>,
     pub round: Duration,
     /// A node is dead once it has been silent for this many rounds. Anything shorter is a pause.
     pub rounds_until_dead: u32,
@@ -63,6 +65,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
+            other_ports: Vec::new(),
             round: timing::RENEWAL_INTERVAL,
             rounds_until_dead: 30,
             rounds_until_zone_is_lost: 1800,

@@ -74,18 +74,18 @@ fn recruit_where(
     };
     let (_, machine) = machines.iter().filter_map(|(machine, nodes)| Some((rank(nodes)?, *machine))).min()?;
     let machine = machine.to_owned();
-    add_on(topology, &machine, role)
+    add_on(topology, survey, &machine, role)
 }
 
 /// Adds a node to a machine that has some already. Its port is one that was vacated if possible, since a machine with an
 /// empty disk looks for the cluster only on the first few.
-pub fn add_on(topology: &mut Topology, machine: &str, role: Role) -> Option<NodeId> {
+pub fn add_on(topology: &mut Topology, survey: &Survey, machine: &str, role: Role) -> Option<NodeId> {
     let mut nodes = topology.nodes.values().filter(|node| node.machine == machine);
     let port_of = |node: &NodeSpec| node.address.rsplit_once(':')?.1.parse::<u16>().ok();
     let taken = BTreeSet::from_iter(nodes.clone().filter_map(port_of));
-    // Any other might be that of the clients or the console.
-    let vacated = topology.nodes.values().filter_map(port_of).filter(|port| !taken.contains(port)).min();
-    let next = taken.last().unwrap_or(&0).checked_add(1)?;
+    let is_free = |port: &u16| !taken.contains(port) && !survey.other_ports.contains(port);
+    let vacated = topology.nodes.values().filter_map(port_of).filter(is_free).min();
+    let next = (*taken.last().unwrap_or(&1)..=u16::MAX).find(is_free)?;
     let (neighbour, port) = (nodes.next()?, vacated.map_or(next, |vacated| vacated.min(next)));
     let address = format!("{}:{port}", neighbour.machine);
     Some(topology.add_node(NodeSpec { role, address, draining: false, ..neighbour.clone() }))

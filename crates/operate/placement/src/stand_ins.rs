@@ -18,7 +18,7 @@ pub fn note_succession(topology: &mut Topology, survey: &Survey, leaver: NodeId,
         && spec.zone != topology.nodes[&successor].zone;
     let (role, machine) = (spec.role, spec.machine.clone());
     let relief = match topology.stand_ins.remove(&leaver) {
-        None if has_left_zone => sites::add_on(topology, &machine, role),
+        None if has_left_zone => sites::add_on(topology, survey, &machine, role),
         inherited => inherited,
     };
     topology.stand_ins.extend(relief.filter(|relief| *relief != successor).map(|relief| (successor, relief)));

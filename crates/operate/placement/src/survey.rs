@@ -51,6 +51,8 @@ pub struct Survey {
     most_lag: Duration,
     contacts: BTreeMap<NodeId, Contact>,
     pub zones: Zones,
+    /// See [`Config::other_ports`].
+    pub other_ports: Vec<u16>,
     /// The sequencer's newest, when it was asked.
     pub epoch: Epoch,
     /// The furthest that any row log has been trimmed past a slot.
@@ -62,6 +64,7 @@ impl Survey {
         Survey {
             rounds_until_dead,
             most_lag,
+            other_ports: config.other_ports.clone(),
             contacts: BTreeMap::new(),
             zones: Zones::new(config),
             epoch: Epoch(0),

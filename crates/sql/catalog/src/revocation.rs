@@ -100,12 +100,11 @@ impl Catalog {
             && governor::paced(self.objects()).any(|user| misses_one(user) && self.decides_rights(user))
     }
 
-    /// Whether `user` decides rights by names that come to mean something else. No statement asks about a type or a
-    /// sequence as it does about a table, so it is their user that counts as changed.
+    /// Whether `user` decides rights by names that come to mean something else.
     fn may_be_misled_in(&self, later: &Catalog, user: &Object, role: Option<Oid>) -> bool {
         let seeks_lost_name = |routine: &Routine| {
-            let is_unasked = |it: &&Object| matches!(it, Object::Sequence(_) | Object::Type(_));
-            let unasked = governor::paced(self.objects()).filter(is_unasked);
+            let unasked =
+                governor::paced(self.objects()).filter(|it| is_unasked(it) && self.is_lasting(it.oid()));
             routine.standard_body.is_none()
                 && mentions_any(
                     routine,
@@ -145,7 +144,10 @@ impl Catalog {
             old,
             Object::Table(_) | Object::View(_) | Object::Routine(_) | Object::Sequence(_) | Object::Type(_)
         );
-        let Some(new) = later.get(old.oid()).filter(|_| is_sought) else { return Vec::new() };
+        let Some(new) = later.get(old.oid()).filter(|_| is_sought) else {
+            // Another may take the name of one that is dropped.
+            return Vec::from_iter(is_unasked(old).then(|| [name_of(old); 2]));
+        };
         if name_of(old) != name_of(new)
             || self.get(old.identity().1).map(name_of) != later.get(new.identity().1).map(name_of)
         {
@@ -186,6 +188,11 @@ fn asks_for_privileges(object: &Object) -> bool {
     let asks = |text: &str| text.to_lowercase().contains("_privilege");
     object.sql().iter().any(|(_, sql)| asks(&sql.text))
         || matches!(object, Object::Routine(it) if asks(&it.body))
+}
+
+/// No statement asks whether such an object is withdrawn, so it is its user that counts as changed.
+fn is_unasked(object: &Object) -> bool {
+    matches!(object, Object::Sequence(_) | Object::Type(_))
 }
 
 fn lends_rights(object: &Object) -> bool {

@@ -79,7 +79,6 @@ async fn serve(
         session,
         worker,
         shedding,
-        bound: None,
         is_busy: false,
         has_said_ready: true,
         exchanges: 0,
@@ -129,8 +128,6 @@ struct Conversation<'a> {
     session: Session,
     worker: &'a Worker,
     shedding: &'a Shedding,
-    /// Of the statement that was bound last, which is nearly always the one that is executed.
-    bound: Option<Rc<Shape>>,
     is_busy: bool,
     /// No message has come since the last ReadyForQuery.
     has_said_ready: bool,
@@ -275,13 +272,14 @@ impl Conversation<'_> {
             && let Some(target) = self.session.exchangeable(exchange.statement)
         {
             self.set_busy(true);
-            let Conversation { socket, session, worker, bound, .. } = self;
+            let Conversation { socket, session, worker, .. } = self;
             worker.counters.statements.update(|count| count + 1);
             let started = Instant::now();
             done = session.exchange(&target, exchange, socket).await.map(|()| true);
             let rows = done.is_ok().then_some(std::mem::take(&mut socket.row_count));
-            *bound = target.note().and_then(|note| note.clone().downcast().ok());
-            bound.iter().for_each(|shape| worker.timings.record(shape, started.elapsed(), rows, session));
+            if let Some(shape) = target.note().and_then(|note| note.downcast_ref()) {
+                worker.timings.record(shape, started.elapsed(), rows, session);
+            }
             unread_bytes = rest.len() - if done.is_ok() { frontend::SYNC_MESSAGE.len() } else { 0 };
         }
         self.socket.give_back(input, unread_bytes);
@@ -330,7 +328,7 @@ impl Conversation<'_> {
     }
 
     async fn answer(&mut self, request: Request<'_>) -> Result<()> {
-        let Conversation { socket, session, worker, bound, .. } = self;
+        let Conversation { socket, session, worker, .. } = self;
         match request {
             Request::Query(command) => Box::pin(session.replicate(command, socket)).await?,
             Request::Parse { name, text, parameter_oids } => {
@@ -342,7 +340,6 @@ impl Conversation<'_> {
             }
             Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
                 session.bind(portal, statement, &parameters, &parameter_formats, result_formats).await?;
-                *bound = session.note(statement).and_then(|note| note.get()?.clone().downcast().ok());
                 socket.signal(Signal::BindComplete);
             }
             Request::Describe(Target::Statement(name)) => {
@@ -354,9 +351,11 @@ impl Conversation<'_> {
             Request::Execute { portal, max_rows } => {
                 worker.counters.statements.update(|count| count + 1);
                 let (sync_follows, started) = (socket.peek() == Some(frontend::SYNC), Instant::now());
+                let note = session.note_of_portal(portal);
+                let shape: Option<Rc<Shape>> = note.and_then(|note| note.clone().downcast().ok());
                 let outcome = session.execute(portal, max_rows, sync_follows, socket).await;
                 let rows = outcome.is_ok().then_some(std::mem::take(&mut socket.row_count));
-                bound.iter().for_each(|shape| worker.timings.record(shape, started.elapsed(), rows, session));
+                shape.iter().for_each(|shape| worker.timings.record(shape, started.elapsed(), rows, session));
                 outcome?;
             }
             Request::Close(target) => {
@@ -367,7 +366,12 @@ impl Conversation<'_> {
                 socket.signal(Signal::CloseComplete);
             }
             Request::Flush => socket.flush().await?,
-            Request::Sync => session.sync(socket).await?,
+            Request::Sync => {
+                let started = Instant::now();
+                let outcome = session.sync(socket).await;
+                worker.timings.record_sync(started.elapsed(), session);
+                outcome?;
+            }
             Request::LateCopy => {}
         }
         Ok(())

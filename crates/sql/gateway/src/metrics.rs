@@ -65,6 +65,7 @@ enum Kind {
     Read,
     Write,
     Commit,
+    MayCommit,
     Other,
 }
 
@@ -86,6 +87,9 @@ impl Timings {
             "SELECT" => Kind::Read,
             "INSERT" | "UPDATE" | "DELETE" | "MERGE" => Kind::Write,
             "COMMIT" | "END" => Kind::Commit,
+            "BEGIN" | "START" | "WITH" | "CALL" | "DO" | "EXECUTE" | "NOTIFY" | "SET" | "RELEASE" => {
+                Kind::MayCommit
+            }
             _ => Kind::Other,
         };
         let (calls, micros, costs) = Default::default();
@@ -97,7 +101,7 @@ impl Timings {
     }
 
     /// Called once the statement is over. `rows` is `None` if it failed.
-    pub fn record(&self, shape: &Shape, time: Duration, rows: Option<u64>, session: &Session) {
+    pub fn record(&self, shape: &Shape, time: Duration, rows: Option<u64>, session: &mut Session) {
         let micros = time.as_micros() as u64;
         shape.calls.update(|calls| calls + 1);
         shape.micros.update(|sum| sum + micros);
@@ -108,13 +112,26 @@ impl Timings {
         if session.is_slow(time) {
             self.slow.borrow_mut().log(shape, time, rows, session);
         }
-        let histogram = match (shape.kind, session.status()) {
-            (Kind::Read, _) => &self.reads,
-            (Kind::Commit, _) | (Kind::Write, Status::Idle) => &self.commits,
-            _ => return,
-        };
-        histogram.counts[BOUNDS_MICROS.partition_point(|bound| *bound < micros)].update(|count| count + 1);
-        histogram.sum_micros.update(|sum| sum + micros);
+        match (shape.kind, session.take_news_of_commit()) {
+            // The time of a change of schema or a load says nothing of commits.
+            (Kind::Other, _) => {}
+            (_, true) | (Kind::Commit, _) => self.commits.add(micros),
+            (Kind::Read, _) => self.reads.add(micros),
+            (Kind::Write, _)
+                if session.status() == Status::Idle
+                    && (rows.is_none() || session.is_between_transactions()) =>
+            {
+                self.commits.add(micros)
+            }
+            _ => {}
+        }
+    }
+
+    /// A pipeline commits at its Sync.
+    pub fn record_sync(&self, time: Duration, session: &mut Session) {
+        if session.take_news_of_commit() {
+            self.commits.add(time.as_micros() as u64);
+        }
     }
 
     pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
@@ -161,6 +178,13 @@ impl Timings {
             let median = *calls.select_nth_unstable(statistics / 2).1;
             shapes.values().for_each(|shape| shape.costs.borrow_mut().retain(|_, it| it.calls > median));
         }
+    }
+}
+
+impl Histogram {
+    fn add(&self, micros: u64) {
+        self.counts[BOUNDS_MICROS.partition_point(|bound| *bound < micros)].update(|count| count + 1);
+        self.sum_micros.update(|sum| sum + micros);
     }
 }
 

@@ -94,6 +94,8 @@ pub struct Session {
     is_in_doubt: bool,
     /// A write has been committed by the present message, or by the procedure that began the present transaction.
     has_committed: bool,
+    /// See [`Self::take_news_of_commit`].
+    has_tried_commit: bool,
     /// Holds a termination back from a commit to its answer, unless another transaction begins first.
     concluding: Option<context::Uninterruptible>,
     /// Present while earlier statements of a pipeline are run again.
@@ -244,6 +246,7 @@ impl Session {
             losses: None,
             is_in_doubt: false,
             has_committed: false,
+            has_tried_commit: false,
             concluding: None,
             replaying: None,
             has_released_locks: false,
@@ -640,6 +643,16 @@ impl Session {
     /// A place for what the caller keeps about a prepared statement. Others with its text may share it.
     pub fn note(&self, name: &str) -> Option<&OnceCell<Rc<dyn Any>>> {
         Some(&self.prepared.get(name)?.statement.as_ref()?.note)
+    }
+
+    /// The [note](Self::note) of a portal's statement.
+    pub fn note_of_portal(&self, name: &str) -> Option<&Rc<dyn Any>> {
+        self.portals.iter().find(|portal| portal.name == name)?.prepared.statement.as_ref()?.note.get()
+    }
+
+    /// Whether it has tried to commit any writes since this was last asked.
+    pub fn take_news_of_commit(&mut self) -> bool {
+        std::mem::take(&mut self.has_tried_commit)
     }
 
     pub fn describe_portal(&self, name: &str) -> Result<Option<(&[OutputColumn], &Formats)>> {

@@ -3,7 +3,7 @@
 //! Invariant: files that do not work together, such as a new key beside the old certificate, never replace any that do.
 //! Their revocations count all the same.
 
-use super::{Error, Pem, Tls};
+use super::{Error, Pem, Revocations, Tls};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,8 @@ pub struct Certificates(Arc<Mutex<Known>>);
 
 struct Known {
     read: Box<dyn Fn() -> Result<Pem, Error> + Send>,
+    /// Gives [`Pem::revoked`] alone, whatever has become of the other files.
+    read_revoked: Box<dyn Fn() -> String + Send>,
     read_at: Instant,
     pem: Pem,
     tls: Arc<Tls>,
@@ -22,13 +24,23 @@ struct Known {
 }
 
 impl Certificates {
-    pub fn new(read: impl Fn() -> Result<Pem, Error> + Send + 'static) -> Result<Certificates, Error> {
+    pub fn new(
+        read: impl Fn() -> Result<Pem, Error> + Send + 'static,
+        read_revoked: impl Fn() -> String + Send + 'static,
+    ) -> Result<Certificates, Error> {
         let pem = read()?;
         let tls = Arc::new(Tls::new(&pem)?);
         if let Some(flaw) = &tls.flaw {
             tracing::warn!(%flaw, "other nodes will refuse this certificate");
         }
-        let known = Known { read: Box::new(read), read_at: Instant::now(), pem, tls, has_complained: false };
+        let known = Known {
+            read: Box::new(read),
+            read_revoked: Box::new(read_revoked),
+            read_at: Instant::now(),
+            pem,
+            tls,
+            has_complained: false,
+        };
         Ok(Certificates(Arc::new(Mutex::new(known))))
     }
 
@@ -37,7 +49,7 @@ impl Certificates {
         let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if known.read_at.elapsed() >= READ_EVERY {
             known.read_at = Instant::now();
-            let renewed = known.renew();
+            let renewed = known.renew().or_else(|error| known.add_revocations().and(Err(error)));
             if let (Err(error), false) = (&renewed, known.has_complained) {
                 tracing::warn!(%error, "keeping the old certificates, since the new ones cannot be used");
             }
@@ -53,19 +65,28 @@ impl Known {
         if pem == self.pem {
             return Ok(());
         }
-        let error = match Tls::new(&pem) {
-            Ok(Tls { flaw: Some(flaw), .. }) => flaw.into(),
-            Err(error) => error,
-            Ok(tls) => {
-                (self.pem, self.tls) = (pem, Arc::new(tls));
-                tracing::info!("using new certificates");
-                return Ok(());
-            }
-        };
-        if !self.pem.revoked.contains(&pem.revoked) {
-            let old = Pem { revoked: format!("{}\n{}", self.pem.revoked, pem.revoked), ..self.pem.clone() };
-            (self.tls, self.pem) = (Arc::new(Tls::new(&old)?), old);
+        let mut tls = Tls::new(&pem)?;
+        if let Some(flaw) = tls.flaw.take() {
+            return Err(flaw.into());
         }
-        Err(error)
+        (self.pem, self.tls) = (pem, Arc::new(tls));
+        tracing::info!("using new certificates");
+        Ok(())
+    }
+
+    /// Adds to the old files each new list that can be read.
+    fn add_revocations(&mut self) -> Result<(), Error> {
+        const BEGINNING: &str = "-----BEGIN";
+        let mut pem = self.pem.clone();
+        for rest in (self.read_revoked)().split(BEGINNING).skip(1) {
+            let list = format!("{BEGINNING}{rest}");
+            if !pem.revoked.contains(&list) && Revocations::from_pem(&list).is_ok() {
+                pem.revoked = format!("{}\n{list}", pem.revoked);
+            }
+        }
+        if pem != self.pem {
+            (self.tls, self.pem) = (Arc::new(Tls::new(&pem)?), pem);
+        }
+        Ok(())
     }
 }

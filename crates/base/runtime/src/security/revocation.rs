@@ -50,6 +50,20 @@ impl Revocations {
         })
     }
 
+    /// The `authorities` that may still vouch. One whose issuers among them have all been revoked falls with those.
+    pub(super) fn spare<'a, 'c>(&self, authorities: &'a [CertificateDer<'c>]) -> Vec<&'a CertificateDer<'c>> {
+        let (mut fallen, mut spared): (Vec<_>, Vec<_>) = authorities.iter().partition(|it| self.covers(it));
+        let has_issuer = |certificate: &[u8], among: &[&CertificateDer]| {
+            among.iter().any(|issuer| names_as_issuer(certificate, issuer))
+        };
+        while let Some(place) =
+            spared.iter().position(|it| has_issuer(it, &fallen) && !has_issuer(it, &spared))
+        {
+            fallen.push(spared.remove(place));
+        }
+        spared
+    }
+
     /// Whether `other` adds nothing to these.
     pub fn includes(&self, other: &Revocations) -> bool {
         other
@@ -69,6 +83,10 @@ impl Revocations {
         }
         Ok(intermediates.iter().filter(|it| !self.covers(it)).cloned().collect())
     }
+}
+
+pub(super) fn names_as_issuer(certificate: &[u8], issuer: &[u8]) -> bool {
+    matches!([certificate, issuer].map(parse_x509_certificate), [Ok(it), Ok(issuer)] if it.1.issuer() == issuer.1.subject())
 }
 
 /// The library's verifiers, which get to see only what has not been revoked.

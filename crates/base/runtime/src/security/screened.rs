@@ -3,9 +3,12 @@
 //! Invariant: nothing is read or written by a verdict that is over a second old.
 
 use super::Certificates;
+use super::revocation::names_as_issuer;
 use crate::transport::{Stream, Transport};
+use rustls::pki_types::CertificateDer;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -18,7 +21,9 @@ pub struct Screened {
     stream: TlsStream<Stream>,
     certificates: Certificates,
     screened_at: Instant,
-    /// How many of the peer's certificates were revoked at the handshake, which therefore did not depend on them.
+    /// Those of the handshake.
+    authorities: Arc<[CertificateDer<'static>]>,
+    /// How many of the peer's certificates and their issuers were revoked at the handshake, which therefore did not depend on them.
     already_revoked: usize,
 }
 
@@ -29,13 +34,16 @@ impl Screened {
         used: &super::Tls,
     ) -> Stream {
         let (stream, certificates) = (stream.into(), certificates.clone());
-        let already_revoked = count_revoked(&stream, used);
-        Box::new(Screened { stream, certificates, screened_at: Instant::now(), already_revoked })
+        let already_revoked = count_revoked(&stream, &used.authorities, used);
+        let authorities = used.authorities.clone();
+        Box::new(Screened { stream, certificates, screened_at: Instant::now(), authorities, already_revoked })
     }
 
     fn trusted(&mut self) -> io::Result<Pin<&mut TlsStream<Stream>>> {
         if self.screened_at.elapsed() >= SCREEN_EVERY {
-            if count_revoked(&self.stream, &self.certificates.current()) > self.already_revoked {
+            if count_revoked(&self.stream, &self.authorities, &self.certificates.current())
+                > self.already_revoked
+            {
                 return Err(io::Error::other("the peer's certificate has been revoked"));
             }
             self.screened_at = Instant::now();
@@ -44,9 +52,13 @@ impl Screened {
     }
 }
 
-fn count_revoked(stream: &TlsStream<Stream>, tls: &super::Tls) -> usize {
+fn count_revoked(stream: &TlsStream<Stream>, authorities: &[CertificateDer], tls: &super::Tls) -> usize {
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    chain.iter().filter(|it| tls.verifier.revocations.covers(it)).count()
+    let revocations = &tls.verifier.revocations;
+    let spared = revocations.spare(authorities);
+    let fallen = authorities.iter().filter(|it| !spared.contains(it));
+    chain.iter().filter(|it| revocations.covers(it)).count()
+        + fallen.filter(|issuer| chain.iter().any(|it| names_as_issuer(it, issuer))).count()
 }
 
 impl Transport for Screened {

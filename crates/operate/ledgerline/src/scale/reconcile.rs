@@ -331,7 +331,7 @@ impl<'a> Step<'a> {
         let (host, ports) = (&machine.host, self.ports);
         let is_free = |port: &u16| {
             let address = format!("{host}:{port}");
-            ![ports.clients, ports.console].contains(port)
+            ![ports.clients, ports.console, ports.balancer].contains(port)
                 && self.topology.nodes.values().all(|it| it.address != address)
         };
         let port = (ports.first_node..u16::MAX).find(is_free);

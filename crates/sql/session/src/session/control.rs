@@ -92,7 +92,7 @@ impl Session {
     }
 
     /// Whether the next statement is the first of its transaction.
-    pub(super) fn is_between_transactions(&self) -> bool {
+    pub fn is_between_transactions(&self) -> bool {
         self.status == Status::Idle && self.open.as_ref().is_none_or(|open| open.is_fresh)
     }
 
@@ -178,6 +178,7 @@ impl Session {
         // They must not be deleted while the transaction may commit, even if the session ends meanwhile.
         let own_positions = self.context.own_positions.take();
         let has_writes = open.transaction.changes_anything() || self.commits_staged_work();
+        self.has_tried_commit |= has_writes;
         let is_audited = checked.is_ok() && self.context.audit_commit();
         let committed = match checked {
             Err(failure) => Err(failure),
