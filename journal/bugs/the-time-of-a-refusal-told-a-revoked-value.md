@@ -31,6 +31,9 @@ A `REVOKE` still waits for every gateway or for 500 epochs. A running routine go
 In `tests/bugs/access`: `a_paused_gateway_tells_no_revoked_value_by_the_time_of_its_refusal.py` and `…_of_a_first_write.py`.
 `a_first_statement_runs_on_no_row_that_it_has_lost_the_right_to` in `round_trips.rs` forces the second race. Two unit tests and six mutants of the lease went with its code.
 
+`a_lock_costs_no_round_trip_of_its_own` then failed, with 3 for 2. A gateway no longer asks for a snapshot at each change of schema, which shifted the simulator's random delays, and the test divided four samples by four.
+In ten worlds that differed only by such a shift, its ratio was between 1.59 and 2.60. It now sums those ten, and expects what it did.
+
 ## Cost
 
 An ordinary role's later statement that reads from storage takes two round trips in place of one. One whose rows were predicted or cached takes one, as before, so by the code a learned checkout is unchanged. That was not measured. The first superuser pays nothing.

@@ -27,9 +27,19 @@ pub fn start() {
         .with_writer(move || Lines { takes_turns })
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
-    match std::env::var("LEDGERLINE_LOG_FORMAT").as_deref() {
-        Ok("json") => logs.json().init(),
-        _ => logs.init(),
+    if is_json() { logs.json().init() } else { logs.init() }
+}
+
+fn is_json() -> bool {
+    std::env::var("LEDGERLINE_LOG_FORMAT").is_ok_and(|format| format == "json")
+}
+
+/// Says why the process ends, even if nothing is logged.
+pub fn last_words(error: &anyhow::Error) {
+    if is_json() && tracing::enabled!(tracing::Level::ERROR) {
+        tracing::error!("{error:#}")
+    } else {
+        eprintln!("error: {error:#}")
     }
 }
 

@@ -75,8 +75,16 @@ const SHOP: &str = "
 
 /// What the last statement costs within a transaction, in units of a lookup. `#` differs from run to run.
 fn round_trips(statements: &[&str]) -> u32 {
+    // A message's delay varies twofold, so one world's few runs can be off by half a round trip.
+    let (times, units): (Vec<_>, Vec<_>) = (0..10).map(|shift| time_and_unit(statements, shift)).unzip();
+    times.iter().sum::<Duration>().div_duration_f64(units.iter().sum()).round() as u32
+}
+
+/// So many lookups come first as to `shift` the world's random delays.
+fn time_and_unit(statements: &[&str], shift: u32) -> (Duration, Duration) {
     let mut world = World::new();
     let (mut gateway, clock) = (world.set_up(SHOP), world.cluster.clock());
+    (0..shift).for_each(|_| drop(world.ask(&mut gateway, "SELECT FROM items WHERE id = 0")));
     let mut total_time = |statements: &[&str]| {
         let (last, earlier) = statements.split_last().unwrap();
         let mut total = Duration::ZERO;
@@ -92,7 +100,7 @@ fn round_trips(statements: &[&str]) -> u32 {
         }
         total
     };
-    total_time(statements).div_duration_f64(total_time(&["SELECT FROM users WHERE id = #"])).round() as u32
+    (total_time(statements), total_time(&["SELECT FROM users WHERE id = #"]))
 }
 
 #[test]

@@ -453,6 +453,7 @@ impl Shrinker {
     fn placement(&mut self) -> placement::Config {
         let dice = &mut self.dice;
         placement::Config {
+            other_ports: Vec::new(),
             round: dice.millis(30..=200),
             rounds_until_dead: dice.spread(2..=30) as u32,
             rounds_until_hot: dice.between(1..=3),
