@@ -1,6 +1,7 @@
-"""S5: a few rare groupings that PostgreSQL runs fail with 42803: a subquery's column that is cast to the length that it has, and a row that is compared with a subquery as a key of grouping sets.
+"""S5: a row that is compared with a subquery is refused with 0A000 as a key of grouping sets, if another expression repeats it.
 
-Seen on 4f9b8974. We know the length for certain only of a table's column. The comparison is not seen to equal its copy once a field has been cast.
+Seen on 4f9b8974, where it failed with 42803. So did a subquery's column that is cast to the length that it has, which is mended.
+We know the length for certain only of a table's column. The comparison is not seen to equal its copy once a field has been cast.
 """
 # Expected to fail until its bug is fixed.
 from rig import *

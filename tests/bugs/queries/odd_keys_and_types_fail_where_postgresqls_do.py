@@ -1,6 +1,6 @@
-"""S5: a few odd foreign keys, returned rows and calls pass, or fail only at commit, where PostgreSQL fails the statement. No orphan or wrong value is left. Conversely, a function of a row cannot be called as `row.function`.
+"""S5: a few odd foreign keys, returned rows and calls pass, or fail only at commit, where PostgreSQL fails the statement. No orphan or wrong value is left.
 
-Seen on 4f9b8974.
+Seen on 4f9b8974. That a function of a row could not be called as `row.function` is mended.
 
 - ON DELETE SET DEFAULT whose default is the deleted key is checked at once in PostgreSQL, even if the key is deferred.
 - PostgreSQL cannot cascade an update to a key that names one column twice.

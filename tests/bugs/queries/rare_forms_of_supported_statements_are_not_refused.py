@@ -1,7 +1,7 @@
-"""S5: rare forms of supported statements are refused with 0A000: a subquery that is spelt otherwise than its key in grouping sets, dropping a column that another table's check names as a field, and a new overload that also fits a view's call. Nothing is changed.
+"""S5: rare forms of supported statements are refused with 0A000: a subquery that is spelt otherwise than its key in grouping sets, and a new overload that also fits a view's call. Nothing is changed.
 
 Seen on fd00f39a. Each refusal guards against a wrong answer, or a change of what stored text means.
-The documents of 95cb781 did not list the first two, and refused an overload only if the view would then call another function.
+The documents of 95cb781 listed neither the first nor the drop of a column, which is mended, and refused an overload only if the view would then call another function.
 """
 # Expected to fail until its bug is fixed.
 from rig import *

@@ -1,6 +1,6 @@
-"""S5: three rare expressions that mix a table's whole row with `ROW(…)`, and the storage parameter `0x1p-1074`, are rejected where PostgreSQL accepts them, or the reverse. No stored value is wrong.
+"""S5: a check may compare its table's whole row with a `ROW(…)` that has a bare string, where PostgreSQL fails with 42804. No stored value is wrong.
 
-Seen on 319b4fc1. In a table's own expression the whole row is a `record`, which takes the table's type only in some places (`are_own_rows`).
+Seen on 319b4fc1. The other three cases are mended. In a table's own expression the whole row is a `record`, which takes the table's type only in some places (`are_own_rows`).
 `real` in crates/sql/executor/src/ddl/options.rs rejects every number that is too small for a normal real, and C only one that is also inexact.
 """
 # Expected to fail until its bug is fixed.

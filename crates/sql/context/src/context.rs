@@ -40,8 +40,12 @@ use crate::services::leases::Lease;
 use crate::settings::{self, Settings};
 
 /// Runs a statement that is not the planner's, and returns how many rows it wrote, if it tells.
-pub type RunUtility =
-    for<'a> fn(&'a Context, &'a Transaction, &'a Syntax) -> LocalBoxFuture<'a, Outcome<Option<u64>>>;
+pub type RunUtility = for<'a> fn(
+    &'a Context,
+    &'a Transaction,
+    &'a Syntax,
+    planner::bind::Scope<'a>,
+) -> LocalBoxFuture<'a, Outcome<Option<u64>>>;
 
 pub struct Context {
     pub services: Rc<Services>,
@@ -401,6 +405,7 @@ impl Context {
                 }
                 if !local {
                     Rc::make_mut(&mut state.lasting_settings).set(name, value)?;
+                    Rc::make_mut(&mut state.settings).imposed.retain(|it| !it.eq_ignore_ascii_case(name));
                 }
             }
         }

@@ -205,6 +205,8 @@ pub struct Settings {
     pub identity: Identity,
     /// Those that have been set, by their names in lower case.
     values: BTreeMap<String, String>,
+    /// Those that a running routine's `SET` clause has given, and that no plain `SET` has replaced since.
+    pub imposed: Vec<String>,
     search_path: Rc<[String]>,
     pub time_zone: TimeZone,
     pub styles: Styles,
@@ -242,6 +244,7 @@ impl Settings {
         let mut settings = Settings {
             identity: Identity { session: role, current: role, is_borrowed: false },
             values: BTreeMap::from([("session_authorization".into(), user.into())]),
+            imposed: Vec::new(),
             search_path: Rc::new([]),
             time_zone: TimeZone::UTC,
             styles: Styles::default(),

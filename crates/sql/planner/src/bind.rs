@@ -403,6 +403,7 @@ impl<'a> Binder<'a> {
         let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
+        let is_watched = self.changes_rows && self.calls_stable && self.may_reach_volatile();
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             may_find_rows_again: false,
@@ -412,7 +413,7 @@ impl<'a> Binder<'a> {
             calls_stable: self.calls_stable,
             fires_stable: self.fires_stable,
             has_effects: self.has_effects,
-            is_interleaved: calls_volatile || self.has_before_triggers,
+            is_interleaved: calls_volatile || self.has_before_triggers || is_watched,
             changes_row_by_row: false,
             only_routines_write: (calls_volatile || self.notifies)
                 && !self.writes

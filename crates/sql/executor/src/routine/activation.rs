@@ -16,6 +16,7 @@ use types::{
 };
 
 use super::code::{Code, Source};
+use super::query::Answer;
 use crate::{Execution, Reservation};
 
 pub struct Activation<'a> {
@@ -34,6 +35,10 @@ pub struct Activation<'a> {
     /// The shape that a result must have, if it is a record of a known shape.
     pub result_fields: Option<Rc<[OutputColumn]>>,
     pub results: Vec<Value>,
+    /// The value of `RETURN`. It is converted once the body has ended, where no handler can catch a failure.
+    pub returned: Option<Typed>,
+    /// The rows of a `RETURN QUERY` that has just failed. They are returned if a handler catches its error.
+    pub made_before_failure: Cell<Option<Box<Answer>>>,
     memory: Reservation<'a>,
     /// Of the last statement of SQL.
     pub row_count: Cell<u64>,
@@ -61,6 +66,8 @@ impl<'a> Activation<'a> {
             parameters: 0,
             result_fields,
             results: Vec::new(),
+            returned: None,
+            made_before_failure: Cell::new(None),
             memory: caller.reservation(),
             row_count: Cell::new(0),
             caught: Vec::new(),
@@ -247,21 +254,28 @@ impl<'a> Activation<'a> {
 
     /// Adds to what the routine returns.
     pub fn give(&mut self, given: Typed) -> Result<()> {
+        self.check_composite(&given.value)?;
         let (context, result) = (self.caller.context, self.code.routine.result);
         let value = match (result, &self.result_fields, given.value) {
             (Type::VOID, ..) => "".into(),
             (.., Value::Null) => Value::Null,
             (_, Some(fields), Value::Record(row)) => reshape(&row, fields, context)?,
             (Type::RECORD | Type::TRIGGER, None, row @ Value::Record(_)) => row,
-            (Type::RECORD | Type::TRIGGER, ..) => {
-                let message = "cannot return non-composite value from function returning composite type";
-                return Err(Error::new(code::DATATYPE_MISMATCH, message));
-            }
             (.., value) => convert(Typed { value, ty: given.ty }, result, NO_MODIFIER, context)?,
         };
         let value = in_domain(value, self.code.routine.result_domain, context)?;
         self.memory.add(value.size_bytes())?;
         self.results.push(value);
+        Ok(())
+    }
+
+    pub fn check_composite(&self, given: &Value) -> Result<()> {
+        if matches!(self.code.routine.result, Type::RECORD | Type::TRIGGER)
+            && !matches!(given, Value::Null | Value::Record(_))
+        {
+            let message = "cannot return non-composite value from function returning composite type";
+            return Err(Error::new(code::DATATYPE_MISMATCH, message));
+        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use catalog::{Among, Routine};
 use parser::plpgsql::{
-    Action, Block, Branch, CASE_SUBJECT, Declaration, Loop, Precedence, Query, Sql, Statement, Target,
+    Action, Block, Branch, CASE_SUBJECT, Declaration, Loop, Query, Sql, Statement, Target,
 };
 use parser::{Name, Syntax, Tokens, ast, parse, required, statement_text};
 use planner::bind::{DryRun, Reference, Scope, Variable, compile_in, is_callable, row_type};
@@ -280,7 +280,7 @@ impl<'a> BodyCheck<'a> {
         let Some(harmless) = self.without_work_on_rows(statement) else { return Ok(None) };
         let (context, transaction) = (self.activation.caller.context, self.activation.caller.transaction);
         let (savepoint, mark) = (transaction.savepoint(), context.mark());
-        let outcome = Box::pin(self.activation.run_utility(&harmless)).await;
+        let outcome = Box::pin(self.activation.run_utility(&harmless, self.scope(arguments))).await;
         if matches!(outcome, Err(Failure::Sql(_))) || outcome.is_ok() && !is_needed_later(statement) {
             transaction.rollback_to(savepoint);
             context.go_back_to(&mark);
@@ -344,15 +344,12 @@ impl<'a> BodyCheck<'a> {
         }
     }
 
+    fn scope<'s>(&'s self, arguments: Option<&'s [Variable]>) -> Scope<'s> {
+        arguments.map_or(self.activation.scope(), super::query::scope_of_arguments)
+    }
+
     fn compile(&self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<Program> {
-        let scope = arguments.map_or(self.activation.scope(), |variables| Scope {
-            rules: catalog::Rules::NEWEST,
-            variables,
-            numbered: variables.len(),
-            precedence: Precedence::Column,
-            routine: None,
-        });
-        Ok(compile_in(scope, statement, self.activation.caller.context)?.0)
+        Ok(compile_in(self.scope(arguments), statement, self.activation.caller.context)?.0)
     }
 
     /// Binds each call of a function alone, for a statement that cannot be bound whole. It may use a temporary table of its

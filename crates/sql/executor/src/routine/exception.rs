@@ -22,10 +22,8 @@ impl<'a> Activation<'a> {
         let (context, transaction) = (self.caller.context, self.caller.transaction);
         // A handler must not act on an error that rests on stale rows.
         transaction.confirm_snapshot().await?;
-        if self.code.routine.is_volatile() {
-            // Written any later, the callers' changes would be undone with ours.
-            self.caller.write_early(None).await?;
-        }
+        // Written any later, the callers' changes would be undone with ours. Even a stable routine's query may write them.
+        self.caller.write_early_for(self.code.routine.is_volatile(), None).await?;
         let (savepoint, state) = (transaction.savepoint(), context.state.borrow().clone());
         let (variables, caught) = (self.variables.len(), self.caught.len());
         self.atomic_depth.update(|depth| depth + 1);

@@ -8,12 +8,13 @@ use governor::pinned;
 use parser::plpgsql::{
     Action, Block, Body, Branch, CASE_SUBJECT, Declaration, Into, Loop, Query, Sql, Statement, Target,
 };
-use parser::{refuse, syntax_error};
+use parser::{Syntax, refuse, syntax_error};
 use planner::bind::Reference;
 use protocol::rarely;
 use types::{Error, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
+use super::code::is_planned;
 use super::fetch::RowLoop;
 use super::query::{Answer, Wanted};
 
@@ -45,7 +46,9 @@ impl<'a> Activation<'a> {
             values: self.values.clone(),
             row_count: self.row_count.get(),
         })?;
-        if routine.returns_set || !self.results.is_empty() {
+        if let Some(given) = self.returned.take() {
+            return Ok(self.give_value(given)?);
+        } else if routine.returns_set {
             return Ok(());
         }
         if routine.result != Type::VOID && routine.outputs().next().is_none() {
@@ -140,8 +143,16 @@ impl<'a> Activation<'a> {
                 return Ok(Flow::Leave { continues: *continues, label: label.as_deref() });
             }
             Action::Return(None) => return Ok(Flow::Return),
-            Action::Return(Some(value)) => return self.give_value(value).await.map(|()| Flow::Return),
-            Action::ReturnNext(Some(value)) => self.give_value(value).await?,
+            Action::Return(Some(value)) => {
+                let given = self.evaluate(value).await?;
+                self.check_composite(&given.value)?;
+                self.returned = Some(given);
+                return Ok(Flow::Return);
+            }
+            Action::ReturnNext(Some(value)) => {
+                let given = self.evaluate(value).await?;
+                self.give_value(given)?
+            }
             Action::ReturnNext(None) => self.give_outputs()?,
             Action::ReturnQuery(query) => rarely(|| self.return_query(query)).await?,
             Action::Assign { target, subscript: None, value } => {
@@ -316,13 +327,16 @@ impl<'a> Activation<'a> {
     /// A statement of SQL, or `EXECUTE`.
     async fn run(&mut self, query: &Query, into: Option<&Into>) -> Outcome<()> {
         let is_static = matches!(query, Query::Static(_));
-        let is_write =
-            matches!(query, Query::Static(sql) if !matches!(sql.syntax, parser::Syntax::SelectStmt(_)));
+        let is_write = matches!(query, Query::Static(sql) if !matches!(sql.syntax, Syntax::SelectStmt(_)));
         let takes_one = into.is_some_and(|into| into.strict || is_write);
         let so_many = if is_static { Wanted::First } else { Wanted::Kept };
         let wanted = into.map_or(Wanted::None, |_| so_many(1 + usize::from(takes_one)));
         let Answer { columns, mut rows, count, .. } = self.run_query(query, wanted).await?;
-        self.note_count(count, is_static);
+        match query {
+            Query::Static(sql) if matches!(sql.syntax, Syntax::CallStmt(_) | Syntax::DoStmt(_)) => {}
+            Query::Static(sql) => self.note_count(count, is_planned(&sql.syntax)),
+            Query::Dynamic { .. } => self.note_count(count, false),
+        }
         match (into, columns) {
             (None, Some(_)) if is_static => {
                 Err(syntax_error("query has no destination for result data").into())
@@ -341,15 +355,27 @@ impl<'a> Activation<'a> {
         }
     }
 
-    async fn give_value(&mut self, value: &Sql) -> Outcome<()> {
-        let mut given = self.evaluate(value).await?;
+    fn give_value(&mut self, mut given: Typed) -> Result<()> {
         given.value = self.as_member_of_set(given.value);
         self.check_shape(&given.value)?;
-        Ok(self.give(given)?)
+        self.give(given)
     }
 
     async fn return_query(&mut self, query: &Query) -> Outcome<()> {
-        let Answer { columns, rows, count, .. } = self.run_query(query, Wanted::All).await?;
+        let may_be_caught = self.atomic_depth.get() > 0;
+        let answer =
+            self.run_query(query, if may_be_caught { Wanted::EvenIfItFails } else { Wanted::All }).await;
+        if let (Some(made), Err(_)) = (self.made_before_failure.take(), &answer) {
+            self.give_answer(*made)?;
+        }
+        let answer = answer?;
+        let count = answer.count;
+        self.give_answer(answer)?;
+        self.note_count(count, true);
+        Ok(())
+    }
+
+    fn give_answer(&mut self, Answer { columns, rows, .. }: Answer) -> Result<()> {
         let columns =
             columns.ok_or_else(|| syntax_error("the query of RETURN QUERY does not return tuples"))?;
         let mut given = columns.iter().map(|column| column.ty);
@@ -359,10 +385,9 @@ impl<'a> Activation<'a> {
         };
         if !fits {
             let message = "structure of query does not match function result type";
-            return Err(Error::new(code::DATATYPE_MISMATCH, message).into());
+            return Err(Error::new(code::DATATYPE_MISMATCH, message));
         }
-        self.note_count(count, true);
-        Ok(rows.into_iter().try_for_each(|row| self.give_row(&columns, row))?)
+        rows.into_iter().try_for_each(|row| self.give_row(&columns, row))
     }
 
     pub fn check_subscripted(&self, target: &Target) -> Result<()> {

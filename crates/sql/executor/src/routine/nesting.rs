@@ -90,11 +90,26 @@ impl<'a> Execution<'a> {
 
     /// Writes what this statement and its callers have gathered for a table, or for all tables. The other partitions of its
     /// root go with it, since a consumer is sent their rows in the order in which they were gathered.
-    pub(super) async fn write_early(&self, table: Option<&Table>) -> Outcome<()> {
+    pub(super) fn write_early(&self, table: Option<&Table>) -> impl Future<Output = Outcome<()>> {
+        self.write_early_for(true, table)
+    }
+
+    /// As [`Self::write_early`], for a routine of this statement's that `is_volatile`, or is not. The changes of a statement
+    /// that could not hide them from its stable routine stay unwritten.
+    pub(super) async fn write_early_for(&self, mut is_volatile: bool, table: Option<&Table>) -> Outcome<()> {
         let root = |table: &Table| *table.ancestors.last().unwrap_or(&table.oid);
         for execution in self.lineage() {
             let is_due =
                 |changes: &mut Changes| table.is_none_or(|it| root(&changes.layout.table) == root(it));
+            let may_write =
+                is_volatile || execution.program.nesting.is_interleaved && execution.past.is_some();
+            is_volatile = execution.caller.is_some_and(|caller| caller.is_volatile);
+            if !may_write {
+                let is_missed = table.is_some() && execution.changes.borrow_mut().iter_mut().any(is_due);
+                let what = "a volatile function that is reached in this way, and reads the table that is being written,";
+                parser::refuse([(is_missed, what)])?;
+                continue;
+            }
             let due: Vec<_> = execution.changes.borrow_mut().extract_if(.., is_due).collect();
             if self.context.locks_keys() {
                 execution.note_inserted_keys(&due)?;
@@ -114,9 +129,6 @@ impl<'a> Execution<'a> {
                     }
                     None => {}
                 }
-            }
-            if execution.caller.is_some_and(|caller| !caller.is_volatile) {
-                break;
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use parser::plpgsql::{Precedence, Query, Sql};
 use parser::{Syntax, parse, syntax_error};
 use planner::bind::{Reference, Scope, Variable};
 use planner::expression::{Expr, Op};
-use planner::plan::{Action, Node, OutputColumn, Program};
+use planner::plan::{Action, Node, OutputColumn, Plan, Program};
 use protocol::rarely;
 use transaction::{Isolation, Outer};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
@@ -35,6 +35,8 @@ pub struct Answer {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Wanted {
     All,
+    /// All, or those that are [made before it fails](Activation::made_before_failure).
+    EvenIfItFails,
     /// A query stops after so many. A write goes on to its end.
     First(usize),
     /// It runs to its end, and so many are kept.
@@ -47,7 +49,7 @@ impl Wanted {
     /// Whether the row with this `number` is kept. They count from 1.
     pub(super) fn keeps(self, number: usize) -> bool {
         match self {
-            Wanted::All => true,
+            Wanted::All | Wanted::EvenIfItFails => true,
             Wanted::First(most) | Wanted::Kept(most) => number <= most,
             Wanted::None => false,
         }
@@ -63,18 +65,21 @@ struct Dynamic {
 
 impl Dynamic {
     fn plan(&self, statement: &Syntax, context: &Context) -> Result<(Rc<Planned>, Vec<Value>)> {
-        let Dynamic { variables, values, .. } = self;
-        let numbered = variables.iter().filter(|it| it.table_name.is_none()).count();
-        let scope = Scope {
-            variables,
-            rules: catalog::Rules::NEWEST,
-            numbered,
-            precedence: Precedence::Column,
-            routine: None,
-        };
-        let plan = Planned::new(statement, scope, context)?;
-        let parameters = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
+        let plan = Planned::new(statement, scope_of_arguments(&self.variables), context)?;
+        let parameters = plan.inputs.iter().map(|it| self.values[it.0.variable].clone()).collect();
         Ok((Rc::new(plan), parameters))
+    }
+}
+
+/// What the statements of an `EXECUTE` see.
+pub fn scope_of_arguments(variables: &[Variable]) -> Scope<'_> {
+    let numbered = variables.iter().filter(|it| it.table_name.is_none()).count();
+    Scope {
+        variables,
+        rules: catalog::Rules::NEWEST,
+        numbered,
+        precedence: Precedence::Column,
+        routine: None,
     }
 }
 
@@ -95,6 +100,12 @@ fn may_wait_after_effects(program: &Program) -> bool {
     upserts_query
         || !nesting.targets.is_empty()
             && (nesting.is_interleaved || nesting.has_effects || program.changes_rows && has_triggers())
+}
+
+/// PostgreSQL computes the outputs of all rows before it sorts them, so it gives none if one fails.
+fn sorts(plan: &Plan) -> bool {
+    governor::work(1);
+    matches!(plan.node, Node::Sort { .. }) || plan.inputs.iter().any(sorts)
 }
 
 impl<'a> Activation<'a> {
@@ -221,7 +232,7 @@ impl<'a> Activation<'a> {
     pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
         self.begin_statement().await?;
         if !is_planned(&sql.syntax) {
-            return self.afresh(|| self.run_utility(&sql.syntax)).await;
+            return self.afresh(|| self.run_utility(&sql.syntax, self.scope())).await;
         }
         let resumed =
             self.caller.context.suspended.borrow_mut().pop_if(|it| matches!(it, Frame::Statement(..)));
@@ -242,7 +253,7 @@ impl<'a> Activation<'a> {
                 let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
                 self.run_program(&plan.program, &parameters, wanted).await?
             } else {
-                self.afresh(|| self.run_utility(statement)).await?
+                self.afresh(|| self.run_utility(statement, scope_of_arguments(&dynamic.variables))).await?
             };
         }
         Ok(answer)
@@ -416,6 +427,7 @@ impl<'a> Activation<'a> {
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
         let caller = self.as_caller();
         if caller.may_run_lowered(program)
+            && wanted != Wanted::EvenIfItFails
             && let Some(answer) = caller.run_lowered(program, parameters, wanted).await?
         {
             table_locks::guard_views(self.caller.transaction, program);
@@ -442,7 +454,7 @@ impl<'a> Activation<'a> {
             let mut execution = self.begin(program, parameters, false).await?;
             execution.prepare_to_repeat(first_run.as_ref()).await?;
             execution.runs.starts_afresh = start.as_ref().map(|_| Default::default());
-            let answer = Self::answer(&execution, wanted).await;
+            let answer = self.answer(&execution, wanted).await;
             if execution.runs.starts_afresh.as_ref().is_some_and(|is_due| is_due.get()) {
                 first_run = None;
                 has_started_afresh = true;
@@ -461,23 +473,34 @@ impl<'a> Activation<'a> {
         }
     }
 
-    async fn answer(execution: &Execution<'_>, wanted: Wanted) -> Outcome<Answer> {
+    async fn answer(&self, execution: &Execution<'_>, wanted: Wanted) -> Outcome<Answer> {
         let program = execution.program;
         if let (Wanted::First(rows), "SELECT") = (wanted, program.tag) {
             execution.expect_at_most(&program.plan, rows);
         }
         let (mut cursor, mut memory) = (execution.start(), execution.reservation());
         let (mut rows, mut count) = (Vec::new(), 0);
-        while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
-            let mut row = Vec::new();
-            execution.output(&mut row).await?;
-            count += 1;
-            if wanted.keeps(count) {
-                memory.add_row(&row)?;
-                rows.push(row);
+        let made: Outcome<()> = async {
+            while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
+                let mut row = Vec::new();
+                execution.output(&mut row).await?;
+                count += 1;
+                if wanted.keeps(count) {
+                    memory.add_row(&row)?;
+                    rows.push(row);
+                }
             }
+            Ok(())
         }
+        .await;
         drop(cursor);
+        if wanted == Wanted::EvenIfItFails {
+            let is_kept = made.is_err() && !program.changes_rows && !sorts(&program.plan);
+            let so_far =
+                || Answer { columns: program.columns.clone(), rows: std::mem::take(&mut rows), count: None };
+            self.made_before_failure.set(is_kept.then(so_far).map(Box::new));
+        }
+        made?;
         execution.finish().await?;
         execution.transaction.end_inner_statement();
         let count = program.counts_rows().then_some(count as u64);
@@ -500,7 +523,7 @@ impl<'a> Activation<'a> {
     }
 
     /// A change of schema or of a setting, which is the session's to make.
-    pub async fn run_utility(&self, statement: &Syntax) -> Outcome<Answer> {
+    pub async fn run_utility(&self, statement: &Syntax, scope: Scope<'_>) -> Outcome<Answer> {
         let Execution { context, transaction, .. } = *self.caller;
         self.admit_utility(statement)?;
         self.caller.write_early(None).await?;
@@ -508,7 +531,7 @@ impl<'a> Activation<'a> {
             context.set_constraint_modes(set)?;
             return Box::pin(self.caller.catch_up_on_constraints(false)).await.map(|()| Answer::default());
         }
-        let count = (context.run_utility)(context, transaction, statement).await?;
+        let count = (context.run_utility)(context, transaction, statement, scope).await?;
         self.caller.require_same_tables()?;
         Ok(Answer { count, ..Answer::default() })
     }

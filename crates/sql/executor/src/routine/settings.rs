@@ -16,8 +16,6 @@ pub struct Imposed<'a> {
     context: &'a Context,
     /// What the session has afterwards.
     outer: Rc<Settings>,
-    /// Tells a plain SET within the routine, which outlasts the routine's own SET clause.
-    lasting_before: Rc<Settings>,
     _owner: Option<Borrowed<'a>>,
 }
 
@@ -33,15 +31,12 @@ impl<'a> Imposed<'a> {
         for (name, value) in &routine.settings {
             context.check_may_set(name, &context.catalog())?;
             inner.set(name, value)?;
+            if !inner.imposed.contains(name) {
+                inner.imposed.push(name.clone());
+            }
         }
         context.state.borrow_mut().settings = Rc::new(inner);
-        Ok(Some(Imposed {
-            routine,
-            context,
-            outer,
-            lasting_before: context.state.borrow().lasting_settings.clone(),
-            _owner: owner,
-        }))
+        Ok(Some(Imposed { routine, context, outer, _owner: owner }))
     }
 
     /// Ends a call that has succeeded. Whatever else the routine has set stays in force.
@@ -49,10 +44,11 @@ impl<'a> Imposed<'a> {
         let (mut settings, outer) = (Settings::clone(&self.context.settings()), &self.outer);
         for (name, _) in &self.routine.settings {
             let lasting = &self.context.state.borrow().lasting_settings;
-            let source =
-                if lasting.get(name).ok() == self.lasting_before.get(name).ok() { outer } else { lasting };
+            // A plain SET within the routine outlasts the routine's own SET clause.
+            let source = if settings.imposed.contains(name) { outer } else { lasting };
             settings.impose(name, source.get(name).unwrap_or_default())?;
         }
+        settings.imposed.retain(|name| outer.imposed.contains(name));
         self.outer = Rc::new(settings);
         Ok(())
     }

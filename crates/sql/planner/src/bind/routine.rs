@@ -1,5 +1,6 @@
 //! Calls of the functions and procedures that users have written, and `DO`.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Language, Meaning, Object, Parameter, Privileges, Routine};
@@ -36,6 +37,14 @@ impl Binder<'_> {
         let (names, mut arguments) = self.named_arguments(&call.args)?;
         let mut candidates: Vec<_> =
             overloads.into_iter().filter_map(|it| Candidate::of(it, &names, !call.func_variadic)).collect();
+        // Of those that take the arguments as the same types, only the first schema's count.
+        let all = Vec::from_iter(candidates.iter().map(|it| (it.routine.schema, it.types())));
+        candidates.retain(|it| {
+            let types = it.types();
+            governor::paced(&all)
+                .find(|first| first.1 == types)
+                .is_some_and(|first| first.0 == it.routine.schema)
+        });
         let fixed = Vec::from_iter(
             candidates.iter().filter(|it| it.spread.is_none()).map(|it| (it.routine.schema, it.types())),
         );
@@ -280,6 +289,31 @@ impl Binder<'_> {
     /// Whether anything that has been bound so far calls a volatile routine.
     pub fn calls_volatile(&self) -> bool {
         self.callees.borrow().iter().any(|routine| routine.is_volatile())
+    }
+
+    /// Whether the routines that are called may in turn call a volatile one, to judge by the words in their bodies.
+    pub(super) fn may_reach_volatile(&self) -> bool {
+        let mut reached = self.callees.borrow().clone();
+        let mut next = 0;
+        while let Some(routine) = reached.get(next) {
+            if routine.is_volatile() {
+                return true;
+            }
+            let body = routine.source().to_lowercase();
+            let words = BTreeSet::from_iter(governor::paced(
+                body.split(|it: char| !it.is_alphanumeric() && it != '_'),
+            ));
+            let called =
+                Vec::from_iter(routine.stored_statements().into_iter().flat_map(|sql| sql.routines()));
+            for other in governor::paced(self.catalog.routines()) {
+                let is_named = called.contains(&other.oid) || words.contains(&*other.name.to_lowercase());
+                if is_named && governor::paced(&reached).all(|known| known.oid != other.oid) {
+                    reached.push(other.clone());
+                }
+            }
+            next += 1;
+        }
+        false
     }
 }
 

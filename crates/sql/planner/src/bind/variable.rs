@@ -196,17 +196,18 @@ impl<'a> Binder<'a> {
         Some(self.refer_to(reference))
     }
 
+    /// The variable that holds the transition table of this name, if there is one, after its place.
+    pub(super) fn transition_variable(&self, name: parser::Name) -> Option<(usize, &'a Variable)> {
+        let variables = self.variables().filter(|_| name.schema.is_none())?.variables;
+        variables.iter().enumerate().find(|(_, it)| it.table_name.as_deref() == Some(name.name))
+    }
+
     /// The rows of the transition table that has this name, if one does.
     pub(super) fn transition_table(&mut self, name: parser::Name) -> Result<Option<super::Query>> {
-        let variables =
-            self.variables().filter(|_| name.schema.is_none()).map_or(&[][..], |scope| scope.variables);
-        let Some(variable) = variables.iter().position(|it| it.table_name.as_deref() == Some(name.name))
-        else {
-            return Ok(None);
-        };
+        let Some((variable, table)) = self.transition_variable(name) else { return Ok(None) };
         let rows = self.refer_to(Reference { variable, field: None });
         let (call, mut slots, mut outputs) = (self.function("unnest", vec![rows])?, Vec::new(), Vec::new());
-        for field in variables[variable].fields.as_deref().unwrap_or_default() {
+        for field in table.fields.as_deref().unwrap_or_default() {
             let slot = self.new_slot(field.name.clone());
             self.declare_as(slot, field);
             slots.push(slot);

@@ -75,7 +75,9 @@ impl Binder<'_> {
         // FROM is bound first, so the way down to the table comes before whatever subqueries have used.
         let sources = self.uses[earlier_uses..][..layers.len()].to_vec();
         let place = |value: &Expr| {
-            value.as_slot().filter(|slot| scan.slots().contains(slot)).map(|slot| slot - scan.first)
+            let place = value.as_slot().filter(|slot| scan.slots().contains(slot))? - scan.first;
+            // A cast that changes no value shows only in the type.
+            (scan.layout.table.columns[place].ty == value.ty).then_some(place)
         };
         let columns = outputs.iter().map(|output| (output.name.clone(), place(&output.value))).collect();
         self.level().written_view = Some(WrittenView { oid: view.oid, columns, layers, sources });

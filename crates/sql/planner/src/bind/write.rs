@@ -63,6 +63,7 @@ impl<'a> Binder<'a> {
         written: &Option<ast::RangeVar>,
     ) -> Result<(Rc<Layout>, Slot)> {
         let written = required(written)?;
+        refuse([(self.transition_variable(Name::of(written)).is_some(), "writing a transition table")])?;
         let object = self.named_target(written);
         let (layout, first, relation) = match object {
             Some(Object::View(view)) => self.view_as_target(purpose, view)?,

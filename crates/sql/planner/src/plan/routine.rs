@@ -27,7 +27,8 @@ pub struct Nesting {
     pub fires_stable: bool,
     /// It has an [effect](super::expression::Effect) of its own, such as `nextval`.
     pub has_effects: bool,
-    /// A volatile routine or a BEFORE trigger may write while the statement is still reading.
+    /// A volatile routine or a BEFORE trigger may write while the statement is still reading. Or a stable routine may
+    /// call a volatile one, which sees what the statement has written.
     pub is_interleaved: bool,
     /// Such a routine may decide which rows are changed, so each is changed before the next is judged.
     pub changes_row_by_row: bool,

@@ -28,6 +28,8 @@ pub struct Portal {
     pub held: bool,
     /// The transaction that made it has committed.
     pub committed: bool,
+    /// It is a cursor whose query reads a temporary table.
+    pub reads_temporary: bool,
     /// How many savepoints are older. Going back to one of those closes it.
     pub savepoints: usize,
 }
@@ -151,6 +153,7 @@ impl Session {
             overtaken: None,
             held,
             committed: false,
+            reads_temporary: false,
             savepoints,
         });
     }

@@ -10,7 +10,7 @@ use context::suspension::Frames;
 use context::{Context, Mark, settings, table_locks};
 use futures_util::future::LocalBoxFuture;
 use parser::{Syntax, ast, refuse, required};
-use planner::bind;
+use planner::bind::{Scope, compile_in};
 use planner::plan::Program;
 use transaction::Transaction;
 use types::{Error, code};
@@ -170,6 +170,7 @@ pub(super) fn run_utility<'a>(
     context: &'a Context,
     transaction: &'a Transaction,
     statement: &'a Syntax,
+    scope: Scope<'a>,
 ) -> LocalBoxFuture<'a, Outcome<Option<u64>>> {
     Box::pin(async move {
         match statement {
@@ -191,7 +192,7 @@ pub(super) fn run_utility<'a>(
         )])?;
         loop {
             let (savepoint, mark) = (transaction.savepoint(), context.mark());
-            match change_schema(context, transaction, statement).await {
+            match change_schema(context, transaction, statement, scope).await {
                 Err(Failure::OidsReserved) => transaction.rollback_to(savepoint),
                 done => return done,
             }
@@ -204,21 +205,27 @@ async fn change_schema(
     context: &Context,
     transaction: &Transaction,
     statement: &Syntax,
+    scope: Scope<'_>,
 ) -> Outcome<Option<u64>> {
+    let compile = |create: &ast::CreateTableAsStmt| {
+        compile_in(scope, required(&required(&create.query)?.node)?, context)
+    };
+    let without_variables = |program: Program| {
+        let what = "a variable in CREATE TABLE AS or CREATE MATERIALIZED VIEW";
+        refuse([(!program.parameters.is_empty(), what)]).map(|()| program)
+    };
     match statement {
         Syntax::CreateTableAsStmt(create) if create.objtype() == ast::ObjectType::ObjectMatview => {
+            match compile(create) {
+                Ok((program, _)) => drop(without_variables(program)?),
+                Err(error) if error.code == code::AMBIGUOUS_COLUMN => return Err(error.into()),
+                // Without data, it may have a query that could not be run yet.
+                Err(_) => {}
+            }
             Ok(ddl::create_materialized_view(context, transaction, create).await?.rows)
         }
         Syntax::CreateTableAsStmt(create) => {
-            let program = match bind::compile(required(&required(&create.query)?.node)?, &[], context) {
-                Ok(program) if program.parameters.is_empty() => program,
-                Err(error)
-                    if ![code::UNDEFINED_COLUMN, code::UNDEFINED_TABLE].contains(&error.code.as_str()) =>
-                {
-                    return Err(error.into());
-                }
-                _ => return Err(Error::unsupported("a variable in CREATE TABLE AS").into()),
-            };
+            let program = without_variables(compile(create)?.0)?;
             Ok(ddl::create_table_as(context, transaction, create, &program, &[]).await?.rows)
         }
         _ => ddl::run(context, transaction, statement, ddl::Occasion::AmongOthers).await.map(|_| None),

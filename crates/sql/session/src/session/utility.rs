@@ -335,6 +335,10 @@ impl Session {
                 "DISCARD SEQUENCES"
             }
             ast::DiscardMode::DiscardPlans => "DISCARD PLANS",
+            _ if self.portals.iter().any(|portal| portal.reads_temporary && !portal.committed) => {
+                let message = "cannot drop a temporary table that is being used by a cursor";
+                return Err(Error::new(code::OBJECT_IN_USE, message));
+            }
             _ => {
                 self.context.discard_temporary_schema();
                 "DISCARD TEMP"
@@ -419,6 +423,9 @@ impl Session {
         });
         let progress = Progress::Fetching(rest, completion);
         self.add_portal(&declare.portalname, prepared, Formats::default(), progress, held);
+        let (catalog, cursor) = (self.context.catalog(), self.portals.last_mut().expect("it has been added"));
+        cursor.reads_temporary =
+            program.nesting.tables.iter().any(|it| catalog.is_temporary(it.table.schema));
         Ok("DECLARE CURSOR")
     }
 
