@@ -23,3 +23,28 @@ fn an_old_index_means_what_it_says_once_it_is_copied_or_rebuilt() {
     });
     assert_eq!(answers, ["ERROR 23505", "INSERT 0 2", "ERROR 23505", "ERROR 23505"]);
 }
+
+#[test]
+fn an_old_check_keeps_its_cases_and_its_collation() {
+    const CHECKS: [&str; 5] = [
+        "word ~* 's'",
+        "word ~ ANY ('{(?i)s}')",
+        "regexp_like(word, 's', 'i')",
+        r#"to_jsonb(word) @? '$ ? (@ like_regex "s" flag "i")'"#,
+        "upper(word || ''::name) = 'S'",
+    ];
+    let mut world = World::on(Cluster::start_at(ClusterVersion::OLDEST));
+    let create = |world: &mut World, age| {
+        for (number, check) in CHECKS.iter().enumerate() {
+            world.set_up(&format!("CREATE TABLE {age}{number} (word text CHECK ({check}))"));
+        }
+    };
+    create(&mut world, "old");
+    world.cluster.rearrange(|topology| topology.cluster_version = ClusterVersion::V9);
+    create(&mut world, "new");
+    let mut writer = world.connect();
+    for (number, check) in CHECKS.iter().enumerate() {
+        let insert = |age| world.ask(&mut writer, &format!("INSERT INTO {age}{number} VALUES ('ſ')"));
+        assert_eq!(["old", "new"].map(insert), ["INSERT 0 1", "ERROR 23514"], "{check}");
+    }
+}

@@ -114,11 +114,11 @@ impl Catalogs<'_> {
             (old, living) => return std::mem::discriminant(old) == std::mem::discriminant(living),
         };
         let is_alike = |(old, new): (&Column, &Column)| {
-            let has_same_type = match (user_type(self.old, old), user_type(self.living, new)) {
+            let keeps_values = match (user_type(self.old, old), user_type(self.living, new)) {
                 (Some(first), Some(second)) => self.has_same_fields(first, second),
-                _ => old.ty == new.ty,
+                _ => reads_text_alike(old, new),
             };
-            old.name == new.name && has_same_type && [old.modifier, NO_MODIFIER].contains(&new.modifier)
+            old.name == new.name && keeps_values
         };
         fields.len() == living.parts().len() && fields.iter().zip(living.parts()).all(is_alike)
     }
@@ -152,5 +152,21 @@ impl Catalogs<'_> {
             );
         }
         Ok(Schema { catalog, names_objects: false })
+    }
+}
+
+/// Whether `new` takes the text of each value of `old` for that same value, or else refuses it.
+fn reads_text_alike(old: &Column, new: &Column) -> bool {
+    let [(old_size, old_scale), (new_size, new_scale)] =
+        [old, new].map(|it| it.ty.element_or_self().unpack(it.modifier));
+    let is_no_smaller = new_size.is_none() || old_size.is_some() && old_size <= new_size;
+    match (old.ty.element_or_self(), new.ty.element_or_self()) {
+        _ if old.ty.element().is_some() != new.ty.element().is_some() => false,
+        (Type::INT2 | Type::INT4 | Type::INT8, Type::INT2 | Type::INT4 | Type::INT8) => true,
+        (Type::INT2 | Type::INT4 | Type::INT8, Type::NUMERIC) => new_scale.is_none_or(|scale| scale >= 0),
+        (Type::NUMERIC, Type::NUMERIC) => new_size.is_none() || old_size.is_some() && old_scale <= new_scale,
+        (Type::TEXT | Type::VARCHAR, Type::TEXT | Type::VARCHAR) => is_no_smaller,
+        (Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ, _) => old.ty == new.ty && is_no_smaller,
+        _ => old.ty == new.ty && [old.modifier, NO_MODIFIER].contains(&new.modifier),
     }
 }

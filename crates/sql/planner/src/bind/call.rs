@@ -405,9 +405,7 @@ impl Binder<'_> {
 
     pub(super) fn apply(&mut self, mut function: Function, arguments: Vec<Expr>) -> Result<Expr> {
         let arguments = self.coerce_arguments(&function, arguments)?;
-        if function.collation.is_some() {
-            function.collation = Some(self.collation_of(&arguments)?);
-        }
+        self.choose_letters(&mut function, &arguments)?;
         let (name, ty) = (function.name, function.result);
         let seeks_element =
             matches!(name, "array_position" | "array_positions" | "array_remove" | "array_replace");

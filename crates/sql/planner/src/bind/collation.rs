@@ -3,8 +3,9 @@
 //! Invariant: a plan never compares text by anything but its bytes. Whatever orders text under another collation
 //! is given sort keys instead, so no operator, pushed-down filter or index has to know of collations.
 
+use catalog::Rules;
 use parser::{Name, ast, refuse};
-use types::{Collation, Error, Result, Type, code};
+use types::{Cases, Collation, Error, Function, Result, Type, code};
 
 use super::Binder;
 use super::declared::{common, is_null_if};
@@ -15,6 +16,8 @@ use crate::plan::expression::{Expr, Op, Slot};
 pub enum Derived {
     #[default]
     Default,
+    /// C, from the type `name`. Unlike a column's, it gives way to any other.
+    OfName,
     /// From a column.
     Implicit(Collation),
     /// From columns that disagree. That is an error only if it is needed.
@@ -30,7 +33,9 @@ impl Derived {
 
     /// A record's, from those of its fields that have text. All of it is ordered under one collation, so they must agree.
     fn of_record(fields: Vec<Derived>) -> Derived {
-        match common(fields.iter().map(|field| field.weakened())) {
+        match common(
+            fields.iter().map(|&it| if it == Derived::OfName { Derived::Default } else { it.weakened() }),
+        ) {
             None if !fields.is_empty() => Derived::Conflicting,
             agreed => agreed.unwrap_or_default(),
         }
@@ -61,6 +66,7 @@ impl Derived {
             }
             (explicit @ Explicit(_), _) | (_, explicit @ Explicit(_)) => explicit,
             (Default, stronger) | (stronger, Default) => stronger,
+            (OfName, stronger) | (stronger, OfName) => stronger,
             _ => Conflicting,
         })
     }
@@ -123,11 +129,26 @@ impl Binder<'_> {
             }
             Op::Let if !is_null_if(expr) => self.derive(&expr.arguments[1]),
             Op::Field(_) => self.derive_from(&expr.arguments),
+            _ if expr.ty.element_or_self() == Type::NAME
+                && !expr.arguments.iter().any(|it| it.ty.is_collatable())
+                && self.rules() != Rules::OfVersion8 =>
+            {
+                Ok(Derived::OfName)
+            }
             // Text that is made from a record has nothing of the collations of its fields.
             _ => {
                 self.derive_from(expr.arguments.iter().filter(|it| has_fields(expr.ty) || !has_fields(it.ty)))
             }
         }
+    }
+
+    /// Whether a constant keeps its collation if it is folded into one of another type.
+    pub(super) fn collate_alike(&self, from: Type, to: Type) -> bool {
+        let [was_name, is_name] = [from, to].map(|ty| ty.element_or_self() == Type::NAME);
+        was_name == is_name
+            || !from.is_collatable()
+            || !to.is_collatable()
+            || self.rules() == Rules::OfVersion8
     }
 
     fn collation_of_domain(&self, domain: catalog::Oid) -> Option<Collation> {
@@ -160,8 +181,20 @@ impl Binder<'_> {
                 Err(Error::new(code::INDETERMINATE_COLLATION, "could not determine which collation to use")
                     .with_hint("Use the COLLATE clause to set the collation explicitly."))
             }
+            Derived::OfName => Ok(Collation::C),
             derived => derived.declared().map_or_else(|| self.catalog.default_collation(), Ok),
         }
+    }
+
+    /// Tells a function what the letters of these arguments are, and what their cases.
+    pub(super) fn choose_letters(&self, function: &mut Function, arguments: &[Expr]) -> Result<()> {
+        if function.collation.is_some() {
+            function.collation = Some(self.collation_of(arguments)?);
+        }
+        if self.rules() == Rules::OfVersion8 && may_have_caseless_pattern(function, arguments) {
+            function.cases = Cases::Folded;
+        }
+        Ok(())
     }
 
     /// The collation by which these values are ordered, unless their bytes give the same order.
@@ -185,6 +218,25 @@ impl Binder<'_> {
 
     pub(super) fn sort_key_of(&self, value: Expr) -> Result<Expr> {
         Ok(self.unmarked(self.sort_keys(vec![value])?.remove(0)))
+    }
+}
+
+/// It may say so wrongly. An upgrade then rebuilds an index for nothing.
+fn may_have_caseless_pattern(function: &Function, arguments: &[Expr]) -> bool {
+    let may_hold = |argument: &Expr, part: &str| match argument.as_constant() {
+        _ if !argument.ty.is_collatable() && argument.ty.element_or_self() != Type::JSONPATH => false,
+        Some(value) if argument.ty.element().is_none() => !value.is_null() && value.text().contains(part),
+        _ => true,
+    };
+    match function.name {
+        "~*" | "!~*" => true,
+        "replace" | "split_part" => function.arguments[0] == Type::CITEXT,
+        name if name.starts_with("regexp_") || matches!(name, "~" | "!~" | "substring") => {
+            function.arguments[0] == Type::CITEXT
+                || arguments.get(1).is_some_and(|pattern| may_hold(pattern, "(?"))
+                || arguments.iter().skip(2).any(|flags| may_hold(flags, "i"))
+        }
+        _ => function.arguments.get(1) == Some(&Type::JSONPATH) && may_hold(&arguments[1], "like_regex"),
     }
 }
 

@@ -331,9 +331,7 @@ impl Binder<'_> {
 
     /// The test that `function` makes of two sides, and the sides that it must be given, under their collation.
     fn collated_test(&self, mut function: Function, sides: [Expr; 2]) -> Result<(Op, [Expr; 2])> {
-        if function.collation.is_some() {
-            function.collation = Some(self.collation_of(&sides)?);
-        }
+        self.choose_letters(&mut function, &sides)?;
         self.require_one_shape(&sides)?;
         let orders = Comparison::from_symbol(function.name).is_some_and(Comparison::orders);
         let collation = if orders { self.ordering_of(&sides)? } else { None };

@@ -133,7 +133,7 @@ impl Binder<'_> {
             self.note_two_casts(&expr);
         }
         let cast = cast.with_modifier(modifier).after_letter(comes_from_letter(&expr));
-        if let Some(value) = expr.as_constant()
+        if let Some(value) = expr.as_constant().filter(|_| self.collate_alike(expr.ty, to))
             && let Some(value) = self.cast_now(&cast.admitting_empty_letter(), value)?
         {
             // What is stored has no precision of its own, so a default follows its column's.

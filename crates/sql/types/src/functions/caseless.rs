@@ -37,7 +37,7 @@ pub(super) fn define(table: &mut Table) {
 
 fn for_text(name: &str, arguments: usize, call: &Call) -> Result<Function> {
     let mut function = Function::resolve(name, &vec![Type::TEXT; arguments])?;
-    function.collation = call.function.collation;
+    (function.collation, function.cases) = (call.function.collation, call.function.cases);
     Ok(function)
 }
 

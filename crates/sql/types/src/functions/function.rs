@@ -38,7 +38,18 @@ pub struct Function {
     pub is_polymorphic: bool,
     /// It compares what its first argument holds [without the marks of text queries](Value::unmarked). The binder decides that.
     pub ignores_marks: bool,
+    /// For its regular expression, if it has one. The binder decides that.
+    pub cases: Cases,
     body: Body,
+}
+
+/// What a letter of a regular expression matches when case is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cases {
+    /// As in PostgreSQL: `ı` matches `I`, and `s` does not match `ſ`.
+    UpperAndLower,
+    /// All that Unicode folds to the same letter, as in what was stored before cluster version 9.
+    Folded,
 }
 
 /// What a body may consult besides its arguments.
@@ -220,6 +231,7 @@ impl PartialEq for Function {
             && self.arguments == other.arguments
             && self.collation == other.collation
             && self.ignores_marks == other.ignores_marks
+            && self.cases == other.cases
     }
 }
 
@@ -490,6 +502,7 @@ impl Overload {
             collation: self.is_collated.then_some(Collation::C),
             is_polymorphic: self.parameters.iter().all(|&ty| is_polymorphic(ty)),
             ignores_marks: false,
+            cases: Cases::UpperAndLower,
             body: self.body,
         })
     }

@@ -31,7 +31,7 @@ pub(crate) mod trigrams;
 
 pub use self::assignments::with_element;
 pub use self::extensions::Extension;
-pub use self::function::{Accumulator, Function, Kind, Rows};
+pub use self::function::{Accumulator, Cases, Function, Kind, Rows};
 use self::function::{Call, Table};
 pub use self::hashes::{has_partition_hash, partition_hash};
 use crate::large::check_size;

@@ -107,7 +107,7 @@ fn compile_for(call: &Call, arguments: &[Value], flags: &str) -> Result<Rc<Compi
         _ if !pattern.contains("[:") && is_plain(text) && is_plain(pattern) => Letters::Ascii,
         letters => letters,
     };
-    compile(pattern, flags, letters)
+    compile(pattern, flags, letters, call.function.cases)
 }
 
 /// Only the latest `%` ever needs to take more, so there is no recursion.

@@ -6,11 +6,14 @@
 use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
+use std::sync::LazyLock;
 
+use icu_casemap::CaseMapper;
 use regex_syntax::ast;
 use regex_syntax::hir::{ClassUnicode, ClassUnicodeRange};
 
 use super::automaton::{Automaton, Search};
+use super::function::Cases;
 use super::groups::{Part, Spans};
 use crate::collation::Letters;
 use crate::{Error, Result, code};
@@ -19,6 +22,7 @@ pub struct Compiled {
     pattern: String,
     flags: String,
     letters: Letters,
+    cases: Cases,
     /// Finds where one of the matches that start first ends.
     leftmost: Automaton,
     /// Finds where that starts.
@@ -42,9 +46,10 @@ const MAX_PATTERN_BYTES: usize = 128 << 10;
 /// A shorter pattern compiles within a few milliseconds, unless its counted repetitions multiply.
 const OFFLOADED_PATTERN_BYTES: usize = 256;
 
-pub fn compile(pattern: &str, flags: &str, letters: Letters) -> Result<Rc<Compiled>> {
-    let is_same =
-        |known: &&Rc<Compiled>| known.pattern == pattern && known.flags == flags && known.letters == letters;
+pub fn compile(pattern: &str, flags: &str, letters: Letters, cases: Cases) -> Result<Rc<Compiled>> {
+    let is_same = |known: &&Rc<Compiled>| {
+        known.pattern == pattern && known.flags == flags && (known.letters, known.cases) == (letters, cases)
+    };
     if let Some(known) = COMPILED.with_borrow(|kept| kept.iter().rfind(is_same).cloned()) {
         return Ok(known);
     }
@@ -53,10 +58,10 @@ pub fn compile(pattern: &str, flags: &str, letters: Letters) -> Result<Rc<Compil
     }
     let is_quick = pattern.len() < OFFLOADED_PATTERN_BYTES && pattern.matches('{').count() < 2;
     let compiled = Rc::new(if is_quick && letters == Letters::Ascii {
-        Compiled::new(pattern, flags, letters)?
+        Compiled::new(pattern, flags, letters, cases)?
     } else {
         let (pattern, flags) = (pattern.to_owned(), flags.to_owned());
-        governor::offload(0, move || Compiled::new(&pattern, &flags, letters))?
+        governor::offload(0, move || Compiled::new(&pattern, &flags, letters, cases))?
     });
     COMPILED.with_borrow_mut(|kept| {
         let bytes = |kept: &[Rc<Compiled>]| kept.iter().map(|known| known.size_bytes()).sum::<usize>();
@@ -84,8 +89,8 @@ pub fn refused(what: &str) -> Error {
 }
 
 impl Compiled {
-    fn new(pattern: &str, flags: &str, letters: Letters) -> Result<Compiled> {
-        let translator = Translator { letters, ..Translator::new(pattern, flags)? };
+    fn new(pattern: &str, flags: &str, letters: Letters, cases: Cases) -> Result<Compiled> {
+        let translator = Translator { letters, cases, ..Translator::new(pattern, flags)? };
         let mode = match (translator.has_lines, translator.stops_at_newlines) {
             (true, true) => "(?m)",
             (true, false) => "(?ms)",
@@ -102,6 +107,7 @@ impl Compiled {
             pattern: pattern.into(),
             flags: flags.into(),
             letters,
+            cases,
             leftmost: build(Search::Leftmost)?,
             backwards: build(Search::Backwards)?,
             forwards: build(Search::Forwards)?,
@@ -145,9 +151,18 @@ impl Compiled {
     }
 }
 
+fn both_cases(letter: char) -> [char; 2] {
+    [CaseMapper::new().simple_lowercase(letter), CaseMapper::new().simple_uppercase(letter)]
+}
+
+/// A range may have a million characters, and only a few thousand have another case.
+static WITH_CASE: LazyLock<Vec<char>> =
+    LazyLock::new(|| (char::MIN..=char::MAX).filter(|&it| both_cases(it) != [it; 2]).collect());
+
 struct Translator<'a> {
     rest: &'a str,
     letters: Letters,
+    cases: Cases,
     ignores_case: bool,
     /// `^` and `$` match at each line.
     has_lines: bool,
@@ -172,6 +187,7 @@ impl Translator<'_> {
         let mut this = Translator {
             rest,
             letters: Letters::Ascii,
+            cases: Cases::UpperAndLower,
             ignores_case: false,
             has_lines: false,
             stops_at_newlines: false,
@@ -238,16 +254,25 @@ impl Translator<'_> {
 
     /// These characters, and their other cases if those count.
     fn members(&self, range: RangeInclusive<char>) -> String {
+        let spell = |one: char| format!("\\x{{{:x}}}", u32::from(one));
         let mut class = ClassUnicode::new([ClassUnicodeRange::new(*range.start(), *range.end())]);
         if self.ignores_case && self.letters == Letters::Ascii {
             let letters = ('A'..='Z').chain('a'..='z').filter(|letter| range.contains(letter));
             letters
                 .map(|letter| char::from(letter as u8 ^ 0x20))
                 .for_each(|it| class.push(ClassUnicodeRange::new(it, it)));
-        } else if self.ignores_case {
+        } else if self.ignores_case && self.cases == Cases::Folded {
             class.case_fold_simple();
+        } else if self.ignores_case {
+            // So a single letter in title case, such as `ǅ`, does not match itself.
+            if range.start() == range.end() {
+                return both_cases(*range.start()).map(spell).concat();
+            }
+            let cases = WITH_CASE.iter().copied().filter(|it| range.contains(it)).flat_map(both_cases);
+            class = ClassUnicode::new(
+                cases.filter(|it| !range.contains(it)).map(|it| ClassUnicodeRange::new(it, it)),
+            );
         }
-        let spell = |one: char| format!("\\x{{{:x}}}", u32::from(one));
         // A class would put the ends of a range in order, and the engine must refuse one that is backwards.
         let others = class.iter().filter(|_| self.ignores_case).map(|it| it.start()..=it.end());
         [range.clone()]

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use super::{Accessor, DEEPEST, JsonPath, Operator, Precedence, Term};
 use crate::functions::regex::{Compiled, compile};
-use crate::{Cast, Collation, Error, Fixed, Json, Numeric, Result, Type, Value, code, parse_text};
+use crate::{Cases, Cast, Collation, Error, Fixed, Json, Numeric, Result, Type, Value, code, parse_text};
 
 /// Why no more items follow.
 enum Stop {
@@ -30,6 +30,7 @@ struct Scope<'a> {
     is_lax: bool,
     /// A missing member or element is an error.
     minds_shape: bool,
+    cases: Cases,
 }
 
 impl JsonPath {
@@ -40,6 +41,7 @@ impl JsonPath {
         root: &Json,
         variables: Option<&Json>,
         first_only: bool,
+        cases: Cases,
     ) -> Result<(Vec<Json>, Option<Error>)> {
         let scope = Scope {
             root,
@@ -48,6 +50,7 @@ impl JsonPath {
             last_index: 0,
             is_lax: !self.is_strict,
             minds_shape: self.is_strict,
+            cases,
         };
         let mut found = Vec::new();
         match scope.gather(&self.term, first_only, &mut found) {
@@ -68,7 +71,7 @@ fn unless_mismatched<T>(flow: Flow<T>) -> Flow<Option<T>> {
 }
 
 /// XQuery's flags, in terms of PostgreSQL's.
-pub(super) fn regex(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
+pub(super) fn regex(pattern: &str, flags: &str, cases: Cases) -> Result<Rc<Compiled>> {
     let lines = match (flags.contains('s'), flags.contains('m')) {
         _ if flags.contains('q') => {
             let escaped =
@@ -76,6 +79,7 @@ pub(super) fn regex(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
             return regex(
                 &pattern.chars().flat_map(escaped).collect::<String>(),
                 &flags.replace(['q', 'x'], ""),
+                cases,
             );
         }
         _ if flags.contains('x') => return Err(Error::unsupported("the flag x of like_regex")),
@@ -88,6 +92,7 @@ pub(super) fn regex(pattern: &str, flags: &str) -> Result<Rc<Compiled>> {
         pattern,
         &format!("{lines}{}", if flags.contains('i') { "i" } else { "" }),
         Collation::DEFAULT.letters(),
+        cases,
     )
 }
 
@@ -293,7 +298,7 @@ impl Scope<'_> {
             }
             Term::LikeRegex { subject, pattern, flags } => {
                 let Some(subjects) = unless_mismatched(self.operands(subject))? else { return Ok(None) };
-                let compiled = regex(pattern, flags).map_err(Stop::Fatal)?;
+                let compiled = regex(pattern, flags, self.cases).map_err(Stop::Fatal)?;
                 let test = |item: &Json| {
                     if let Json::String(text) = item { compiled.is_match(text).map(Some) } else { Ok(None) }
                 };

@@ -147,7 +147,7 @@ impl Parser<'_> {
         let written = if self.eat_keyword("flag") { self.string()? } else { Text::default() };
         self.require(written.chars().all(|flag| FLAGS.contains(flag)))?;
         let flags: String = FLAGS.chars().filter(|flag| written.contains(*flag)).collect();
-        evaluate::regex(&pattern, &flags)?;
+        evaluate::regex(&pattern, &flags, crate::Cases::UpperAndLower)?;
         Ok(Term::LikeRegex { subject: subject.into(), pattern, flags })
     }
 
