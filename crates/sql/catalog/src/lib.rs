@@ -279,8 +279,7 @@ impl Catalog {
     pub fn identity_column(&self, sequence: &Sequence) -> Option<&Column> {
         let (table, place) = sequence.owned_by?;
         let Object::Table(table) = self.get(table)? else { return None };
-        let column = table.columns.get(place).filter(|column| column.is_identity())?;
-        column.default.as_ref()?.foundations().contains(&sequence.oid).then_some(column)
+        table.columns.get(place).filter(|column| column.has_identity_from(sequence.oid))
     }
 
     /// The schema with this name, unless it is another session's temporary one.

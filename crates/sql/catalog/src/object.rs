@@ -608,6 +608,10 @@ impl Column {
     pub fn is_identity(&self) -> bool {
         matches!(self.generated, Generated::IdentityAlways | Generated::IdentityByDefault)
     }
+
+    pub fn has_identity_from(&self, sequence: Oid) -> bool {
+        self.is_identity() && self.default.as_ref().is_some_and(|it| it.foundations().contains(&sequence))
+    }
 }
 
 impl ForeignKey {

@@ -89,6 +89,11 @@ impl Catalog {
         self.find_search_object(kind, Name::bare(&object.name), path).is_ok_and(|it| it.oid == object.oid)
     }
 
+    pub fn full_name_of_configuration(&self, text: &str, path: &[String]) -> Option<String> {
+        let object = self.search_object_named(Type::REGCONFIG, text, path).ok()?;
+        Some([self.name_of_home(&object), &object.name].map(quote_identifier).join("."))
+    }
+
     /// What a value of `kind` that is written as `text` refers to.
     pub fn search_object_named(&self, kind: Type, text: &str, path: &[String]) -> Result<SearchObject> {
         let parts = split_identifiers(text, '.');

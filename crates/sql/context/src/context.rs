@@ -364,6 +364,12 @@ impl Context {
         })
     }
 
+    /// The full name of the object that a setting's value names, so that no later search path changes which one it is.
+    pub fn pinned_value(&self, name: &str, value: &str, catalog: &Catalog) -> Option<String> {
+        settings::names_object(name)
+            .then(|| catalog.full_name_of_configuration(value, &self.search_path()))?
+    }
+
     /// Without a value, resets.
     pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let too_late = |what: &str| {
@@ -376,6 +382,8 @@ impl Context {
         if Context::is_identity(name) {
             return self.set_identity(name, value, local, &self.catalog());
         }
+        let pinned = value.and_then(|it| self.pinned_value(name, it, &self.catalog()));
+        let value = pinned.as_deref().or(value);
         let mut state = self.state.borrow_mut();
         match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => {

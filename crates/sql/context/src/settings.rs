@@ -541,6 +541,10 @@ impl Settings {
     }
 }
 
+pub fn names_object(name: &str) -> bool {
+    name.eq_ignore_ascii_case(TEXT_SEARCH)
+}
+
 /// Whether only a superuser may change this setting, or its default.
 pub fn is_limit(name: &str) -> bool {
     [

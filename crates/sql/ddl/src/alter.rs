@@ -403,10 +403,8 @@ impl Editor<'_> {
             AtDropIdentity if !is_identity && command.missing_ok => {}
             _ if !is_identity => return unfit("is not an identity column"),
             AtDropIdentity => {
-                (column.default, column.generated) = (None, Generated::No);
-                self.owned_sequences(table.oid, Some(place))
-                    .into_iter()
-                    .for_each(|sequence| self.catalog.remove(sequence.oid));
+                self.identity_sequence(table, place).inspect(|sequence| self.catalog.remove(sequence.oid));
+                (table.columns[place].default, table.columns[place].generated) = (None, Generated::No);
             }
             _ => self.alter_identity(table, place, &unpack!(required(&command.def)?, List)?.items)?,
         }

@@ -58,8 +58,10 @@ impl Editor<'_> {
             self.copy_domain_checks(table, place)?;
             if let (Object::Table(source), true) = (&source, column.is_identity() && includes(IDENTITY)) {
                 self.number_from_sequence(table, place, column.generated, &[])?;
-                let [model, new] = [(source.oid, source.place_of(&column.name)?), (table.oid, place)]
-                    .map(|(table, place)| self.owned_sequences(table, Some(place)).remove(0));
+                let model = (&**self.catalog.table(source.oid), source.place_of(&column.name)?);
+                let [model, new] = [model, (table, place)].map(|(table, place)| {
+                    self.identity_sequence(table, place).expect("an identity has its sequence")
+                });
                 let Sequence { start, increment, minimum, maximum, cache, cycle, .. } = *model;
                 self.catalog.put(Sequence {
                     start,

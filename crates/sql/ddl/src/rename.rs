@@ -139,6 +139,11 @@ impl Editor<'_> {
             if schema == object.identity().1 {
                 return Ok(tag(alter.object_type()));
             }
+            if let Object::Sequence(sequence) = &object {
+                let leaves_table =
+                    sequence.owned_by.is_some_and(|(table, _)| self.catalog.table(table).schema != schema);
+                parser::refuse([(leaves_table, "moving an owned sequence away from its table")])?;
+            }
             for sequence in self.owned_sequences(object.oid(), None) {
                 self.relocate(sequence.oid, schema, &sequence.name)?;
             }

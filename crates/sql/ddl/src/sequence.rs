@@ -1,5 +1,7 @@
 //! Sequences, and the serial and identity columns that draw on them.
 
+use std::rc::Rc;
+
 use catalog::{Catalog, Generated, Object, Oid, Sequence, Table};
 use context::failure::Outcome;
 use context::sequence::hand_over as hand_sequence_over;
@@ -160,7 +162,9 @@ impl Editor<'_> {
                 "maxvalue" => maximum = Some(number()?),
                 "start" => start = Some(number()?),
                 "restart" => restart = Some(number()?),
-                "owned_by" => sequence.owned_by = self.owner(&object_name(required(&option.arg)?)?)?,
+                "owned_by" => {
+                    sequence.owned_by = self.owner(sequence.schema, &object_name(required(&option.arg)?)?)?
+                }
                 "sequence_name" => {
                     let name = Name::from_parts(&object_name(required(&option.arg)?)?)?;
                     let is_elsewhere = name
@@ -201,7 +205,7 @@ impl Editor<'_> {
         Ok(sequence)
     }
 
-    fn owner(&self, parts: &[&str]) -> Result<Option<(Oid, usize)>> {
+    fn owner(&self, schema: Oid, parts: &[&str]) -> Result<Option<(Oid, usize)>> {
         let (column, table) = match parts {
             ["none"] => return Ok(None),
             [table @ .., column] if !table.is_empty() => (column, table),
@@ -209,6 +213,10 @@ impl Editor<'_> {
         };
         let (kind, name) = (ast::ObjectType::ObjectTable, Name::from_parts(table)?);
         let Some(Object::Table(table)) = self.object(kind, name)? else { return Err(missing(kind, name)) };
+        if table.schema != schema {
+            let message = "sequence must be in same schema as table it is linked to";
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         Ok(Some((table.oid, table.place_of(column)?)))
     }
 
@@ -246,14 +254,18 @@ impl Editor<'_> {
                     if always { Generated::IdentityAlways } else { Generated::IdentityByDefault };
             }
         }
-        for sequence in self.owned_sequences(table.oid, Some(place)) {
-            self.reconfigure(&sequence, options)?;
-        }
-        Ok(())
+        self.identity_sequence(table, place).map_or(Ok(()), |sequence| self.reconfigure(&sequence, options))
+    }
+
+    /// The column may own others too, as when it used to be serial.
+    pub(super) fn identity_sequence(&self, table: &Table, place: usize) -> Option<Rc<Sequence>> {
+        self.owned_sequences(table.oid, Some(place))
+            .into_iter()
+            .find(|it| table.columns[place].has_identity_from(it.oid))
     }
 
     pub(super) fn retype_sequences(&mut self, table: &Table, place: usize) -> Result<()> {
-        for sequence in self.owned_sequences(table.oid, Some(place)) {
+        if let Some(sequence) = self.identity_sequence(table, place) {
             let mut retyped = Sequence::clone(&sequence);
             retype(&mut retyped, table.columns[place].ty)?;
             // Wider limits take no number back, and writers must not wait for the whole of a rewrite.

@@ -89,10 +89,10 @@ impl Execution<'_> {
     pub(super) async fn call_trigger(&self, firing: Firing<'_>) -> Outcome<Option<Vec<Value>>> {
         let (catalog, trigger, table) =
             (self.context.catalog(), firing.trigger, &firing.operation.layout.table);
-        if vector_trigger::is_needless(firing) {
-            return Ok(firing.new.map(|row| table.visible().map(|(place, _)| row[place].clone()).collect()));
+        if trigger.function == catalog::Trigger::UPDATES_VECTOR {
+            return Ok(Some(vector_trigger::fire(firing, self.context)?));
         }
-        let routine = &vector_trigger::function_of(trigger, &catalog);
+        let routine = catalog.routine(trigger.function).expect("a trigger's function cannot be dropped");
         // Once the function has been replaced, no row may commit that has passed through the old one.
         self.transaction.guard_schema(TableId(routine.oid));
         let code = Code::of(routine, trigger.oid, &catalog)?;

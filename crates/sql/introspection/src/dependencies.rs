@@ -7,6 +7,7 @@ use planner::bind::Binder;
 
 use super::pg_catalog::{PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_EXTENSION, PG_REWRITE, PG_TYPE};
 use super::routines::{PG_PROC, PG_TRIGGER};
+use super::text_search::PG_TS_CONFIG;
 use super::{CatalogView, Rows, row};
 
 /// A system table, and the oid of a row in it.
@@ -26,6 +27,9 @@ impl CatalogView<'_> {
             Some(Object::Type(ty)) => Some((PG_TYPE, ty.type_oid())),
             Some(Object::Routine(_)) => Some((PG_PROC, oid)),
             Some(_) => None,
+            None if self.catalog.search_configurations().any(|it| it.1.oid == oid) => {
+                Some((PG_TS_CONFIG, oid))
+            }
             None => self.indexes().any(|(_, index)| index.oid == oid).then_some((PG_CLASS, oid)),
         }
     }

@@ -326,7 +326,7 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
             if let Some((table, place)) =
                 sequence.owned_by.map(|(table, place)| (self.catalog.table(table), place))
             {
-                let kind = if table.columns[place].is_identity() { "i" } else { "a" };
+                let kind = if table.columns[place].has_identity_from(sequence.oid) { "i" } else { "a" };
                 depend(PG_CLASS, sequence.oid, table.oid, table.attribute_number(place), kind);
             }
         }

@@ -135,6 +135,14 @@ impl Analyzer<'_> {
 
     /// Of a document in some parts. A position is left out between those, so that no phrase spans two.
     pub fn vector(&self, parts: impl IntoIterator<Item = impl AsRef<str>>) -> Vector<'static> {
+        self.vector_with_gaps(parts, true)
+    }
+
+    pub fn vector_with_gaps(
+        &self,
+        parts: impl IntoIterator<Item = impl AsRef<str>>,
+        has_gaps: bool,
+    ) -> Vector<'static> {
         let (mut lexemes, mut position) = (Vec::new(), 0);
         for part in parts {
             let known = lexemes.len();
@@ -145,7 +153,7 @@ impl Analyzer<'_> {
                     lexemes.push(Lexeme { text: text.into(), positions });
                 }
             }
-            position = LAST_POSITION.min(position + u16::from(lexemes.len() > known));
+            position = LAST_POSITION.min(position + u16::from(has_gaps && lexemes.len() > known));
         }
         let mut vector = Vector::new(lexemes);
         // PostgreSQL keeps one fewer here than a vector can hold.

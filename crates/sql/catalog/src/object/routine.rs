@@ -145,6 +145,9 @@ pub struct Trigger {
     /// What `REFERENCING` calls the old rows, and the new ones.
     #[serde(default, skip_serializing_if = "is_default")]
     pub transition_tables: [Option<String>; 2],
+    /// For the arguments of the built-in function.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rules: super::Rules,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

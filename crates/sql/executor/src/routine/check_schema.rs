@@ -62,7 +62,7 @@ impl Execution<'_> {
                 }
                 Object::Table(table) => {
                     for trigger in &table.triggers {
-                        let routine = &super::vector_trigger::function_of(trigger, &catalog);
+                        let Some(routine) = catalog.routine(trigger.function) else { continue };
                         let findings = self.check_routine(routine, Some((table, trigger))).await?;
                         add(Subject::part(object, Holder::Trigger(trigger.oid)), findings);
                     }

@@ -1,37 +1,41 @@
 //! `tsvector_update_trigger`, whose arguments are a column for the vector, a configuration, and columns of text.
 
-use std::rc::Rc;
+use catalog::Rules;
+use types::{Environment, Error, Result, Type, Value, code, to_text, vector_of_texts};
 
-use catalog::{Catalog, Language, Routine, Trigger};
-use types::{Type, quote_identifier, quote_literal};
-
-use super::code::Code;
 use super::trigger::Firing;
 
-/// What a trigger runs. For the built-in function, that is a body written for its arguments.
-pub(super) fn function_of(trigger: &Trigger, catalog: &Catalog) -> Rc<Routine> {
-    let known = || Some(catalog.derived::<Code>(trigger.oid)?.routine.clone());
-    catalog.routine(trigger.function).cloned().or_else(known).unwrap_or_else(|| {
-        let (Trigger::UPDATES_VECTOR, [vector, configuration, texts @ ..]) =
-            (trigger.function, &trigger.arguments[..])
-        else {
-            unreachable!("a trigger's function cannot be dropped")
-        };
-        let (vector, configuration) = (quote_identifier(vector), quote_literal(configuration));
-        let texts = String::from_iter(texts.iter().map(|it| format!(", NEW.{}", quote_identifier(it))));
-        let value = format!("pg_catalog.to_tsvector({configuration}, pg_catalog.concat_ws(' '{texts}))");
-        let routine = Routine::new(
-            "tsvector_update_trigger",
-            Language::PlPgSql,
-            format!("BEGIN NEW.{vector} := {value}; RETURN NEW; END"),
-        );
-        Rc::new(Routine { oid: trigger.oid, result: Type::TRIGGER, ..routine })
-    })
-}
-
-/// Whether it is the built-in function, for an update that sets none of its texts.
-pub(super) fn is_needless(Firing { operation, trigger, old, .. }: Firing) -> bool {
-    let is_text =
-        |&place: &usize| trigger.arguments[2..].contains(&operation.layout.table.columns[place].name);
-    trigger.function == Trigger::UPDATES_VECTOR && old.is_some() && !operation.assigned.iter().any(is_text)
+/// The visible columns of the new row. An update that sets none of the texts leaves the vector alone.
+pub(super) fn fire(
+    Firing { operation, trigger, old, new, .. }: Firing,
+    environment: &dyn Environment,
+) -> Result<Vec<Value>> {
+    let (Some(row), [vector, configuration, texts @ ..]) = (new, &trigger.arguments[..]) else {
+        unreachable!("CREATE TRIGGER refuses any other use")
+    };
+    // Version 8 took any column and any name, and its triggers go on working.
+    let (table, is_strict) = (&operation.layout.table, trigger.rules != Rules::OfVersion8);
+    let place_of = |name: &String, types: &[Type], must_fit: bool| {
+        let place = table.place_of(name)?;
+        if must_fit && !types.contains(&table.columns[place].ty) {
+            return Err(Error::new(
+                code::DATATYPE_MISMATCH,
+                format!("column \"{name}\" is not of {} type", types[0]),
+            ));
+        }
+        Ok(place)
+    };
+    let vector = place_of(vector, &[Type::TSVECTOR], true)?;
+    if is_strict && parser::split_identifiers(configuration, '.').len() < 2 {
+        let message = format!("text search configuration name \"{configuration}\" must be schema-qualified");
+        return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
+    }
+    let places = texts.iter().map(|it| place_of(it, &[Type::TEXT, Type::VARCHAR, Type::CITEXT], is_strict));
+    let (places, mut row) = (places.collect::<Result<Vec<_>>>()?, row.to_vec());
+    if old.is_none() || places.iter().any(|place| operation.assigned.contains(place)) {
+        let present = places.into_iter().filter(|&place| !row[place].is_null());
+        let texts = present.map(|place| to_text(&row[place], table.columns[place].ty, environment));
+        row[vector] = vector_of_texts(configuration, &texts.collect::<Result<Vec<_>>>()?, environment)?;
+    }
+    Ok(table.visible().map(|(place, _)| row[place].clone()).collect())
 }

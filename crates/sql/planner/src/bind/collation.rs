@@ -129,7 +129,8 @@ impl Binder<'_> {
             }
             Op::Let if !is_null_if(expr) => self.derive(&expr.arguments[1]),
             Op::Field(_) => self.derive_from(&expr.arguments),
-            _ if expr.ty.element_or_self() == Type::NAME
+            op if (expr.ty.element_or_self() == Type::NAME
+                || matches!(op, Op::Call(it) if it.result == Type::NAME))
                 && !expr.arguments.iter().any(|it| it.ty.is_collatable())
                 && self.rules() != Rules::OfVersion8 =>
             {
@@ -143,11 +144,10 @@ impl Binder<'_> {
     }
 
     /// Whether a constant keeps its collation if it is folded into one of another type.
-    pub(super) fn collate_alike(&self, from: Type, to: Type) -> bool {
-        let [was_name, is_name] = [from, to].map(|ty| ty.element_or_self() == Type::NAME);
-        was_name == is_name
-            || !from.is_collatable()
+    pub(super) fn collates_as(&self, constant: &Expr, to: Type) -> bool {
+        !constant.ty.is_collatable()
             || !to.is_collatable()
+            || matches!(self.derive(constant), Ok(Derived::OfName)) == (to.element_or_self() == Type::NAME)
             || self.rules() == Rules::OfVersion8
     }
 

@@ -90,10 +90,7 @@ impl Binder<'_> {
             expr.op,
             Op::Call(_) | Op::Compare(_) | Op::Array | Op::Not | Op::IsNull | Op::SortKey(_)
         ) && expr.op.volatility() == Volatility::Immutable
-            && expr
-                .arguments
-                .iter()
-                .all(|it| it.as_constant().is_some() && self.collate_alike(it.ty, expr.ty));
+            && expr.arguments.iter().all(|it| it.as_constant().is_some() && self.collates_as(it, expr.ty));
         match foldable.then(|| expr.compute(&[], self.context)) {
             Some(Ok(value)) => Expr::constant(value, expr.ty),
             _ => expr,

@@ -133,7 +133,7 @@ impl Binder<'_> {
             self.note_two_casts(&expr);
         }
         let cast = cast.with_modifier(modifier).after_letter(comes_from_letter(&expr));
-        if let Some(value) = expr.as_constant().filter(|_| self.collate_alike(expr.ty, to))
+        if let Some(value) = expr.as_constant().filter(|_| self.collates_as(&expr, to))
             && let Some(value) = self.cast_now(&cast.admitting_empty_letter(), value)?
         {
             // What is stored has no precision of its own, so a default follows its column's.
@@ -153,7 +153,8 @@ impl Binder<'_> {
                 None => constant,
             }));
         }
-        let loses_declaration = how == Coercion::Explicit && !self.is_undeclared(&expr);
+        let loses_declaration = how == Coercion::Explicit && !self.is_undeclared(&expr)
+            || expr.as_constant().is_some() && !self.collates_as(&expr, to);
         let is_relabelled = cast.is_noop() && (expr.ty != to || loses_declaration);
         if is_relabelled {
             self.note_relabelling(&expr);

@@ -254,7 +254,12 @@ impl Session {
             }
             (VarSetValue, name) => {
                 self.check_may_grow()?;
-                self.context.set(name, Some(&settings::written_value(set)?), set.is_local)?
+                let mut value = settings::written_value(set)?;
+                if settings::names_object(name) && !value.contains('.') {
+                    let catalog = self.catalog_for_rights().await?;
+                    value = self.context.pinned_value(name, &value, &catalog).unwrap_or(value);
+                }
+                self.context.set(name, Some(&value), set.is_local)?
             }
             (VarSetDefault | VarReset, name) => self.context.set(name, None, set.is_local)?,
             (VarResetAll, _) => self.reset_settings()?,

@@ -34,6 +34,7 @@ pub use self::extensions::Extension;
 pub use self::function::{Accumulator, Cases, Function, Kind, Rows};
 use self::function::{Call, Table};
 pub use self::hashes::{has_partition_hash, partition_hash};
+pub use self::text_search::vector_of_texts;
 use crate::large::check_size;
 use crate::{Error, Field, Result, Type, Value, to_text};
 

@@ -9,7 +9,7 @@ use super::function::{Call, Table};
 use super::{count, rows};
 use crate::text_search::{alphabet, setting};
 use crate::value::dimensions;
-use crate::{Error, Json, Result, Type, Value, code, parse_text};
+use crate::{Environment, Error, Json, Result, Type, Value, code, parse_text};
 
 pub(super) fn define(table: &mut Table) {
     analysis(table);
@@ -239,10 +239,15 @@ fn with_analyzer(
         [Value::Int(oid), rest @ ..] => (*oid as u32, rest),
         _ => (session_configuration(call)?.int() as u32, all),
     };
-    let built_in = Configuration::built_in().iter().find(|it| it.0 == oid).map(|it| it.2.clone());
-    let configuration = built_in.or_else(|| call.environment.search_configuration(oid));
-    let configuration = configuration.ok_or_else(|| undefined(format_args!("configuration {oid}")))?;
+    let configuration = configuration_of(oid, call.environment)?;
     body(&Analyzer { configuration, alphabet: &alphabet(call.environment)? }, rest)
+}
+
+fn configuration_of(oid: u32, environment: &dyn Environment) -> Result<Configuration> {
+    let built_in = Configuration::built_in().iter().find(|it| it.0 == oid).map(|it| it.2.clone());
+    built_in
+        .or_else(|| environment.search_configuration(oid))
+        .ok_or_else(|| undefined(format_args!("configuration {oid}")))
 }
 
 fn to_query(all: &[Value], call: &Call, dialect: Dialect) -> Result<Value> {
@@ -261,6 +266,19 @@ fn to_vector(all: &[Value], call: &Call) -> Result<Value> {
         json_texts(document, &|kind| kinds.contains(&kind) || kinds.contains(&"all"), &mut texts);
         Value::of_vector(&analyzer.vector(texts))
     })
+}
+
+/// Each text is parsed by itself, and their words are numbered as if they were one.
+pub fn vector_of_texts(
+    configuration: &str,
+    texts: &[String],
+    environment: &dyn Environment,
+) -> Result<Value> {
+    let configuration =
+        configuration_of(parse_text(Type::REGCONFIG, configuration, environment)?.int() as u32, environment)?;
+    Value::of_vector(
+        &Analyzer { configuration, alphabet: &alphabet(environment)? }.vector_with_gaps(texts, false),
+    )
 }
 
 /// The kinds of a document's parts that `jsonb_to_tsvector` is asked for.

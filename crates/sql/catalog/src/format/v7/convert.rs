@@ -70,7 +70,7 @@ structs! {
     v7::Parameter => crate::Parameter { name, ty, mode, default } with { domain: None, is_variadic: false };
     v7::Trigger => crate::Trigger {
         oid, name, function, arguments, timing, for_each_row, events, columns, condition, enabled, comment
-    } with { constraint: None, transition_tables: Default::default() };
+    } with { constraint: None, transition_tables: Default::default(), rules: crate::Rules::OfVersion8 };
     v7::Publication => crate::Publication { oid, database, name, has_all_tables, tables, schemas, actions, is_via_root }
         with { excerpts: Default::default() };
     v7::Truncation => table_event::Truncation { cascades, restarts_identity };
