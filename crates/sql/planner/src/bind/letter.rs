@@ -77,7 +77,10 @@ impl Binder<'_> {
                     false => argument.arguments.iter_mut().for_each(admit_empty_letter),
                 }
             }
-            let argument = argument.without_noop_casts();
+            // Only its cast tells that a constant has the collation of a `name`.
+            let needs_cast =
+                !matches!(function.name, "=" | "<>") && !self.collates_as(&argument, argument.ty);
+            let argument = if needs_cast { argument } else { argument.without_noop_casts() };
             Ok(if compares_letter { through(Cast::ranking(ty, has_zero_byte), argument) } else { argument })
         };
         arguments.into_iter().zip(&function.arguments).map(coerce).collect()
