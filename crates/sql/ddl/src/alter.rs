@@ -403,7 +403,7 @@ impl Editor<'_> {
             AtDropIdentity if !is_identity && command.missing_ok => {}
             _ if !is_identity => return unfit("is not an identity column"),
             AtDropIdentity => {
-                self.identity_sequence(table, place).inspect(|sequence| self.catalog.remove(sequence.oid));
+                self.catalog.remove(self.identity_sequence(table, place)?.oid);
                 (table.columns[place].default, table.columns[place].generated) = (None, Generated::No);
             }
             _ => self.alter_identity(table, place, &unpack!(required(&command.def)?, List)?.items)?,

@@ -58,10 +58,8 @@ impl Editor<'_> {
             self.copy_domain_checks(table, place)?;
             if let (Object::Table(source), true) = (&source, column.is_identity() && includes(IDENTITY)) {
                 self.number_from_sequence(table, place, column.generated, &[])?;
-                let model = (&**self.catalog.table(source.oid), source.place_of(&column.name)?);
-                let [model, new] = [model, (table, place)].map(|(table, place)| {
-                    self.identity_sequence(table, place).expect("an identity has its sequence")
-                });
+                let model = self.identity_sequence(source, source.place_of(&column.name)?)?;
+                let new = self.identity_sequence(table, place)?;
                 let Sequence { start, increment, minimum, maximum, cache, cycle, .. } = *model;
                 self.catalog.put(Sequence {
                     start,

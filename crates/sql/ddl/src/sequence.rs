@@ -254,28 +254,28 @@ impl Editor<'_> {
                     if always { Generated::IdentityAlways } else { Generated::IdentityByDefault };
             }
         }
-        self.identity_sequence(table, place).map_or(Ok(()), |sequence| self.reconfigure(&sequence, options))
+        self.reconfigure(&*self.identity_sequence(table, place)?, options)
     }
 
     /// The column may own others too, as when it used to be serial.
-    pub(super) fn identity_sequence(&self, table: &Table, place: usize) -> Option<Rc<Sequence>> {
+    pub(super) fn identity_sequence(&self, table: &Table, place: usize) -> Result<Rc<Sequence>> {
         self.owned_sequences(table.oid, Some(place))
             .into_iter()
             .find(|it| table.columns[place].has_identity_from(it.oid))
+            .ok_or_else(|| Error::new(code::INTERNAL_ERROR, "an identity column has no sequence"))
     }
 
     pub(super) fn retype_sequences(&mut self, table: &Table, place: usize) -> Result<()> {
-        if let Some(sequence) = self.identity_sequence(table, place) {
-            let mut retyped = Sequence::clone(&sequence);
-            retype(&mut retyped, table.columns[place].ty)?;
-            // Wider limits take no number back, and writers must not wait for the whole of a rewrite.
-            // But a later statement of the transaction may set the sequence, which a rollback must undo.
-            let is_alone = self.context.is_alone.get() && !self.context.routines_may_change_schema.get();
-            if is_alone && retyped.minimum <= sequence.minimum && retyped.maximum >= sequence.maximum {
-                self.catalog.put(retyped);
-            } else {
-                self.put_as_new_incarnation(retyped);
-            }
+        let sequence = self.identity_sequence(table, place)?;
+        let mut retyped = Sequence::clone(&sequence);
+        retype(&mut retyped, table.columns[place].ty)?;
+        // Wider limits take no number back, and writers must not wait for the whole of a rewrite.
+        // But a later statement of the transaction may set the sequence, which a rollback must undo.
+        let is_alone = self.context.is_alone.get() && !self.context.routines_may_change_schema.get();
+        if is_alone && retyped.minimum <= sequence.minimum && retyped.maximum >= sequence.maximum {
+            self.catalog.put(retyped);
+        } else {
+            self.put_as_new_incarnation(retyped);
         }
         Ok(())
     }

@@ -57,7 +57,10 @@ impl Editor<'_> {
             readers.extend((known.names_column(place) || known.is_redraft).then_some(number));
             let subject =
                 if let Holder::Trigger(_) = holder { Subject::Trigger(&old) } else { Subject::Table(&old) };
-            if holder == Holder::Default(place) || known.names_column(place) {
+            // An identity's default is what tells its sequence, and fits any of its types.
+            if holder == Holder::Default(place) && !old.columns[place].is_identity()
+                || known.names_column(place)
+            {
                 let mut text = binder.print_with_types(known, subject, place, ty);
                 if ty == Type::CITEXT && text.contains(" SIMILAR TO ") {
                     text = without_similar_to(&text)?;

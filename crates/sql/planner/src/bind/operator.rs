@@ -274,6 +274,15 @@ impl Binder<'_> {
                     self.note_edit(literal.location, || Edit::SpreadList);
                 }
                 let common = common.filter(|_| self.rules() != catalog::Rules::OfVersion8);
+                // One call of it then serves all the constants, as in PostgreSQL.
+                if let Some(ty) = common.filter(|_| value.volatility() == types::Volatility::Volatile) {
+                    let (constants, others): (Vec<_>, Vec<_>) = values.into_iter().partition(is_constant);
+                    let mut tests = vec![self.among_constants(name, value.clone(), constants, ty)?];
+                    for item in others {
+                        tests.push(self.operator(name, vec![value.clone(), item])?);
+                    }
+                    return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests));
+                }
                 let tests = values.into_iter().map(|item| {
                     // The constants get one type even beside columns.
                     let item = match common.filter(|_| is_constant(&item)) {
@@ -284,9 +293,7 @@ impl Binder<'_> {
                 });
                 return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests.collect::<Result<_>>()?));
             };
-            let values = values.into_iter().map(|value| self.coerce(value, ty)).collect::<Result<_>>()?;
-            let array = self.fold(Expr::new(Op::Array, values, array_of(ty)?));
-            return self.quantified(name, all, value, array);
+            return self.among_constants(name, value, values, ty);
         }
         let mut tests = items.iter().map(|item| self.binary(name, left, item)).collect::<Result<Vec<_>>>()?;
         if let Some(Syntax::RowExpr(_)) = &left.node {
@@ -297,6 +304,12 @@ impl Binder<'_> {
         } else {
             Expr::test(if all { Op::And } else { Op::Or }, tests)
         })
+    }
+
+    fn among_constants(&mut self, name: &str, value: Expr, items: Vec<Expr>, ty: Type) -> Result<Expr> {
+        let items = items.into_iter().map(|item| self.coerce(item, ty)).collect::<Result<_>>()?;
+        let array = self.fold(Expr::new(Op::Array, items, array_of(ty)?));
+        self.quantified(name, name != "=", value, array)
     }
 
     fn quantified(&mut self, name: &str, all: bool, value: Expr, array: Expr) -> Result<Expr> {
