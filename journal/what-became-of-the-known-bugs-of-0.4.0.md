@@ -34,10 +34,10 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K24 | not reproduced | Only the scans. A probe, once: 150 clients scanned 100,000 rows for 20 s. 646 answers and 107 of 40001, and every client had an answer. The four other ways: not tried |
 | K25 | shown | `backup/an_upgrade_that_fails_shuts_no_machine_out.py` (marked) (0.4.0 is its old binary). Five rolling upgrades from 0.4.0 under writes lost none of 2,624 commits (a probe) |
 | K26 | shown | `limits/reads_end_within_two_seconds_beside_large_commits.py` (marked) |
-| K27 | shown | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` (marked) |
+| K27 | shown | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` ([fixed for stalls of a second](bugs/a-few-long-rows-made-a-read-long.md)) |
 | K28 | shown | `cluster/a_lost_region_gives_no_gap_of_a_second.py` (marked). The stores: [A store in another region caught up too slowly](bugs/a-distant-store-caught-up-too-slowly.md) |
 | K29 | not reproduced | No gap of a second after one fault in [two](a-record-after-the-first-fixes.md) [records](a-second-record-after-0.4.0.md) with 244 faults, on at most nine machines |
-| K30 | shown | `locks/many_row_locks_outlast_a_scale.py` (marked): 50,000 locks, with the cluster on one core. On three idle cores 20,000 and 100,000 locks outlasted 18 of 18 changes |
+| K30 | shown | `locks/many_row_locks_outlast_a_scale.py` ([fixed since](bugs/many-long-keys-are-lost-in-a-hand-over.md)): 50,000 locks, with the cluster on one core. On three idle cores 20,000 and 100,000 locks outlasted 18 of 18 changes |
 | K31 | fixed | `locks/a_slow_lone_serializable_transaction_outlasts_a_scale.py` (holds now). Four kinds of slow writer at the default level, and 3,000 and 9,000 writes at READ COMMITTED, outlasted 4 of 4 changes (a probe) |
 | K32 | partly fixed | [A router held each large commit twice](bugs/a-router-held-large-commits-twice.md). One commit of 245 MB is still marked |
 | K33 | a stated miss | It is speed work |

@@ -21,7 +21,7 @@ It does so only within the read's first 2 s, when the error can still come in ti
 This is a compromise between two promises, and not a cure. A gateway cannot know whether a loss is the last. The cure would be to ask for the rest of an answer, which needs a new message, and was not built.
 
 Two losses within the first 2 s still give 40001. A read that is broken off every 3 s now gets its error after 12 s, and not after 6 s. It is receiving bytes for nearly all that time.
-`a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets` still fails, at its first read.
+`a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets` still failed, for [another cause](the-switches-kept-breaking-a-long-answer-off.md).
 
 ## Test
 

@@ -21,8 +21,8 @@ The neighbours must still stay, since they keep out the ranges that begin beyond
 
 To require only the booking's own span was considered. An earlier range that reaches into it has its key outside.
 
-Each such entry costs a read and an attempt. **Still 40001 without an overlap:** beyond 256 entries, when a neighbour goes, and when the snapshot has to move past such an entry, since a refresh cannot ask SQL.
+Each such entry costs a read and an attempt. **Still 40001 without an overlap:** beyond 256 entries. A neighbour that goes and a snapshot that has to move were [mended later](a-booking-failed-with-its-neighbour.md).
 
 ## Test
 
-`tests/bugs/constraints/bookings_that_do_not_overlap_both_commit.py`, and `crates/sql/session/tests/exclusions.rs`. `a_booking_outlasts_the_cancellation_of_its_neighbour.py` shows what is left, and is expected to fail.
+`tests/bugs/constraints/bookings_that_do_not_overlap_both_commit.py`, and `crates/sql/session/tests/exclusions.rs`.

@@ -78,7 +78,7 @@ the quarters of a second in which the gateway's machine receives less than 1 Mbi
 
 - `a_read_of_a_long_row_outlasts_two_lost_connections` fails after 1.0 s of lulls, because the second loss takes back all excused time. A connection that brought no bytes counts as that loss too.
   Undoing the rule would bring back errors that come after up to 14 s. It has [since been eased](a-second-lost-connection-failed-a-long-read.md), and this test holds.
-- `a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets` has the whole cluster on 8 Mbit/s. The first read after the link has slowed down failed in most runs, after up to 1.3 s of lulls, and also in one run without the rule. Its cause was not found.
+- `a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets` has the whole cluster on 8 Mbit/s. The first read after the link has slowed down failed in most runs, after up to 1.3 s of lulls, and also in one run without the rule. Its cause was [found later](the-switches-kept-breaking-a-long-answer-off.md).
   Later reads, each begun on a quiet link, failed in 0 of 22 tries with 3.2 MB, and in 4 of 8 with 12.8 MB, after 0.5 to 1.6 s of lulls. On 4f9b8974, eight of eight reads of 3.2 MB failed.
 
 A read that follows a failed one at once may also queue behind that one's abandoned copies, and time out. That is waiting, and within the promise. It probably explains part of the 4 failures in 12 above.

@@ -1,4 +1,4 @@
-# Many long keys are lost in a hand-over
+# Many long keys were lost in a hand-over
 
 ## Who found it
 
@@ -10,16 +10,16 @@ Ten transactions held 2,000 rows each, with keys of 1 KB. `scale` lost their loc
 
 ## Cause
 
-By reading: a checker asks for more time to hand its locks over only for single transactions that have very many (`entries_in_bulk`), and counts keys, not bytes.
+A checker asked for more time to hand its locks over only for single transactions that had over 2,048, and counted keys, not bytes.
 
 ## Fix
 
-**None yet.**
+200 bytes of keys weigh as much as a lock. All transactions that weigh over 64 locks are added up, and from 8,192 on the checker asks for 10 µs for each.
 
 ## Tries and cost
 
-Nothing has been tried. To count all entries by size looks simple, but that grace also delays the replacement of a dead checker, which would have to be measured.
+That grace also delays the replacement of a checker that dies: by calculation, one second in the reproduction. Small transactions are left out for that reason, so the queues of a sale delay no failover.
 
 ## Test
 
-`tests/bugs/locks/many_row_locks_outlast_a_scale.py`, which is expected to fail.
+`tests/bugs/locks/many_row_locks_outlast_a_scale.py`, and `the_long_keys_of_several_transactions_add_up_to_grace` in `crates/commit/checker/tests/stories.rs`.

@@ -4,7 +4,6 @@ Promise: D170 ("it refuses nobody wrongly"). Neither it nor docs/sql/exclusion.m
 Cause, by reading: `tolerate_in_gaps` (crates/commit/transaction/src/state/gaps.rs) gives up after any change of schema by the transaction.
 Seen in every run on 4f3869f1. It holds with ON_POSTGRES=1, and with CONTROL=1, which creates no table.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, expect, server

@@ -5,7 +5,6 @@ Promise: D170 ("it refuses nobody wrongly").
 Cause: only a commit compares a rival's entry, and it cannot look beyond a neighbour that has gone. See journal/bugs/bookings-a-year-apart-met.md.
 It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on fd00f39a. Both are documented since 95cb781, where every locking cursor took all its rows at once. No fix has been tried.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

@@ -5,7 +5,6 @@ Promise: D177 (a planned change of checkers loses no lock), and D27 (only a faul
 Cause: an heir waits a fixed 400 ms for the last checker's locks (`checker::lock_transfer`), however many they are, and then logs that they "are lost".
 It holds with CONTROL=1, which leaves `scale` out.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

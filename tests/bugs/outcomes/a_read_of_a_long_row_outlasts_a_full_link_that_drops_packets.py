@@ -3,7 +3,6 @@
 Seen on fd00f39a, and on 4f9b8974 for every such read. The full link breaks connections, above all just after it has slowed down.
 One cause is that of `a_read_of_a_long_row_outlasts_two_lost_connections`. That of the first read's failure is not known.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 from rig import *
 from _machines import *

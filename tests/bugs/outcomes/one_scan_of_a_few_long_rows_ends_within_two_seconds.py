@@ -5,7 +5,6 @@ journal/bugs/a-few-long-rows-made-a-read-long.md has the fixes that were undone.
 
 Here the second and the third row of a scan each meet a stall of 1.4 s.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

@@ -9,7 +9,6 @@ lets storage vouch for nothing. At this level these statements lock keys by them
 
 It showed in 3 of 3 runs, and 0.4.0 has it too. With CONTROL=1 no checker is killed, and all commit. After the kill, so do the load alone, and all at the usual level.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

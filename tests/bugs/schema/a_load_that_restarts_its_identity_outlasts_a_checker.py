@@ -5,7 +5,6 @@ Cause: a sequence's successor locks its gate and calls `note_lock_is_asked_for` 
 such a transaction, and on any lost key outside a user's table.
 Seen every time, at both meanings of READ COMMITTED. With CONTROL=1 the checkers are killed too, but no sequence is touched, and both commit.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster() as c:

@@ -271,6 +271,12 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
+    /// The length of the answer to a read of which only a part has come, or 0.
+    pub fn arriving_answer_bytes(&self) -> usize {
+        let start = &self.input[..self.received];
+        frame::long_answer(start).and_then(|_| frame::length(start)).unwrap_or(0)
+    }
+
     /// Returns how much of the input is now filled.
     fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
         let mut room = ReadBuf::new(&mut self.input[self.received..]);

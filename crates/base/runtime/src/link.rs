@@ -4,6 +4,9 @@
 //! [`Event::Disconnected`] before anything crosses the next connection.
 //!
 //! A link whose way through the switches is broken takes a *bypass*, a connection of its own, until that way is whole again.
+//!
+//! A network that drops packets breaks that way again and again, and each time a very long answer must begin anew. So once
+//! one has been broken off there, all links to storage take bypasses, and keep them for as long as such answers come.
 
 use crate::beat::Traffic;
 use crate::circuit::Line;
@@ -18,11 +21,15 @@ use std::io;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Instant;
 use tokio::sync::oneshot;
 
 /// What may wait for one peer, besides room for two of its largest messages. Beyond that the peer
 /// is taken for frozen, and its connection is dropped with all that waits.
 const MAX_QUEUE_BYTES: usize = limits::UNREAD_BYTES;
+
+/// An answer of this length may need longer than a poor network leaves a circuit whole.
+const VERY_LONG_BYTES: usize = 2 * limits::BYTES_PER_TURN;
 
 pub enum Event {
     Received(NodeId, Message),
@@ -53,6 +60,8 @@ pub struct Network {
     pub line: RefCell<Line>,
     /// Of the connections that go through shared memory, the line among them.
     bells: RefCell<Vec<Weak<Bell>>>,
+    /// Until when storage is reached without the switches.
+    bypasses_until: Cell<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -116,6 +125,7 @@ impl Network {
             tasks: Tasks::default(),
             line: RefCell::default(),
             bells: RefCell::default(),
+            bypasses_until: Cell::default(),
         })
     }
 
@@ -162,6 +172,17 @@ impl Network {
         }
     }
 
+    fn bypasses(&self, role: Role) -> bool {
+        self.bypasses_until.update(|until| until.filter(|&until| Instant::now() < until));
+        role == Role::Storage && self.bypasses_until.get().is_some()
+    }
+
+    fn bypass_for_a_while(&self) {
+        if self.bypasses_until.replace(Some(Instant::now() + timing::IDLE_TIMEOUT)).is_none() {
+            self.links.borrow().values().for_each(|link| link.borrow_mut().wake());
+        }
+    }
+
     fn link(self: &Rc<Self>, peer: NodeId) -> Rc<RefCell<Link>> {
         let mut links = self.links.borrow_mut();
         let link = links.entry(peer).or_insert_with(|| {
@@ -177,8 +198,11 @@ impl Network {
 }
 
 /// How a connection was made. Only the end that dialled knows of a bypass.
+#[derive(Clone, Copy)]
 enum Way {
     Usual,
+    /// To a node in this role.
+    Switches(Role),
     Bypass,
 }
 
@@ -197,9 +221,9 @@ impl Tender {
                 Ok((mut connection, way)) => {
                     back_off = timing::ROUND_TRIP;
                     self.network.add_bell_of(&connection);
-                    let exchange = poll_fn(|context| self.poll_exchange(context, &mut connection));
+                    let exchange = poll_fn(|context| self.poll_exchange_by(way, context, &mut connection));
                     match way {
-                        Way::Usual => exchange.await,
+                        Way::Usual | Way::Switches(_) => exchange.await,
                         Way::Bypass => tokio::select! {
                             biased;
                             error = exchange => error,
@@ -273,10 +297,13 @@ impl Tender {
                 return Ok((Connection::greet(stream, hello).await?, way));
             }
         } else if matches!(access.route, Route::Switch(_)) && !direct_roles.contains(&spec.role) {
-            match self.dial_by_switches(&spec.address, traffic, hello).await {
-                Err(error) if silence::calls_for_bypass(error.kind()) => way = Way::Bypass,
-                dialled => return Ok((dialled?, way)),
+            if !self.network.bypasses(spec.role) {
+                match self.dial_by_switches(&spec.address, traffic, hello).await {
+                    Err(error) if silence::calls_for_bypass(error.kind()) => {}
+                    dialled => return Ok((dialled?, Way::Switches(spec.role))),
+                }
             }
+            way = Way::Bypass;
         }
         Ok((Connection::dial(&spec.address, access, hello).await?, way))
     }
@@ -300,10 +327,30 @@ impl Tender {
             let hello = Hello::within(&topology, NodeId::visitor(rand::random()), self.peer);
             if let Some(spec) = topology.nodes.get(&self.peer)
                 && self.dial_by_switches(&spec.address, Traffic::Paced, hello).await.is_ok()
+                && !self.network.bypasses(spec.role)
             {
                 return;
             }
         }
+    }
+
+    /// As [`Self::poll_exchange`], and sees to it that very long answers keep to a way that lasts.
+    fn poll_exchange_by(
+        &self,
+        way: Way,
+        context: &mut Context,
+        connection: &mut Connection,
+    ) -> Poll<io::Error> {
+        let end = self.poll_exchange(context, connection);
+        match (way, connection.arriving_answer_bytes() >= VERY_LONG_BYTES) {
+            (Way::Bypass, true) => self.network.bypass_for_a_while(),
+            (Way::Switches(_), true) if end.is_ready() => self.network.bypass_for_a_while(),
+            (Way::Switches(role), false) if end.is_pending() && self.network.bypasses(role) => {
+                return Poll::Ready(io::Error::other("the switches break long answers off"));
+            }
+            _ => {}
+        }
+        end
     }
 
     /// Moves bytes both ways until the connection is of no more use.

@@ -43,6 +43,9 @@ const STALE_AFTER: Duration = timing::STALL;
 /// The most queue entries that are given up in one turn. A transaction may have millions.
 const MOST_LEFT_AT_ONCE: usize = 4 * limits::KEYS_PER_TURN;
 
+/// To send and copy so many bytes of keys takes as long as to hand over a queue.
+const BYTES_OF_A_WEIGHT: usize = 200;
+
 type Slots = SmallVec<[Rc<Slot>; 2]>;
 
 pub struct LockTable {
@@ -61,7 +64,7 @@ pub struct LockTable {
     /// Checks whose lock requests have just been granted, for the owner to take at once.
     pub due_checks: Vec<Check>,
     next_sweep: Time,
-    /// How many queue entries those had at the last sweep who have very many.
+    /// The [weight](Requester::weight) at the last sweep of those who have many queue entries, if it calls for grace.
     pub entries_in_bulk: u32,
     pub waits: u64,
     /// Each lock request whose reply is held back has a clone, which counts them.
@@ -103,6 +106,8 @@ pub struct LockRequest {
 struct Requester {
     /// Oldest first.
     slots: Slots,
+    /// The length of all their keys.
+    key_bytes: usize,
     lease_id: LockLeaseId,
     /// The other lease ids through which a queue entry has lasted.
     earlier_lease_ids: BTreeMap<Key, Vec<LockLeaseId>>,
@@ -413,10 +418,20 @@ impl LockRequest {
 }
 
 impl Requester {
+    fn add_slot(&mut self, slot: &Rc<Slot>) {
+        self.key_bytes += slot.key.len();
+        self.slots.push(slot.clone());
+    }
+
+    /// As many short keys would take as long to hand over as its own.
+    fn weight(&self) -> usize {
+        self.slots.len().max(self.key_bytes / BYTES_OF_A_WEIGHT)
+    }
+
     fn join(&mut self, request: &LockRequest, slot: &Rc<Slot>) {
         let mut queue = slot.queue.borrow_mut();
         if queue.join(request.transaction, request.mode) {
-            self.slots.push(slot.clone());
+            self.add_slot(slot);
             if request.holds_contested_row {
                 queue.overtake();
             }
@@ -447,6 +462,7 @@ impl Requester {
         {
             if keys.remove(&slot.key) {
                 self.earlier_lease_ids.remove(&slot.key);
+                self.key_bytes -= slot.key.len();
                 taken.push(slot);
             } else {
                 kept.push(slot);

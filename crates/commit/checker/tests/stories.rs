@@ -558,6 +558,17 @@ fn many_locks_are_given_back_over_several_turns() {
 }
 
 #[test]
+fn the_long_keys_of_several_transactions_add_up_to_grace() {
+    let mut world = World::new(Config::default());
+    for holder in ["a", "b", "c", "d", "e"] {
+        assert_eq!(world.grace, Duration::ZERO);
+        let keys = String::from_iter((0..400).map(|number| format!(" {holder}{number:0990}")));
+        world.tell(&format!("claim {holder}@10{keys} => {holder} turn\n wait 100 =>\n wait 20 =>"));
+    }
+    assert!(world.grace > Duration::from_millis(90), "{:?}", world.grace);
+}
+
+#[test]
 fn a_checker_with_very_many_locks_asks_for_grace() {
     let keys = String::from_iter((0..20_000).map(|number| format!(" {number:05}")));
     let mut world = World::new(Config::default());

@@ -43,6 +43,7 @@ pub use state::change_list::{
     ChangeList, ChangeListReader, Following, Found, MOST_OPTIONAL_STEP_BYTES, Step,
 };
 pub use state::found_rows::{FirstRun, FoundRows};
+pub use state::gaps::Clashes;
 pub use state::moves::{Crossing, Departures};
 pub use state::nesting::Outer;
 pub use state::past::Past;

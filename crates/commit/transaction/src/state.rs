@@ -11,7 +11,7 @@ mod departures;
 mod few_rows;
 mod following;
 pub(crate) mod found_rows;
-mod gaps;
+pub(crate) mod gaps;
 mod left_behind;
 mod long_holders;
 mod merge;
@@ -46,6 +46,7 @@ use crate::read::inflow::SharedInflow;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::gaps::Gaps;
 use crate::state::left_behind::LeftBehind;
 use crate::state::past::Past;
 use crate::state::precision::Selection;
@@ -150,6 +151,7 @@ pub(crate) struct State {
     row_sizes: RowSizes,
     pub reads: ReadSet,
     searches: Searches,
+    gaps: Gaps,
     retraction: Option<Box<Retraction>>,
     /// See [`Error::Doomed`].
     is_doomed: bool,
@@ -365,6 +367,11 @@ impl Transaction {
     /// Known once the transaction has a snapshot.
     pub fn id(&self) -> TransactionId {
         self.state().id
+    }
+
+    /// Whether it is the gateway's own, so that a client's transaction may be waiting for it.
+    pub fn is_internal(&self) -> bool {
+        self.state().is_internal
     }
 
     /// By the clock of its gateway.

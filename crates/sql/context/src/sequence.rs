@@ -19,7 +19,7 @@ use std::time::Duration;
 use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
 use futures_util::future::try_join_all;
 use planner::expression::Effect;
-use protocol::{Epoch, HashMap, timing};
+use protocol::{Epoch, HashMap, rarely, timing};
 use transaction::Transaction;
 use types::{Error, Field, Type, Value, code};
 
@@ -31,6 +31,7 @@ pub use self::succession::{hand_over, overruled};
 use crate::context::{Context, SetToDo};
 use crate::failure::Outcome;
 use crate::services::Services;
+use crate::table_locks;
 
 const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Stands last among a session's values, where `lastval` looks, if it has only set sequences.
@@ -87,6 +88,9 @@ pub async fn call(
     match effect {
         Effect::NextValue => {
             context.check_may_write_in(sequence.schema, "nextval()")?;
+            if context.locks_keys() {
+                rarely(|| table_locks::queue_as_drawer(context, transaction, oid)).await?;
+            }
             let earlier = context.effects.borrow_mut().earlier_draw(&sequence);
             if earlier.is_none() && context.effects.borrow().is_set_back_too_soon(&sequence) {
                 let message = format!(

@@ -135,6 +135,32 @@ pub async fn lock_for_row_locks(
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
+/// Has a change of `sequence` wait for a transaction that draws from it. A statement that runs alone is not waited for.
+///
+/// This is only a hint, since no number depends on it. So its loss fails nobody.
+pub(crate) async fn queue_as_drawer(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: Oid,
+) -> Outcome<()> {
+    // No search for deadlocks would see that a client waits for an internal transaction.
+    if context.is_alone.get() || transaction.is_internal() {
+        return Ok(());
+    }
+    let keys = [key(sequence, Users::Writers, own_stripe(context))];
+    Ok(transaction.hint(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
+/// Waits for those who have [drawn](queue_as_drawer) from `sequence`.
+pub(crate) async fn await_drawers(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: Oid,
+) -> Outcome<()> {
+    let keys = Vec::from_iter((0..STRIPES).map(|stripe| key(sequence, Users::Writers, stripe)));
+    Ok(transaction.hint(&keys, LockMode::Write, context.lock_wait()).await?)
+}
+
 /// Locks a table as `LOCK TABLE` does. The statement is run again at a snapshot that shows what earlier holders did.
 pub async fn lock(
     context: &Context,

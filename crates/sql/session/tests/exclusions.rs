@@ -64,6 +64,68 @@ fn a_booking_fails_if_another_reaches_it_across_a_neighbour_that_has_gone() {
     );
 }
 
+/// The rival's `deed` comes after the booker's `own` statements. If the booker `moves` its snapshot, that decides, and else its commit.
+fn book_beside(level: &str, own: &str, deed: &str, moves: bool, succeeds: bool) {
+    let ending = match (moves, succeeds) {
+        (false, true) => "a COMMIT",
+        (false, false) => "a COMMIT => ERROR 40001",
+        (true, true) => "a UPDATE notes SET note = 'a'\n a COMMIT",
+        (true, false) => "a UPDATE notes SET note = 'a' => ERROR 40001",
+    };
+    tell_at(
+        level,
+        &format!(
+            "{SETUP}; INSERT INTO bookings VALUES (1, '[10,20)'), (1, '[30,40)'), (1, '[90,95)');
+            CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (1)"
+        ),
+        &format!("a BEGIN; {own}\n b {deed}; UPDATE notes SET note = 'b'\n {ending}"),
+    );
+}
+
+const USUAL: &str = "REPEATABLE READ";
+const STRICT: &str = "SERIALIZABLE";
+const BOOKING: &str = "INSERT INTO bookings VALUES (1, '[70,80)')";
+
+#[test]
+fn a_booking_looks_beyond_any_number_of_neighbours_that_have_gone() {
+    for (deed, succeeds) in [
+        ("DELETE FROM bookings WHERE nights = '[50,60)'", true),
+        ("DELETE FROM bookings", true),
+        ("DELETE FROM bookings; INSERT INTO bookings VALUES (1, '[1,70)'), (1, '[80,99)')", true),
+        ("DELETE FROM bookings; INSERT INTO bookings VALUES (1, '[1,71)')", false),
+        ("DELETE FROM bookings WHERE nights > '[20,21)'; INSERT INTO bookings VALUES (1, '[25,71)')", false),
+        ("INSERT INTO bookings VALUES (1, '[79,85)')", false),
+    ] {
+        for (level, moves) in [(USUAL, false), (USUAL, true), (STRICT, false), (STRICT, true)] {
+            book_beside(level, BOOKING, deed, moves, succeeds);
+            book_beside(level, &format!("CREATE TEMP TABLE wishes (); {BOOKING}"), deed, moves, succeeds);
+        }
+    }
+}
+
+#[test]
+fn a_gap_stays_wide_after_the_snapshot_has_passed_a_cancellation() {
+    let own = format!(
+        "{BOOKING}
+        b DELETE FROM bookings WHERE nights = '[50,60)'; INSERT INTO notes VALUES (2); UPDATE notes SET note = 'b'
+        a DELETE FROM notes WHERE id = 1
+        b INSERT INTO bookings VALUES (1, '[45,75)')
+        a COMMIT => ERROR 40001
+        a BEGIN"
+    );
+    book_beside(USUAL, &own, "SELECT 1", false, true);
+}
+
+#[test]
+fn a_booking_that_was_undone_still_counts_as_a_read() {
+    let (undone, rival) =
+        (format!("SAVEPOINT s; {BOOKING}; ROLLBACK TO s"), "INSERT INTO bookings VALUES (1, '[75,85)')");
+    let own = format!("{undone}; INSERT INTO notes VALUES (2)");
+    book_beside(USUAL, &own, rival, true, false);
+    book_beside(USUAL, &own, rival, false, true);
+    book_beside(STRICT, &own, rival, false, false);
+}
+
 #[test]
 fn where_keys_are_locked_a_rival_waits_and_no_commit_fails() {
     tell_at(

@@ -548,6 +548,21 @@ fn a_change_of_a_table_at_read_committed_does_not_regain_it_past_a_writer() {
 }
 
 #[test]
+fn a_change_of_a_sequence_outlasts_its_lock_unless_somebody_has_drawn() {
+    for (deed, outcome, next) in
+        [("SELECT 1", "COMMIT", "100"), ("SELECT nextval('ids')", "ERROR 40001", "2")]
+    {
+        let mut world = World::new();
+        let (mut changer, mut other) = (world.set_up("CREATE SEQUENCE ids"), world.connect());
+        assert!(!world.ask(&mut changer, "BEGIN; ALTER SEQUENCE ids RESTART 100").contains("ERROR"));
+        lose_checkers(&mut world);
+        assert_eq!(world.ask(&mut other, deed), "1");
+        assert_eq!(world.ask(&mut changer, "COMMIT"), outcome);
+        assert_eq!(world.ask(&mut other, "SELECT nextval('ids')"), next);
+    }
+}
+
+#[test]
 fn a_backfill_does_not_regain_its_locks_without_the_word_of_every_gateway() {
     let mut world = World::new();
     let (mut changer, _other) = backfill_without_its_locks(&mut world, BACKFILL);

@@ -126,7 +126,7 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
     for (query, outcome) in [
         (format!("SELECT {}", long_rows("max(length(body) * random())")), "ERROR 40001"),
         (format!("SELECT {}", long_rows("count(*)")), "ERROR 40001"),
-        (format!("SELECT {within_a_scan}"), "1; 2"),
+        (format!("SELECT {within_a_scan}"), "ERROR 40001"),
         (format!("SELECT {lookups}"), "ERROR 40001"),
         (format!("SELECT {short_scans}"), "ERROR 40001"),
         (format!("SELECT {after_a_scan}"), "1; 2"),

@@ -21,6 +21,9 @@ const LONGEST_SILENCE: Duration = timing::IDLE_TIMEOUT;
 /// A sweep looks at no more of a requester's queue entries. Whoever waits at another evicts it on asking again.
 const MOST_SWEPT: usize = limits::KEYS_PER_TURN;
 
+/// To hand over so many takes a small part of a lease. Grace has its price, since it delays a dead checker's replacement.
+const MOST_WITHOUT_GRACE: usize = 4 * limits::KEYS_PER_TURN;
+
 impl Requester {
     /// Those through which its queue entry at `key` has lasted.
     fn lease_ids_at(&self, key: &Key) -> impl Iterator<Item = LockLeaseId> {
@@ -67,8 +70,10 @@ impl LockTable {
 
     /// Finds the leases that have run out.
     pub(super) fn sweep(&mut self, intents: &Intents, now: Time) {
-        let entries = self.requesters.values().map(|requester| requester.slots.len());
-        self.entries_in_bulk = entries.filter(|&count| count > MOST_SWEPT).sum::<usize>() as u32;
+        let weight_above =
+            |least| self.requesters.values().map(Requester::weight).filter(|&it| it > least).sum::<usize>();
+        let many = weight_above(limits::SHORT_LIST);
+        self.entries_in_bulk = if many > MOST_WITHOUT_GRACE { many } else { weight_above(MOST_SWEPT) } as u32;
         let overdue = self.requesters.iter().filter(|&(&transaction, requester)| {
             now - requester.renewed >= self.lease || self.stalls_a_prompt_waiter(transaction, requester, now)
         });
@@ -144,7 +149,7 @@ impl LockTable {
             for (transaction, mode, lease_ids) in queue.entries {
                 let requester = self.admit(0, transaction, now);
                 if requester.earlier_lease_ids.insert(key.clone(), lease_ids).is_none() {
-                    requester.slots.push(slot.clone());
+                    requester.add_slot(&slot);
                 }
                 slot.queue.borrow_mut().entries.push_back((transaction, mode));
             }

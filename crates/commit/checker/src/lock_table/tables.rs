@@ -72,7 +72,10 @@ impl Requester {
                 && queue.entries.pop_front_if(|entry| *entry == (me, QueueMode::Table)).is_some()
             {
                 left.push(slot.clone());
-                return queue.has(me);
+                if !queue.has(me) {
+                    self.key_bytes -= slot.key.len();
+                    return false;
+                }
             }
             true
         });
@@ -89,7 +92,9 @@ impl LockTable {
             if let Some(requester) = self.requesters.get_mut(&holder)
                 && !queue.entries.contains(&entry)
             {
-                requester.slots.extend((!queue.has(holder)).then(|| slot.clone()));
+                if !queue.has(holder) {
+                    requester.add_slot(slot);
+                }
                 queue.entries.push_front(entry);
             }
         }

@@ -506,6 +506,16 @@ impl Transaction {
         }
     }
 
+    /// Before a commit that has other proof that nobody has passed its locks in `table`: they need not have lasted.
+    pub fn demote_to_hints(&self, table: TableId) {
+        let QueueEntries { by_key, locks, .. } = &mut self.state().queue_entries;
+        let entries = by_key.iter_mut().filter(|(key, _)| key.table() == Some(table));
+        for hold in entries.filter_map(|(_, entry)| entry.hold.as_mut()) {
+            *locks -= usize::from(hold.standing == Standing::Lock);
+            hold.standing = hold.standing.min(Standing::Hint);
+        }
+    }
+
     pub fn has_borrowed(&self, key: &Key) -> bool {
         self.state().queue_entries.borrowed.contains(key)
     }

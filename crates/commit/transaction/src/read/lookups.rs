@@ -468,9 +468,9 @@ impl Reads {
             return self.finish(id, Err(Error::SnapshotTooOld));
         }
         if !read.asks.is_empty() {
-            // Every replica is asked before any is asked again.
-            replicas
-                .retain(|node| ask_of(*node).is_none_or(|ask| now - ask.sent >= ask.pause(began, config)));
+            // Every replica is asked before any is asked again. One that has begun to answer would only queue a second copy.
+            let is_due = |ask: &Ask| ask.bytes == 0 && now - ask.sent >= ask.pause(began, config);
+            replicas.retain(|node| ask_of(*node).is_none_or(is_due));
             if read.asks.iter().any(|ask| ask.state == AskState::Waiting) {
                 self.try_out(id, &mut replicas, topology, context);
             }

@@ -10,7 +10,7 @@ use protocol::row::{self, Columns};
 use protocol::{Epoch, HashSet, Key, KeyRange, Seldom, TableId};
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::rc::{Rc, Weak};
 
@@ -390,13 +390,23 @@ pub struct Read {
     pub is_existence: bool,
     /// It is required on account of a shared lock, and only for as long as that lasts.
     pub is_of_lock: bool,
+    /// See [`super::gaps`].
+    pub is_gap: bool,
     pub selection: Option<Rc<Selection>>,
 }
 
 impl Read {
     /// A read of every row in the target.
     pub fn new(target: Target, columns: Columns, required: bool) -> Read {
-        Read { target, columns, required, is_existence: false, is_of_lock: false, selection: None }
+        Read {
+            target,
+            columns,
+            required,
+            is_existence: false,
+            is_of_lock: false,
+            is_gap: false,
+            selection: None,
+        }
     }
 }
 
@@ -431,18 +441,23 @@ impl ReadSet {
         }
     }
 
-    /// Splits some reads of ranges, so that they leave `key` out. Returns whether any had it.
-    pub fn cut_out(&mut self, key: &Key, is_meant: impl Fn(&Read) -> bool) -> bool {
+    /// Splits some reads of ranges, so that they leave `keys` out.
+    pub fn cut_out(&mut self, keys: &BTreeSet<Key>, is_meant: impl Fn(&Read) -> bool) {
         let mut later_parts = Vec::new();
-        for read in self.reads.iter_mut().filter(|read| is_meant(read) && read.target.contains(key)) {
+        for read in self.reads.iter_mut().filter(|read| is_meant(read)) {
+            let whole = read.clone();
             let Target::Range(range) = &mut read.target else { continue };
-            let rest =
-                KeyRange { start: key.successor(), end: std::mem::replace(&mut range.end, key.clone()) };
-            later_parts.push(Read { target: Target::Range(rest), ..read.clone() });
+            for key in keys.range::<Key, _>(past::bounds(&whole.target.range())).rev() {
+                let rest =
+                    KeyRange { start: key.successor(), end: std::mem::replace(&mut range.end, key.clone()) };
+                later_parts.push(Read { target: Target::Range(rest), ..whole.clone() });
+            }
         }
-        let had_any = !later_parts.is_empty();
         later_parts.into_iter().for_each(|read| self.push(read));
-        had_any
+    }
+
+    pub fn since_mut(&mut self, mark: usize) -> impl Iterator<Item = &mut Read> {
+        self.reads.iter_mut().skip(mark)
     }
 
     pub fn give_up(&mut self) {

@@ -444,9 +444,8 @@ impl Transaction {
 
     pub(crate) async fn take_fresh_snapshot(&self) -> Result<()> {
         let locks = self.state().queue_entries.mark();
-        let (fresh, waited) = self.database.fresh_epoch(Duration::ZERO).await?;
+        let fresh = self.await_further_snapshot().await?;
         self.state().statements.locks_before_snapshot = locks;
-        self.state().waited = waited;
         if fresh <= self.working_snapshot().await? {
             return Ok(());
         }

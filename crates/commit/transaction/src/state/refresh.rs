@@ -41,7 +41,7 @@ impl Transaction {
             match refusal {
                 Refusal::Changed(key) => {
                     let has_time = compared.len() < ALWAYS_COMPARED || self.database.now() < give_up;
-                    let counters = if has_time { self.compare(&key, to).await? } else { None };
+                    let counters = if has_time { self.compare(&key, to, &compared).await? } else { None };
                     compared.insert(key.clone(), counters.ok_or(Error::changed(key))?);
                 }
                 refusal => self.pause_after(refusal, give_up).await?,
@@ -88,8 +88,8 @@ impl Transaction {
                 let mut changed = None;
                 let is_harmless = |key: &Key, old: Option<&[u8]>, new: Option<&[u8]>| {
                     let is_ignored = read.ignores_change(old, new);
-                    // What a mere lock conflicts with is for the checker to say.
-                    changed = (!is_ignored && old != new).then(|| key.clone());
+                    // What a mere lock conflicts with is for the checker to say, and a gap may bear the change.
+                    changed = (!is_ignored && old != new && !read.is_gap).then(|| key.clone());
                     is_ignored
                 };
                 is_unchanged &= cache.all_changes_pass(&read.target.range(), (from, to), budget, is_harmless);
@@ -139,8 +139,12 @@ impl Transaction {
     }
 
     /// The row's counters as of `to`, or `None` if its change matters.
-    async fn compare(&self, key: &Key, to: Epoch) -> Result<Option<Vec<Counter>>> {
+    async fn compare(&self, key: &Key, to: Epoch, compared: &Compared) -> Result<Option<Vec<Counter>>> {
         let Some((reads, counters)) = self.state().dependence_on(key) else { return Ok(None) };
+        let is_in_gap = self.state().is_in_gap(key);
+        if is_in_gap && !Box::pin(self.pass_in_gaps(key, &compared.keys().collect(), false)).await? {
+            return Ok(None);
+        }
         let searches = Vec::from_iter(self.state().searches.covering(key).cloned());
         let rows = [self.working_snapshot().await?, to];
         let [old, new] = rows.map(|at| {
@@ -151,7 +155,8 @@ impl Transaction {
             return Ok(None);
         }
         let (Some(old), Some(new)) = (old, new) else {
-            let is_searched = self.state().searches.reads().iter().any(|read| read.target.contains(key));
+            let is_searched =
+                is_in_gap || self.state().searches.reads().iter().any(|read| read.target.contains(key));
             return Ok((is_searched && reads.is_empty() && counters.is_empty()).then(Vec::new));
         };
         let rebased =
@@ -192,14 +197,15 @@ impl Database {
 }
 
 impl State {
-    /// The reads that cover a row, and its deltas. `None` if any change of it matters.
+    /// The reads that cover a row, but for [gaps](super::gaps), and its deltas. `None` if any change of it matters.
     fn dependence_on(&self, key: &Key) -> Option<(Vec<Read>, Vec<Counter>)> {
         let counters = match self.writes.get(key) {
             None => Vec::new(),
             Some(Write::Add { counters, locked: false, .. }) => counters.clone(),
             Some(_) => return None,
         };
-        let reads: Vec<Read> = self.reads.iter().filter(|read| read.target.contains(key)).cloned().collect();
+        let reads: Vec<Read> =
+            self.reads.iter().filter(|read| !read.is_gap && read.target.contains(key)).cloned().collect();
         (!reads.iter().any(Read::is_strict)).then_some((reads, counters))
     }
 }

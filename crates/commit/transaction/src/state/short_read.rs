@@ -4,17 +4,20 @@
 //! not fail for a few stalls that have nothing to do with each other. So each of its lookups has the limit to itself.
 //!
 //! Storage may also cut a page short after a few long rows. Whether three or a million follow shows only at the
-//! scan's end, so until then the statement is treated as a long one.
+//! scan's end, so until then only a [stall](STALL) counts, and not the many short waits of a slow replica.
 
-use crate::state::{State, Transaction};
+use crate::Result;
+use crate::state::{Savepoint, State, Transaction};
 use protocol::message::read::{Answer, Page, Scan};
-use protocol::{KeyRange, Time, limits};
+use protocol::{Epoch, KeyRange, Time, limits, timing};
 use std::ops::Range;
 use std::time::Duration;
 
 /// Past either of these, a statement is long.
 const MOST_EXCHANGES: usize = 32;
 const MOST_ROWS: usize = 1000;
+/// Storage that sends nothing for this long is standing still, and is not just slow at long rows.
+const STALL: Duration = timing::STEP_TIMEOUT;
 
 /// What a statement has had from storage so far.
 #[derive(Default)]
@@ -23,10 +26,10 @@ pub(crate) struct ShortRead {
     rows: usize,
     /// What is left of the scans that have had a page cut short. With too many, the statement is long.
     unfinished: Vec<KeyRange>,
-    /// For how long some lookup has gone unanswered.
+    /// For how long some lookup or snapshot has gone unanswered. That is part of [`State::waited`].
     unanswered: Duration,
-    /// How much of that is part of [`State::waited`]: all, or nothing while a scan is unfinished.
-    charged: Duration,
+    /// The part of that which the latest snapshot took, if it came in the usual time. Such waits do not add up.
+    usual_snapshot_wait: Duration,
     /// Lookups that are under way together count once.
     counted_until: Time,
 }
@@ -42,6 +45,37 @@ impl ShortRead {
 }
 
 impl Transaction {
+    /// A fresh epoch. A short read, whose routines may take many, waits only for what is left of its time.
+    pub(super) async fn await_further_snapshot(&self) -> Result<Epoch> {
+        let before = {
+            let state = &mut *self.state();
+            state.end_short_read_if_long();
+            let waited = state.waited;
+            state
+                .short_read
+                .as_ref()
+                .map_or(Duration::ZERO, |read| waited.saturating_sub(read.usual_snapshot_wait))
+        };
+        let (fresh, waited) = self.database.fresh_epoch(before).await?;
+        let (state, own) = (&mut *self.state(), waited.saturating_sub(before));
+        state.waited = waited;
+        if let Some(read) = &mut state.short_read {
+            read.rows += 1;
+            read.unanswered = read.unanswered + own - read.usual_snapshot_wait;
+            read.usual_snapshot_wait = if own < timing::FAILURE_TIMEOUT { own } else { Duration::ZERO };
+        }
+        Ok(fresh)
+    }
+
+    /// As [`Self::rollback_to`], for a routine's handler. A short read gets no more time by that.
+    pub fn rollback_within_statement(&self, savepoint: Savepoint) {
+        let waited = self.state().waited;
+        self.rollback_to(savepoint);
+        if self.state().short_read.is_some() {
+            self.count_wait(waited);
+        }
+    }
+
     /// Counts the wait for a `lookup` that precedes the statement against its timeout, but for the time in which rows arrive.
     pub async fn count_wait_for<T>(&self, lookup: impl Future<Output = T>) -> T {
         let arriving = || self.state().inflow.borrow().time;
@@ -59,12 +93,13 @@ impl State {
         let Some(read) = &mut self.short_read else { return };
         read.exchanges += 1;
         read.rows += rows;
-        if read.unfinished.is_empty() {
-            let time = wait.end - wait.start.max(read.counted_until);
-            read.unanswered += time.saturating_sub(arriving);
+        let silence = (wait.end - wait.start.max(read.counted_until)).saturating_sub(arriving);
+        if read.unfinished.is_empty() || silence >= STALL {
+            read.unanswered += silence;
+            self.waited += silence;
         }
         read.counted_until = wait.end;
-        self.charge_short_read();
+        self.end_short_read_if_long();
     }
 
     /// Follows a scan from the first page that is cut short to its end.
@@ -75,19 +110,15 @@ impl State {
         if continued.map(|place| read.unfinished.swap_remove(place)).is_some() || is_cut_short {
             read.rows += page.examined.saturating_sub(given_rows(page));
             read.unfinished.extend(page.rest.clone());
-            self.charge_short_read();
+            self.end_short_read_if_long();
         }
     }
 
-    /// Writers and patient reads have a limit of their own.
-    fn charge_short_read(&mut self) {
-        let Some(read) = &mut self.short_read else { return };
-        self.waited = self.waited.saturating_sub(std::mem::take(&mut read.charged));
-        if read.has_become_long() || self.statement_is_writing || self.reads_patiently {
-            self.short_read = None;
-        } else if read.unfinished.is_empty() {
-            read.charged = read.unanswered;
-            self.waited += read.charged;
+    /// Gives the time back once the statement is long. Writers and patient reads have a limit of their own.
+    fn end_short_read_if_long(&mut self) {
+        let is_patient = self.statement_is_writing || self.reads_patiently;
+        if let Some(read) = self.short_read.take_if(|read| is_patient || read.has_become_long()) {
+            self.waited = self.waited.saturating_sub(read.unanswered);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! in use. So all that the commit depends on is read at both ends, and the checkers answer from the later one on.
 //!
 //! Invariant: this is used only where it is the rows that matter, and not what happened to them on the way. A copy of a
-//! table is as good as one made later, if the table is the same then. A lock says more: that its holder has seen all that
+//! table is as good as one made later, if the table is the same then. A client's lock says more: that its holder has seen all that
 //! earlier holders did. So it is vouched for only if the transaction writes nothing, and would see the same now.
 
 use super::buffer::{Read, Target, Write};
@@ -134,7 +134,11 @@ impl Transaction {
     fn is_only_about_rows(&self, read_write_set: &ReadWriteSet) -> bool {
         let state = self.state();
         let is_outcome = |key: &Key| key.table() == Some(TableId::OUTCOMES);
-        let is_lock = |key: &Key| matches!(state.writes.get(key), Some(Write::Touch | Write::SharedTouch));
+        // The keys that a write locks by itself promise its client no more than the rows do.
+        let is_lock = |key: &Key| {
+            state.queue_entries.is_any_asked_for
+                && matches!(state.writes.get(key), Some(Write::Touch | Write::SharedTouch))
+        };
         read_write_set.keys.iter().all(|(key, _)| (is_users(key) || is_outcome(key)) && !is_lock(key))
             && read_write_set.ranges.iter().all(|read| is_users(&read.range.start))
     }

@@ -34,6 +34,8 @@ pub async fn commit(
     stop: Stop<'_>,
 ) -> Outcome<()> {
     context.state.borrow().staged.leases.iter().for_each(|lease| lease.stop_renewing());
+    // Whoever passes the lock of an altered sequence overrules that change, which the commit then finds.
+    transaction.demote_to_hints(SEQUENCES);
     let (database, mut retries) = (&context.services.database, Retries::default());
     // The only replica with its snapshot may be gone for good, and others wait for what the transaction holds.
     let give_up_on_storage = database.now() + age(context).max(LEAST_WAIT_FOR_STORAGE);

@@ -20,6 +20,7 @@ use super::position::{Position, key_under};
 use super::{owner, recall};
 use crate::context::Context;
 use crate::failure::Outcome;
+use crate::table_locks;
 
 fn verdict_key(successor: u64) -> Key {
     key_under(successor, b"verdict")
@@ -47,9 +48,11 @@ pub async fn hand_over(
     new: &Sequence,
     goes_on: bool,
 ) -> Outcome<()> {
+    if context.locks_keys() && !context.state.borrow().staged.own_objects.contains(&old.oid) {
+        table_locks::await_drawers(context, transaction, old.oid).await?;
+    }
     let (services, gate) = (&context.services, [gate_key(new.incarnation)]);
     transaction.lock(&gate, LockMode::Write, context.lock_wait()).await?;
-    transaction.note_lock_is_asked_for();
     transaction.delete(verdict_key(new.incarnation))?;
     context.settle_numbers().await;
     let close = services.aside(async |internal| {

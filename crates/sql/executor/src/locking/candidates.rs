@@ -17,6 +17,8 @@ pub struct LockingQuery<'a> {
     plan: &'a Plan,
     outputs: &'a [Expr],
     pub lock: &'a Lock,
+    /// Its candidates then hold what the outputs are [made of](Execution::finish_candidate).
+    has_volatile_outputs: bool,
 }
 
 /// The first rows of such a query, its `LIMIT` aside.
@@ -52,14 +54,22 @@ pub(crate) struct Progress {
 
 impl<'a> LockingQuery<'a> {
     pub fn of(plan: &'a Plan, outputs: &'a [Expr]) -> Option<LockingQuery<'a>> {
-        let (mut below, mut is_calm) = (plan, !outputs.iter().any(Expr::is_volatile));
+        Self::of_cursor(plan, outputs).filter(|query| !query.has_volatile_outputs)
+    }
+
+    /// Its outputs may be volatile too, if they read no table. That would be done at a later snapshot.
+    pub fn of_cursor(plan: &'a Plan, outputs: &'a [Expr]) -> Option<LockingQuery<'a>> {
+        let (mut below, mut computed) = (plan, Vec::from_iter(outputs));
         loop {
             match &below.node {
                 Node::Lock(lock) => {
-                    return (is_calm && lock.has_calm_input).then_some(LockingQuery { plan, outputs, lock });
+                    let has_volatile_outputs = computed.iter().any(|value| value.is_volatile());
+                    let must_wait = has_volatile_outputs && computed.iter().any(|value| value.waits());
+                    let query = LockingQuery { plan, outputs, lock, has_volatile_outputs };
+                    return (lock.has_calm_input && !must_wait).then_some(query);
                 }
-                Node::Project(values) => is_calm &= !values.iter().any(|(_, value)| value.is_volatile()),
-                Node::Limit(_) => is_calm &= matches!(below.inputs[0].node, Node::Lock(_)),
+                Node::Project(values) => computed.extend(values.iter().map(|(_, value)| value)),
+                Node::Limit(_) if matches!(below.inputs[0].node, Node::Lock(_)) => {}
                 Node::With { volatile: false, .. } => {}
                 _ => return None,
             }
@@ -112,12 +122,29 @@ impl Execution<'_> {
                 _ if rows.len() >= most => continue,
                 _ => {}
             }
-            candidate.row = self.outputs_of(query, &above).await?;
+            candidate.row = match query.has_volatile_outputs {
+                true => input.live.iter().map(|&slot| self.frame.borrow()[slot].clone()).collect(),
+                false => self.outputs_of(query, &above).await?,
+            };
             memory.add_row(&candidate.row)?;
             rows.push(candidate);
         }
         self.makes_candidates.set(was_making);
         Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
+    }
+
+    /// What `query` returns for a candidate that has been locked.
+    pub async fn finish_candidate(
+        &self,
+        query: LockingQuery<'_>,
+        candidate: &Candidate,
+    ) -> Outcome<Vec<Value>> {
+        if !query.has_volatile_outputs {
+            return Ok(candidate.row.clone());
+        }
+        let (input, above) = query.parts();
+        self.restore(&input.live, &candidate.row);
+        self.outputs_of(query, &above).await
     }
 
     /// What `query` returns for the row in the frame, given the operators `above` its lock.

@@ -40,7 +40,7 @@ impl<'a> Activation<'a> {
         else {
             return Err(error.into());
         };
-        transaction.rollback_to(savepoint);
+        transaction.rollback_within_statement(savepoint);
         context.state.replace(state);
         self.forget_beyond(variables);
         self.label = block.label.as_str().into();

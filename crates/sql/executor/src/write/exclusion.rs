@@ -3,27 +3,32 @@
 //! Their index is ordered by the keys that must be equal, which make a *group*, and then by the others. A new entry is
 //! compared with others of its group, and the part of the index that was read for that is required to be unchanged
 //! at commit. So the constraint holds at any isolation level, and writers of different groups never meet.
-//! A rival's entry that has come there meanwhile is [compared at commit](tolerate_rival_entry).
+//! A rival's entry that has come there meanwhile is compared with the transaction's own: see [`Clashes`].
 //!
 //! Invariant: once a check has passed, no two entries clash. If some of a sorted list of ranges overlap, two neighbours do.
 //! So where the only other operator is `&&` of ranges, it is enough to read a new entry's two neighbours.
 
+mod entries;
+
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 
 use catalog::{Deferral, Exclusion, IndexKind, Oid, Table};
 use context::failure::{Failure, Outcome, show};
 use context::report::{about, with_values};
-use context::{Context, Obligation, pace};
+use context::{Context, Obligation};
 use planner::bind::Binder;
 use planner::plan::Layout;
 use protocol::message::read::Scan;
 use protocol::row::Columns;
-use protocol::{HashMap, HashSet, Key, KeyRange, Spread, TableId};
-use transaction::{LockMode, Reading, Transaction, Wait};
+use protocol::{HashMap, HashSet, Key, KeyRange};
+use transaction::{Clashes, LockMode, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
+use self::entries::{Claim, Entries};
 use super::apply::{duplicate_in_new_index, duplicate_key, key_names};
 use crate::locking::lock_rows;
 
@@ -31,14 +36,6 @@ use crate::locking::lock_rows;
 const ROWS_AT_ONCE: usize = 256;
 const PAGE_ENTRIES: u32 = 1024;
 const PAGE_BYTES: u32 = 64 << 10;
-
-/// An entry of the index.
-pub(super) struct Claim {
-    key: Key,
-    /// The start of `key`, as far as the values must be equal for a clash.
-    group: Key,
-    values: Vec<Value>,
-}
 
 /// What changes that have yet to be written do to the indexes.
 #[derive(Default)]
@@ -193,8 +190,18 @@ impl<'a> Excluder<'a> {
         // Of two that clash, the later is the one to blame.
         for rows in rows.rchunks(ROWS_AT_ONCE) {
             let claims = rows.iter().rev().filter_map(|row| self.claim_of(row).transpose());
-            if let Some(pair) = self.search(&claims.collect::<Result<Vec<_>>>()?, None, reading).await? {
-                return Ok(Some(pair));
+            let claims = claims.collect::<Result<Vec<_>>>()?;
+            let search = pin!(self.search(&claims, None, reading));
+            // Where keys are locked, no rival's entry comes between.
+            let found = if matches!(reading, Reading::Required(_)) && !self.context.locks_keys() {
+                let rule = || Rc::new(self.entries().into_owned()) as Rc<dyn Clashes>;
+                let keys = claims.iter().map(|claim| claim.key.clone());
+                self.transaction.read_gaps(self.entries().index.storage, keys, rule, search).await?
+            } else {
+                search.await?
+            };
+            if found.is_some() {
+                return Ok(found);
             }
         }
         Ok(None)
@@ -220,11 +227,11 @@ impl<'a> Excluder<'a> {
         let (mut owners, mut scans) = (Vec::new(), Vec::new());
         for claim in claims {
             for earlier in unwritten.and_then(|it| it.made.get(&claim.group)).into_iter().flatten() {
-                if self.clash(claim, earlier)? {
+                if self.entries().clash(claim, earlier)? {
                     return Ok(Some([claim.values.clone(), earlier.values.clone()]));
                 }
             }
-            for bucket in self.buckets_of(claim) {
+            for bucket in self.entries().buckets_of(claim) {
                 let (KeyRange { start, end }, own) =
                     (KeyRange::with_prefix(claim.group.in_bucket(bucket)), claim.key.in_bucket(bucket));
                 let next = if unwritten.is_none() { own.successor() } else { own.clone() };
@@ -242,8 +249,8 @@ impl<'a> Excluder<'a> {
             {
                 let mut goes_on = limit > 1 || page.rows.is_empty();
                 for (key, _) in page.rows {
-                    let other = self.read(key)?;
-                    if !self.clash(claim, &other)? {
+                    let other = self.entries().read(key)?;
+                    if !self.entries().clash(claim, &other)? {
                         continue;
                     } else if unwritten.is_none_or(|it| !it.given_up.contains(&other.key)) {
                         return Ok(Some([claim.values.clone(), other.values]));
@@ -260,24 +267,8 @@ impl<'a> Excluder<'a> {
         Ok(None)
     }
 
-    /// Those in which the entries of its group are.
-    fn buckets_of(self, claim: &Claim) -> Vec<u8> {
-        let home = self.layout.indexes[self.index].spread.common_home();
-        home.map_or(vec![claim.key.bucket()], |home| Spread::stripes(home).collect())
-    }
-
-    /// Whether the entry at `key` clashes with any that the transaction has made.
-    fn clashes_with_own(self, key: &Key) -> Result<bool> {
-        let rival = self.read(key.clone())?;
-        for bucket in self.buckets_of(&rival) {
-            for own in self.transaction.keys_put_within(&KeyRange::with_prefix(rival.group.in_bucket(bucket)))
-            {
-                if self.clash(&self.read(own)?, &rival)? {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+    fn entries(self) -> Entries<'a> {
+        Entries { index: Cow::Borrowed(&self.layout.indexes[self.index]), equalities: self.rule.equalities() }
     }
 
     /// Adds the change of a row to those that are `unwritten`.
@@ -317,7 +308,7 @@ impl<'a> Excluder<'a> {
                 [&mut given_up[..split].iter().rev(), &mut given_up[split..].iter()];
             for side in sides {
                 for (other, giver) in side.take_while(|it| it.0.group == claim.group) {
-                    if self.clash(&claim, other)? {
+                    if self.entries().clash(&claim, other)? {
                         pairs.extend((taker != *giver).then_some((taker, *giver)));
                     } else if self.only_neighbours_matter() {
                         break;
@@ -343,43 +334,13 @@ impl<'a> Excluder<'a> {
     fn claim_of(self, row: &[Value]) -> Result<Option<Claim>> {
         let entry = self.layout.entry(self.index, row, self.context, &mut Vec::new())?;
         let nulls_distinct = self.layout.table.indexes[self.index].nulls_distinct;
-        let claim = entry.map(|entry| self.read(entry.key)).transpose()?;
+        let claim = entry.map(|entry| self.entries().read(entry.key)).transpose()?;
         Ok(claim.filter(|claim| !(nulls_distinct && claim.values.iter().any(Value::is_null))))
     }
 
     /// As [`Self::claim_of`], for a row whose entry may be [lost](super::lost_entries).
     fn known_claim_of(self, row: &[Value]) -> Option<Claim> {
         self.claim_of(row).ok()?
-    }
-
-    fn read(self, key: Key) -> Result<Claim> {
-        pace(1);
-        let (index, equalities) = (&self.layout.indexes[self.index], self.rule.equalities());
-        let (mut rest, mut values, mut shared) = (key.columns(), Vec::new(), 0);
-        for place in 0..index.keys.len() {
-            values.push(index.decode(place, &mut rest)?);
-            if place < equalities {
-                shared = key.columns().len() - rest.len();
-            }
-        }
-        let group = Key::new(
-            index.spread.common_home().unwrap_or(key.bucket()),
-            index.storage,
-            &key.columns()[..shared],
-        );
-        Ok(Claim { key, group, values })
-    }
-
-    /// For two of one group.
-    fn clash(self, one: &Claim, other: &Claim) -> Result<bool> {
-        let pairs = one.values.iter().zip(&other.values).skip(self.rule.equalities());
-        for (test, (one, other)) in self.layout.indexes[self.index].clashes.iter().zip(pairs) {
-            pace(1);
-            if test.compute_with(&[], &[one.clone(), other.clone()], self.context)? != Value::Bool(true) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     fn violation(self, [own, other]: &[Vec<Value>; 2], is_new_index: bool) -> Error {
@@ -406,24 +367,6 @@ impl<'a> Excluder<'a> {
             format!("Key ({names})=({}) conflicts with {which} ({names})=({}).", list(own), list(other))
         })
     }
-}
-
-/// For a commit that was refused for a change of `key`. True if that is a rival's new entry which breaks no exclusion
-/// constraint, so that the commit can be made again.
-pub async fn tolerate_rival_entry(context: &Context, transaction: &Transaction, key: &Key) -> Outcome<bool> {
-    let catalog = context.catalog();
-    let has_key =
-        |index: &catalog::Index| index.exclusion.is_some() && key.table() == Some(TableId(index.storage));
-    let found = catalog.tables().find_map(|table| Some((table, table.indexes.iter().position(has_key)?)));
-    // Where keys are locked, it may be that of a group, and no entry.
-    let Some((table, index)) = found.filter(|_| !context.locks_keys()) else { return Ok(false) };
-    let layout = Binder::new(context, &catalog).layout(table)?;
-    let Some(excluder) = Excluder::new(context, transaction, &layout, index) else { return Ok(false) };
-    // A neighbour that has gone no longer keeps out a range that begins beyond it.
-    let is_new = transaction.get(std::slice::from_ref(key), Reading::Schema).await?[0].is_none();
-    Ok(is_new
-        && excluder.clashes_with_own(key).is_ok_and(|clashes| !clashes)
-        && transaction.tolerate_in_gaps(key))
 }
 
 /// Checks the rows that were put off for the constraint whose index is at this place.

@@ -214,11 +214,7 @@ impl Session {
                     Err(transaction::Error::Conflict(key))
                         if rivals < MOST_RIVAL_ENTRIES
                             && rarely(|| {
-                                self.interruptible(executor::tolerate_rival_entry(
-                                    &self.context,
-                                    transaction,
-                                    &key,
-                                ))
+                                self.interruptible(async { Ok(transaction.tolerate_in_gaps(&key).await?) })
                             })
                             .await? =>
                     {

@@ -42,7 +42,7 @@ pub struct Locking {
 }
 
 fn query_of(program: &Program) -> Option<LockingQuery<'_>> {
-    LockingQuery::of(&program.plan, &program.outputs)
+    LockingQuery::of_cursor(&program.plan, &program.outputs)
 }
 
 impl Locking {
@@ -164,11 +164,14 @@ impl Locking {
         }
         let chosen = Vec::from_iter(places.iter().map(|&place| &rows[place]));
         let execution = Execution::new(context, transaction, &self.program, &self.parameters);
-        let lock = query_of(&self.program).expect("it suits").lock;
-        execution.lock_candidates(lock, &chosen, self.snapshot).await?;
+        let (query, mut fetched) = (query_of(&self.program).expect("it suits"), VecDeque::new());
+        execution.lock_candidates(query.lock, &chosen, self.snapshot).await?;
+        for candidate in chosen.iter().skip(skipped) {
+            fetched.push_back(execution.finish_candidate(query, candidate).await?);
+        }
         self.passed = places.last().map_or(self.passed, |last| last + 1);
         self.counted += chosen.len();
-        Ok(Some(chosen.into_iter().skip(skipped).map(|candidate| candidate.row.clone()).collect()))
+        Ok(Some(fetched))
     }
 
     async fn make_again(&mut self, context: &Context, transaction: &Transaction) -> Outcome<()> {

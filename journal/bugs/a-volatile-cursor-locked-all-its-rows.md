@@ -1,0 +1,29 @@
+# A volatile cursor locked all its rows, and a sequence was altered under its users
+
+## Who found it
+
+A helper who checked the promises, a model.
+
+## How it showed
+
+A cursor for `SELECT id, random() … FOR UPDATE` locked all its rows at the first fetch. At PostgreSQL's READ COMMITTED, `ALTER SEQUENCE` did not wait for a transaction that had called `nextval`.
+
+## Cause
+
+A locking cursor makes its rows ahead of time, and again after a wait. So it could have nothing volatile. And `nextval` stood in no queue.
+
+## Fix
+
+Such a cursor keeps what its outputs are made of, and computes them once the row is locked.
+
+`nextval` takes a shared hint on its sequence, for which a change waits. A lock would have failed the commit if it was lost, and no number depends on it.
+
+## Tries and cost
+
+At that level, a transaction's first `nextval` of each sequence takes one more round trip. A statement that runs alone is spared that, and so is not waited for.
+
+**Still open:** a cursor locks all its rows at once if a condition or its order is volatile, or if a volatile output stands beside a subquery, a routine or a side effect. To make such rows again would give other rows, or repeat the effects.
+
+## Test
+
+In `tests/bugs/locks`, `a_volatile_cursor_and_nextval_lock_as_in_postgresql.py`. `a_cursor_with_a_volatile_condition_locks_rows_as_they_are_fetched.py` is expected to fail.
