@@ -34,3 +34,8 @@ Two kinds of work that succeed on PostgreSQL and on 4f9b8974 do not now. Both ne
 ## Cost
 
 That 40001, where PostgreSQL answers from a snapshot that hides what was done under the lock. A routine's fresh starts all count for the client's statement.
+
+## Why the last test stays open
+
+In each of its rounds, a row is committed and then the statement's lock is taken and given back. D29 promises that the statement sees all that was committed before that holder ended, and so the new row.
+It must then wait for that row, during which the next round happens. So it cannot end before the stream does without breaking D29, which is what keeps it from drawing a number twice.

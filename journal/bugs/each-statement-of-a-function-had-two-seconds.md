@@ -10,11 +10,11 @@ At PostgreSQL's READ COMMITTED, a query whose function read four rows waited for
 
 ## Cause
 
-Each fresh snapshot forgot what the statement had waited so far. By reading, so did the rollback for an exception's handler, at every level.
+Each fresh snapshot forgot what the statement had waited so far, as did the step that takes its table locks. The first fix missed that, and still took 3.5 s. By reading, the rollback for an exception's handler forgot it too, at every level.
 
 ## Fix
 
-A short read keeps its account through both. Of its snapshots, the latest counts, and each that took 250 ms or more.
+A short read keeps its account through all three. Of its snapshots, the latest counts, and each that took 250 ms or more.
 
 ## Tries and cost
 

@@ -23,3 +23,6 @@ That grace also delays the replacement of a checker that dies: by calculation, o
 ## Test
 
 `tests/bugs/locks/many_row_locks_outlast_a_scale.py`, and `the_long_keys_of_several_transactions_add_up_to_grace` in `crates/commit/checker/tests/stories.rs`.
+
+`a_waiting_write_misses_no_row_of_very_many_that_have_moved` got 40001 once after this fix, in a run of 32 s beside three others on two crowded cores. Alone it held three times of three, in 7 to 9 s, with the fix and without.
+Its locks are too few to ask for grace. A gateway that is starved for 400 ms loses a wanted lock, which would explain the error, but that was not shown.

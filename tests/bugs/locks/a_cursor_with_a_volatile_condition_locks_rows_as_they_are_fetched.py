@@ -1,4 +1,4 @@
-"""S5: a locking cursor locks all its rows at the first fetch if its condition is volatile, or if it calls `nextval`. Its answers are right.
+"""S5: a locking cursor locks all its rows at the first fetch if its condition is volatile, or if a volatile output stands beside a subquery. Its answers are right.
 
 Promise: D115 (a row is locked when it is fetched). docs/sql/queries.md has the exception.
 Cause: such a cursor makes its rows ahead of time, and again after a wait. See journal/bugs/a-volatile-cursor-locked-all-its-rows.md.
@@ -18,5 +18,5 @@ def left_free(query):
 
 with server() as s:
     a, b = read_committed(s)
-    a.must("CREATE TABLE jobs (id int PRIMARY KEY)", "INSERT INTO jobs VALUES (1), (2), (3)", "CREATE SEQUENCE tickets")
-    expect_all(left_free("SELECT id FROM jobs WHERE random() < 2"), left_free("SELECT id, nextval('tickets') FROM jobs"))
+    a.must("CREATE TABLE jobs (id int PRIMARY KEY)", "INSERT INTO jobs VALUES (1), (2), (3)")
+    expect_all(left_free("SELECT id FROM jobs WHERE random() < 2"), left_free("SELECT id, random(), (SELECT count(*) FROM jobs) FROM jobs"))

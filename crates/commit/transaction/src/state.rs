@@ -492,6 +492,11 @@ impl Transaction {
         self.state().statements.reruns
     }
 
+    /// How much of its timeout for reads the statement has used up.
+    pub fn waited(&self) -> Duration {
+        self.state().waited
+    }
+
     /// Counts `time` against the statement's timeout for reads, and returns what is left of that.
     pub fn count_wait(&self, time: Duration) -> Duration {
         let mut state = self.state();

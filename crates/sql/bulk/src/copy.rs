@@ -193,8 +193,8 @@ async fn copy_in(
     let _shown = context.show_progress(table.oid, Work::CopyFrom);
     let family = layout.family.as_ref().filter(|_| context.locks_keys());
     let mut locked_leaves = protocol::HashSet::default();
-    let may_wait_for_tables = family.is_some() || is_watched && context.locks_keys();
-    input.begin(client, places.len(), format.is_binary(), may_wait_for_tables);
+    let may_wait_for_locks = family.is_some() || is_watched;
+    input.begin(client, places.len(), format.is_binary(), may_wait_for_locks);
     loop {
         let data = load.alongside(async { Ok(input.next(client).await?) }).await?;
         context.rights.note_news();

@@ -59,7 +59,14 @@ impl Context {
     /// temporary table might then mean a permanent one.
     #[inline]
     pub fn own_view(&self, shared: Rc<Catalog>) -> Result<Rc<Catalog>> {
-        let Some(temporary) = self.state.borrow().temporary.clone() else { return Ok(shared) };
+        let temporary = self.state.borrow().temporary.clone();
+        self.view_with(temporary.as_deref(), shared)
+    }
+
+    /// The same for a savepoint, which may have had another `temporary` schema.
+    #[inline]
+    pub fn view_with(&self, temporary: Option<&TemporarySchema>, shared: Rc<Catalog>) -> Result<Rc<Catalog>> {
+        let Some(temporary) = temporary else { return Ok(shared) };
         if !shared.is_temporary(temporary.oid) || shared.schema_name(temporary.oid) != temporary.name {
             let message = "this session's temporary schema is not there at this snapshot";
             return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)

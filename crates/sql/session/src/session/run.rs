@@ -180,12 +180,15 @@ impl Session {
 
     /// Plans the statement anew whenever it has had to wait for a table.
     async fn plan_under_table_locks(&mut self, call: Call<'_>) -> Outcome<Rc<Program>> {
-        self.edit_catalog(async |session, transaction| {
+        let plan = async |session: &Session, transaction: &Transaction| {
             let program = session.program(call)?;
             table_locks::lock_for_statement(&session.context, transaction, &program).await?;
-            Ok(program)
-        })
-        .await
+            Ok((program, transaction.waited()))
+        };
+        let (program, waited) = self.edit_catalog(plan).await?;
+        // For its client, the statement has not ended.
+        self.begin().transaction.count_wait(waited);
+        Ok(program)
     }
 
     /// For a statement with deltas, which fires no trigger for a row.

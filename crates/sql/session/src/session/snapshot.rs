@@ -228,12 +228,17 @@ impl Session {
         }
         let shared =
             self.unless_long_stopped(context.services.catalog(&open.transaction, context.database)).await?;
-        let catalog = context.own_view(shared)?;
+        let catalog = context.own_view(shared.clone())?;
         let open = self.open.as_mut().expect("a transaction has been opened");
-        let saved = open.savepoints.iter_mut().map(|savepoint| &mut savepoint.2);
-        saved
-            .chain([&mut open.before, &mut *context.state.borrow_mut()])
-            .for_each(|state| state.catalog = catalog.clone());
+        for (_, _, saved) in &mut open.savepoints {
+            // A rollback brings back a temporary schema that has been discarded since.
+            saved.catalog = match context.has_temporary_schema() {
+                true => catalog.clone(),
+                false => context.view_with(saved.temporary.as_deref(), shared.clone())?,
+            };
+        }
+        open.before.catalog = catalog.clone();
+        context.state.borrow_mut().catalog = catalog;
         Ok(())
     }
 }
