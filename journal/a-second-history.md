@@ -66,7 +66,7 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
   entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. So the cluster serves the earlier moment, whole, as it does if all images are of that moment.
   To tell the two apart, each commit would have to wait until its journal had synced the cut too. `a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` stays marked.
 - **The only witness is away, and has no data.** Those with data are [waited for](the-roll-call.md). Otherwise the cluster serves the earlier moment, and takes commits, until the witness is heard.
-- **Only routers have [digests of a journal's batches](bugs/a-journal-filled-its-lost-positions-again.md).** If they have all restarted, a log that reaches its lost position again in the same term passes for the first.
+- **A running router that missed a journal's lost entries** has [no digest of them](bugs/a-refilled-journal-outlasted-its-witnesses.md).
 - **A sequencer's leader that goes on in its timeline** is told apart only while [it still has the digest](bugs/a-new-router-mixed-two-histories.md).
 - A backup does not record its timeline. The runbook has a step for that.
 - **A lost topology still spreads** while the sequencer has no leader. A machine that has saved one is named at its next start, even if its data is sound.

@@ -21,7 +21,7 @@ The first try had only the digest in the tail. The test still failed: the second
 ## What is left
 
 Only routers keep digests, in memory. If all that had the lost entries restart before the journal is back, nobody can tell. A router that missed those entries may stream the second history's until another's tail arrives.
-To close both, cuts would have to carry a digest for each journal.
+To close both, cuts would have to carry a digest for each journal. [They now do](a-refilled-journal-outlasted-its-witnesses.md), for the first.
 
 ## Cost
 

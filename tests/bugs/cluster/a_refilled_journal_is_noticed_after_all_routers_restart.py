@@ -3,7 +3,6 @@
 It breaks D146. It has been shown only in the routers' stories, since no test can put a real process back with its memory.
 Cause: only routers keep the digests of a journal's batches. Cuts would have to carry them. See journal/bugs/a-journal-filled-its-lost-positions-again.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

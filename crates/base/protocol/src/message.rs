@@ -117,6 +117,7 @@ impl Message {
                         | cut::ToSequencer::Pace(_)
                         | cut::ToSequencer::Leaving { .. }
                         | cut::ToSequencer::Vouch
+                        | cut::ToSequencer::Digests(..)
                 )
                 | FromRouter(_)
                 | FromChecker(_)

@@ -55,6 +55,10 @@ pub fn is_continued((position, batch): &(Position, Bytes)) -> bool {
     take_varint(&mut &batch[..]).is_ok_and(|last| position.index < last)
 }
 
+pub fn has_entries((_, batch): &(Position, Bytes)) -> bool {
+    !batch.is_empty()
+}
+
 /// Every entry names its attempt, so two histories do not have the same batch by chance.
 pub fn digest((position, batch): &(Position, Bytes)) -> BatchDigest {
     BatchDigest { position: *position, digest: xxh3_64(batch) as u32 }

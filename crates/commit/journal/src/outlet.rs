@@ -65,7 +65,7 @@ impl Stretch {
         let is_committed =
             |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
         let committed = group.applied().min(through);
-        let digest = batches.iter().rfind(|(_, batch)| !batch.is_empty()).map(batch::digest);
+        let digest = batches.iter().rfind(|it| batch::has_entries(it)).map(batch::digest);
         Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)?, digest })
     }
 

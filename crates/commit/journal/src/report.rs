@@ -7,11 +7,14 @@
 use crate::batch;
 use consensus::Group;
 use protocol::message::cut::ToSequencer;
-use protocol::{Context, Fatal, JournalId, NodeId, Position, Time, Topology, timing};
+use protocol::message::tail::BatchDigest;
+use protocol::{ClusterVersion, Context, Fatal, JournalId, NodeId, Position, Time, Topology, timing};
 use std::time::Duration;
 
 /// Every replica repeats its report to every sequencer this often, which makes up for lost messages.
 const REPEAT_INTERVAL: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
+/// A cut may fall short of the reported position by the batches that are in flight to the routers.
+const DIGESTS_IN_A_REPORT: usize = 4;
 
 #[derive(Default)]
 pub struct Reporter {
@@ -22,6 +25,8 @@ pub struct Reporter {
     position: Position,
     /// The last entry before those of its term.
     term_follows: Position,
+    /// Those of the last committed batches with entries, the newest first.
+    digests: Vec<BatchDigest>,
     /// The newest committed index that has been considered for `position`.
     examined: u64,
     /// `position` has yet to be reported.
@@ -51,12 +56,19 @@ impl Reporter {
         let report =
             ToSequencer::Committed { journal, position, term_follows: self.term_follows, sequencer_term };
         let has_news = std::mem::take(&mut self.has_news);
+        let sends_digests = topology.cluster_version >= ClusterVersion::V9 && !self.digests.is_empty();
+        let send = |replica: NodeId, context: &mut Context| {
+            if sends_digests {
+                context.send(replica, ToSequencer::Digests(journal, self.digests.clone()));
+            }
+            context.send(replica, report.clone());
+        };
         let interval = if group.is_dozing() { timing::RENEWAL_INTERVAL } else { REPEAT_INTERVAL };
         if self.repeated_at.is_none_or(|last| context.now >= last + interval) {
             self.repeated_at = Some(context.now);
-            topology.sequencer.iter().for_each(|replica| context.send(*replica, report.clone()));
+            topology.sequencer.iter().for_each(|replica| send(*replica, context));
         } else if let Some(leader) = self.sequencer.filter(|_| has_news) {
-            context.send(leader, report);
+            send(leader, context);
         }
         // A dozing replica makes do with the turns that its heartbeats bring.
         Ok(self.repeated_at.filter(|_| !group.is_dozing()).map_or(Time::NEVER, |last| last + interval))
@@ -68,6 +80,7 @@ impl Reporter {
             return Ok(());
         }
         assert!(committed.term >= self.position.term, "{committed:?} is committed after {:?}", self.position);
+        self.digest_through(committed.index, group)?;
         self.examined = committed.index;
         // An entry that has been trimmed away was covered by a cut, which fell on no piece.
         if !group.read(committed.index, 0)?.first().is_some_and(batch::is_continued) {
@@ -77,6 +90,21 @@ impl Reporter {
             self.position = committed;
             self.has_news |= group.leading().is_none() || !group.followers_see_commits();
         }
+        Ok(())
+    }
+
+    fn digest_through(&mut self, committed: u64, group: &Group) -> Result<(), Fatal> {
+        let mut count = 0;
+        for index in (self.examined.max(group.base().index) + 1..=committed).rev() {
+            if let Some(batch) = group.read(index, 0)?.pop().filter(batch::has_entries) {
+                self.digests.insert(count, batch::digest(&batch));
+                count += 1;
+            }
+            if count == DIGESTS_IN_A_REPORT {
+                break;
+            }
+        }
+        self.digests.truncate(DIGESTS_IN_A_REPORT);
         Ok(())
     }
 }

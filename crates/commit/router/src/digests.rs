@@ -21,6 +21,13 @@ impl Digests {
         self.unsettled.push_back(digest);
     }
 
+    /// A cut covers this batch, which we may never have been given.
+    pub fn note_covered(&mut self, digest: BatchDigest) {
+        if self.settled.is_none_or(|own| own.position.index < digest.position.index) {
+            self.settled = Some(digest);
+        }
+    }
+
     /// What we hold is committed up to `position`. Returns the last digest that is known to be so.
     pub fn settle(&mut self, position: Position) -> Option<BatchDigest> {
         while let Some(digest) = self.unsettled.pop_front_if(|it| it.position.index <= position.index) {

@@ -38,7 +38,7 @@ use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{BatchDigest, Fetch, FromJournal, Missing, Slice, ToJournal, Trim};
 use protocol::{
     Ancestry, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation, Report, Role,
-    Scout, Time, Topology, TopologyUpdate,
+    Scout, Time, Timeline, Topology, TopologyUpdate,
 };
 use replay::{Replay, Sources};
 use sessions::Sessions;
@@ -121,21 +121,9 @@ impl Router {
                     self.snapshots.ask_again();
                 }
             }
-            FromSequencer::Start { cut, topology, timelines } => {
-                // A peer, or our own machine, may have given us a topology of a lost history.
-                if self.topology.contradicts(topology.version, topology.since, topology.generation) {
-                    self.topology = topology.clone();
-                    self.restart();
-                }
-                self.learn(TopologyUpdate::Whole(topology));
-                if self.live.is_none() {
-                    self.uplink.seen = self.uplink.seen.max(cut.id());
-                    self.live = self.shard().map(|shard| Live::after(cut, timelines, shard.clone()));
-                    self.sessions
-                        .unchecked()
-                        .for_each(|(node, seen)| self.uplink.relay_unknown_cut(node, seen));
-                    self.uplink.note_news();
-                }
+            FromSequencer::Start { cut, topology, timelines } => self.start(cut, topology, timelines, &[]),
+            FromSequencer::StartWithDigests { cut, topology, timelines, digests } => {
+                self.start(cut, topology, timelines, &digests)
             }
             FromSequencer::Cut(cut) => {
                 self.uplink.note_cut_from(from, context.now);
@@ -168,6 +156,28 @@ impl Router {
                 self.stirred = true;
             }
             FromSequencer::Clock { .. } => {}
+        }
+    }
+
+    fn start(
+        &mut self,
+        cut: Arc<Cut>,
+        topology: Arc<Topology>,
+        timelines: Vec<Timeline>,
+        digests: &[(JournalId, BatchDigest)],
+    ) {
+        // A peer, or our own machine, may have given us a topology of a lost history.
+        if self.topology.contradicts(topology.version, topology.since, topology.generation) {
+            self.topology = topology.clone();
+            self.restart();
+        }
+        self.learn(TopologyUpdate::Whole(topology));
+        if self.live.is_none() {
+            self.uplink.seen = self.uplink.seen.max(cut.id());
+            self.tails.note_covered(digests);
+            self.live = self.shard().map(|shard| Live::after(cut, timelines, shard.clone()));
+            self.sessions.unchecked().for_each(|(node, seen)| self.uplink.relay_unknown_cut(node, seen));
+            self.uplink.note_news();
         }
     }
 

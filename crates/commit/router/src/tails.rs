@@ -63,6 +63,13 @@ impl Tails {
         self.review();
     }
 
+    /// The sequencer has stored these with the cut at which we start.
+    pub fn note_covered(&mut self, digests: &[(JournalId, BatchDigest)]) {
+        for (journal, digest) in digests {
+            self.digests.entry(*journal).or_default().note_covered(*digest);
+        }
+    }
+
     /// Has the next tick look at every tail: credit may be due, or the journals have changed.
     pub fn review(&mut self) {
         self.due = Time::ZERO;

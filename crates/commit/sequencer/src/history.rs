@@ -4,6 +4,7 @@
 //! that a cut has declared unwanted.
 
 use crate::Stored;
+use crate::digests::CoveredDigests;
 use consensus::Group;
 use protocol::message::cut::Cut;
 use protocol::{Ancestry, Epoch, Fatal, Timeline, Topology};
@@ -39,6 +40,8 @@ pub struct History {
     pub oldest: State,
     pub newest: State,
     pub ancestry: Ancestry,
+    /// Those of the newest cut, which is never trimmed.
+    pub digests: CoveredDigests,
     /// The epoch and log index of each cut after the oldest.
     indexes: VecDeque<(Epoch, u64)>,
     /// Those that came in after the oldest cut.
@@ -49,6 +52,7 @@ impl History {
     pub fn beginning_with(mut state: State) -> History {
         History {
             ancestry: Ancestry::new(std::mem::take(&mut state.timelines), state.cut.id()),
+            digests: Vec::new(),
             oldest: state.clone(),
             newest: state,
             indexes: VecDeque::new(),
@@ -60,7 +64,7 @@ impl History {
         1 + self.indexes.len()
     }
 
-    pub fn push(&mut self, cut: Arc<Cut>, index: u64) {
+    pub fn push(&mut self, cut: Arc<Cut>, digests: CoveredDigests, index: u64) {
         assert!(cut.follows(&self.newest.cut), "the cut at index {index} does not follow the last");
         let last = &self.newest.cut;
         assert!(last.epoch < cut.epoch, "the cut of {} came after that of {}", cut.epoch, last.epoch);
@@ -74,6 +78,7 @@ impl History {
         );
         self.indexes.push_back((cut.epoch, index));
         self.ancestry.push(cut.id());
+        self.digests = digests;
         self.newest = self.newest.after(cut);
         self.topologies.extend(self.newest.cut.topology.is_some().then(|| self.newest.topology.clone()));
     }
@@ -137,6 +142,6 @@ impl History {
     }
 }
 
-pub fn decode(entry: &[u8]) -> Result<Arc<Cut>, Fatal> {
+fn decode(entry: &[u8]) -> Result<Arc<Cut>, Fatal> {
     Cut::from_stored(entry).map(Arc::new)
 }

@@ -6,6 +6,7 @@ use crate::Stored;
 use crate::assignment::{LastLeader, PartitionAssignment};
 use crate::clock::Clock;
 use crate::continuity::Continuity;
+use crate::digests::Digests;
 use crate::history::{History, State};
 use crate::pacer::Pacer;
 use crate::retention::{Retention, Verdict};
@@ -15,7 +16,7 @@ use crate::{Config, proposal};
 use consensus::Group;
 use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
 use protocol::message::stream::Progress;
-use protocol::message::tail::Trim;
+use protocol::message::tail::{BatchDigest, Trim};
 use protocol::{
     ClusterVersion, Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner,
     Position, RangeMap, Relation, Role, Time, Topology, timing,
@@ -46,6 +47,7 @@ pub struct Leader {
     /// Routers or journals have spoken since we last looked for something to cover.
     has_news: bool,
     pub continuity: Continuity,
+    digests: Digests,
     /// The next cut begins a generation. After a cold start the journals may be from a later moment than our log, and
     /// their entries of many lost epochs, void ones too, must not commit together in one.
     voids_entries: bool,
@@ -95,6 +97,7 @@ impl Leader {
             covered_at: None,
             has_news: false,
             continuity: Continuity::new(history.ancestry.clone(), term, context.random.random()),
+            digests: Digests::new(&history.digests),
             voids_entries: is_cold && state.topology.checkers.values().any(Option::is_some),
             lists_start: is_cold && !state.topology.slots.is_empty(),
             roll_call: RollCall::default(),
@@ -127,7 +130,11 @@ impl Leader {
         self.watermark.joined(router, &self.proposed.topology, self.clock.now);
         let State { cut, topology, .. } = history.newest.clone();
         let timelines = history.ancestry.timelines_through(cut.epoch).to_vec();
-        context.send(router, FromSequencer::Start { cut, topology, timelines });
+        let start = match history.digests.clone() {
+            digests if digests.is_empty() => FromSequencer::Start { cut, topology, timelines },
+            digests => FromSequencer::StartWithDigests { cut, topology, timelines, digests },
+        };
+        context.send(router, start);
     }
 
     pub fn hear(&mut self, router: NodeId, mut holdings: Holdings, context: &mut Context) {
@@ -194,6 +201,24 @@ impl Leader {
         }
     }
 
+    /// A replica that is being replaced is no longer listed with its journal, but may still lead it.
+    fn may_speak_for(&self, replica: NodeId, journal: JournalId) -> bool {
+        let topology = &self.proposed.topology;
+        let is_replica = topology.nodes.get(&replica).is_some_and(|spec| spec.role == Role::Journal);
+        is_replica && topology.journals.contains_key(&journal)
+    }
+
+    pub fn hear_digests(&mut self, replica: NodeId, journal: JournalId, digests: &[BatchDigest]) {
+        if !self.may_speak_for(replica, journal) {
+            return;
+        }
+        for digest in digests {
+            if !self.digests.hear(journal, *digest) {
+                self.continuity.suspect_journal(journal, digest.position.index);
+            }
+        }
+    }
+
     pub fn hear_journal(
         &mut self,
         replica: NodeId,
@@ -201,10 +226,7 @@ impl Leader {
         position: Position,
         term_follows: Position,
     ) {
-        let topology = &self.proposed.topology;
-        // A replica that is being replaced is no longer listed with its journal, but may still lead it.
-        let is_replica = topology.nodes.get(&replica).is_some_and(|spec| spec.role == Role::Journal);
-        if is_replica && topology.journals.contains_key(&journal) {
+        if self.may_speak_for(replica, journal) {
             let covered = self.proposed.cut.position(journal);
             // The entries of a later term come after all committed entries of earlier ones.
             if position.term > covered.term
@@ -480,7 +502,7 @@ impl Leader {
             unwanted,
             link: Default::default(),
         });
-        if group.propose(cut.to_stored()).is_some() {
+        if group.propose(cut.to_stored_with(&self.digests.cover(&cut))).is_some() {
             self.continuity.note_proposal(&cut);
             let next = self.proposed.after(Arc::new(cut));
             if next.cut.topology.is_some() {

@@ -17,6 +17,7 @@ mod audience;
 mod clock;
 mod config;
 mod continuity;
+mod digests;
 mod history;
 mod leader;
 mod pacer;
@@ -35,7 +36,8 @@ use answers::HeldAnswers;
 use assignment::LastLeader;
 use audience::Audience;
 use consensus::{Disk, Event, Group};
-use history::{History, State, decode};
+use digests::CoveredDigests;
+use history::{History, State};
 use leader::{Leader, MOST_CUTS_IN_FLIGHT};
 use protocol::message::admin::Admin;
 use protocol::message::check::{FromChecker, Reply};
@@ -246,6 +248,7 @@ impl Sequencer {
             | ToSequencer::Seen(_)
             | ToSequencer::Pace(_)
             | ToSequencer::Vouch
+            | ToSequencer::Digests(..)
             | ToSequencer::Alarm(_) => {}
         }
     }
@@ -258,7 +261,8 @@ impl Sequencer {
             Event::Commit { data, .. } if data.is_empty() => {}
             Event::Commit { position, data } => {
                 self.is_cold &= self.group.leader().is_none() || position.term < self.group.term();
-                self.commit(decode(&data)?, position.index, context)
+                let (cut, digests) = Cut::from_stored_with_digests(&data)?;
+                self.commit(Arc::new(cut), digests, position.index, context)
             }
         }
         let committed = self.history.as_ref().map(|history| &history.newest.topology);
@@ -271,7 +275,7 @@ impl Sequencer {
         Ok(())
     }
 
-    fn commit(&mut self, cut: Arc<Cut>, index: u64, context: &mut Context) {
+    fn commit(&mut self, cut: Arc<Cut>, digests: CoveredDigests, index: u64, context: &mut Context) {
         let Some(history) = &mut self.history else {
             let first = cut.topology.as_ref().and_then(|difference| difference.apply(&Topology::empty(0)));
             let topology = Arc::new(first.expect("the first cut brings the first topology"));
@@ -298,7 +302,7 @@ impl Sequencer {
                 self.generations += 1;
             }
         }
-        history.push(cut, index);
+        history.push(cut, digests, index);
     }
 }
 
@@ -351,6 +355,9 @@ impl Node for Sequencer {
                 if sequencer_term < leader.term {
                     context.send(from, FromSequencer::Leader { leader: context.me, term: leader.term });
                 }
+            }
+            Message::ToSequencer(ToSequencer::Digests(journal, digests)) => {
+                self.leader.iter_mut().for_each(|leader| leader.hear_digests(from, journal, &digests))
             }
             Message::ToSequencer(ToSequencer::Pace(pace)) => {
                 self.leader.iter_mut().for_each(|leader| leader.hear_pace(from, pace, context))

@@ -2,6 +2,7 @@
 //!
 //! One log may hold entries of several formats, and replicas copy them as they are. So each says which form it has.
 
+use crate::digests::CoveredDigests;
 use crate::history::State;
 use bytes::Bytes;
 use protocol::Fatal;
@@ -15,6 +16,8 @@ use std::sync::Arc;
 /// Format 7 had no tag, and began with an epoch as a varint. This is the number 8 as a varint with a needless second
 /// byte, which no encoder writes.
 const FORM_8: [u8; 2] = [0x80 | 8, 0];
+/// Form 8, and then the [digests](crate::digests). Journals report none before version 9.
+const FORM_9: [u8; 2] = [0x80 | 9, 0];
 
 pub trait Stored: Serialize + DeserializeOwned + TryFrom<Self::Format7, Error = Malformed> {
     type Format7: DeserializeOwned;
@@ -25,11 +28,26 @@ pub trait Stored: Serialize + DeserializeOwned + TryFrom<Self::Format7, Error = 
         bytes.into()
     }
 
+    fn to_stored_with(&self, digests: &CoveredDigests) -> Bytes {
+        if digests.is_empty() {
+            return self.to_stored();
+        }
+        let mut bytes = FORM_9.to_vec();
+        codec::encode_into(&(self, digests), &mut bytes);
+        bytes.into()
+    }
+
     fn from_stored(bytes: &[u8]) -> Result<Self, Fatal> {
+        Self::from_stored_with_digests(bytes).map(|(stored, _)| stored)
+    }
+
+    fn from_stored_with_digests(bytes: &[u8]) -> Result<(Self, CoveredDigests), Fatal> {
+        let alone = |stored| (stored, Vec::new());
         let decoded = match bytes.split_first_chunk() {
-            Some((&FORM_8, body)) => codec::decode(body),
+            Some((&FORM_9, body)) => codec::decode(body),
+            Some((&FORM_8, body)) => codec::decode(body).map(alone),
             Some(([0x80..=0xff, 0], _)) => Err(Malformed),
-            _ => codec::decode::<Self::Format7>(bytes).and_then(Self::try_from),
+            _ => codec::decode::<Self::Format7>(bytes).and_then(Self::try_from).map(alone),
         };
         // The log has checked its checksum, so it is not damaged.
         decoded.map_err(|Malformed| Fatal("the sequencer's log was written by a newer release".into()))

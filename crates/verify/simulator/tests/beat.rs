@@ -119,7 +119,9 @@ fn the_sequencer_of_sixty_gateways_has_few_enough_packets() {
     let readers = [Crowd { clients: 30, thinking: 20 * MILLISECOND, writes: false }; 36];
     admit(&mut cluster, &[&buyers[..], &readers].concat());
     // The journals' reports go through switches, which merge them.
-    let is_direct = |it: &Message| !matches!(it, Message::ToSequencer(ToSequencer::Committed { .. }));
+    let is_direct = |it: &Message| {
+        !matches!(it, Message::ToSequencer(ToSequencer::Committed { .. } | ToSequencer::Digests(..)))
+    };
     let packets = packets_a_second(&mut cluster, Role::Sequencer, is_direct);
     assert!(packets < 33_000, "{packets} packets");
 }

@@ -4,7 +4,7 @@ pub use super::losses::Losses;
 
 use super::replication::Incarnation;
 use super::stream::Progress;
-use super::tail::Trim;
+use super::tail::{BatchDigest, Trim};
 use crate::{
     CutId, Difference, Epoch, Era, Generation, JournalId, KeyRange, Link, NodeId, Position, Throttled, Time,
     Timeline, Topology, timing,
@@ -161,6 +161,8 @@ pub enum ToSequencer {
     /// To a fellow replica that is rejoining: the group has not restarted as a whole, so no roll is to be called.
     /// Since version 9.
     Vouch,
+    /// Goes ahead of each `Committed`: those of the last few committed batches that have entries. Since version 9.
+    Digests(JournalId, Vec<BatchDigest>),
 }
 
 /// How soon a journal's batches need a cut. One that has said nothing lately needs it at once.
@@ -214,4 +216,11 @@ pub enum FromSequencer {
     },
     /// These of a router's [`Holdings::unknown_cuts`], which are older than its own, are of no second history. Since version 9.
     KnownCuts(Vec<(NodeId, CutId)>),
+    /// A `Start`, with the digest of each journal's last covered batch. Since version 9.
+    StartWithDigests {
+        cut: Arc<Cut>,
+        topology: Arc<Topology>,
+        timelines: Vec<Timeline>,
+        digests: Vec<(JournalId, BatchDigest)>,
+    },
 }

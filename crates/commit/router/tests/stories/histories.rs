@@ -75,7 +75,7 @@ fn a_new_router_tells_two_histories_of_one_timeline_apart() {
 }
 
 #[test]
-#[ignore = "a known issue, which tests/bugs/cluster/a_refilled_journal_is_noticed_after_all_routers_restart.py runs"]
+#[ignore = "tests/bugs/cluster/a_refilled_journal_is_noticed_after_all_routers_restart.py runs it"]
 fn a_refilled_journal_is_noticed_after_all_routers_restart() {
     let [mut cluster, image] = with_image();
     cluster.write(0, &[b"lost"]);
@@ -87,4 +87,55 @@ fn a_refilled_journal_is_noticed_after_all_routers_restart() {
     cluster.frozen.clear();
     cluster.run_for(3000);
     assert!(has_alarm(&cluster));
+}
+
+/// Journal 0 loses a commit, and takes others for `millis` while no router listens.
+fn refilled_for(millis: u64, is_heard_by_sequencer: bool) -> Cluster {
+    let [mut cluster, image] = with_image();
+    cluster.write(0, &[b"lost"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+    cluster.frozen.extend(SHARDS.as_flattened());
+    if !is_heard_by_sequencer {
+        cluster.severed.extend(JOURNALS[0].iter().flat_map(|from| SEQUENCERS.map(|to| (*from, to))));
+    }
+    cluster.transplant(&JOURNALS[0], image);
+    cluster.sell_for(millis);
+    cluster
+}
+
+/// The sequencer's next leader knows only what its log has.
+fn replace_routers_and_leader(cluster: &mut Cluster) {
+    let leader = cluster.leader(&SEQUENCERS);
+    cluster.frozen.insert(leader);
+    cluster.run_for(600);
+    SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
+    cluster.frozen = [leader].into();
+}
+
+#[test]
+fn the_sequencer_notices_a_refilled_journal_without_any_router() {
+    let mut cluster = refilled_for(20, true);
+    cluster.run_for(1000);
+    assert!(has_alarm(&cluster));
+}
+
+#[test]
+fn a_refilled_journal_is_noticed_by_new_routers_under_a_new_leader() {
+    for millis in [8, 200] {
+        let mut cluster = refilled_for(millis, false);
+        replace_routers_and_leader(&mut cluster);
+        cluster.severed.clear();
+        cluster.run_for(3000);
+        assert!(has_alarm(&cluster), "refilled for {millis} ms");
+    }
+}
+
+#[test]
+fn a_sound_journal_raises_no_alarm_with_new_routers_under_a_new_leader() {
+    let [mut cluster, _] = with_image();
+    replace_routers_and_leader(&mut cluster);
+    cluster.run_for(3000);
+    cluster.write(0, &[b"later"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
+    assert!(!has_alarm(&cluster));
 }

@@ -100,7 +100,9 @@ impl Order {
     /// Returns where the newest cut that this makes public is in the sequencer's log.
     pub fn hear_sequencer(&mut self, message: &FromSequencer) -> Option<Position> {
         match message {
-            FromSequencer::Cut(cut) | FromSequencer::Start { cut, .. } => self.publish(cut),
+            FromSequencer::Cut(cut)
+            | FromSequencer::Start { cut, .. }
+            | FromSequencer::StartWithDigests { cut, .. } => self.publish(cut),
             FromSequencer::Cuts { cuts, .. } => cuts.iter().filter_map(|cut| self.publish(cut)).max(),
             _ => None,
         }
