@@ -10,7 +10,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 |---|---|---|
 | K1 | fixed | [The roll call](the-roll-call.md) |
 | K2 | shown | [Commits on later images of the journals were dropped in silence](bugs/later-journals-were-dropped-in-silence.md), but for the last second: `cluster/a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` (marked) |
-| K3 | partly fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md). It stays marked for the case that all routers restart too |
+| K3 | fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md), [A refilled journal went unnoticed once all routers had restarted](bugs/a-refilled-journal-outlasted-its-witnesses.md) |
 | K4 | fixed | [`force-rejoin` trusted disks that nobody could judge](bugs/force-rejoin-trusted-an-image.md) |
 | K5 | partly fixed | [A fence took sound rows whose keys were long](bugs/a-fence-took-sound-rows-with-long-keys.md), [Three damaged manifests needed a backup](bugs/three-damaged-manifests-needed-a-backup.md). Nothing joins two damaged logs, and that has no test |
 | K6 | fixed | [A manifest's lost end passed for a torn one](bugs/a-manifests-lost-end-passed-for-a-torn-one.md), [Opening a store deleted the files that its manifest did not list](bugs/opening-a-store-deleted-unlisted-files.md) |
@@ -42,7 +42,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K32 | partly fixed | [A router held each large commit twice](bugs/a-router-held-large-commits-twice.md). One commit of 245 MB is still marked |
 | K33 | a stated miss | It is speed work |
 | K34 | stands, and shown | Two stalls of a gateway are a fault, which D27 lets take a lock. A gateway that is cut off for 20 s is the load's own, which D41 excepts. D129 allows the refusal of a swap. The regions' gaps are K28 |
-| K35 | partly fixed | [A lost message made reads wait for a paused leader](bugs/a-lost-message-made-reads-wait-for-a-paused-leader.md), [Snapshots did not ask a voter that was leaving](bugs/snapshots-did-not-ask-a-leaving-voter.md). A pause during a change of voters is left, with no test |
+| K35 | fixed | [A lost message made reads wait for a paused leader](bugs/a-lost-message-made-reads-wait-for-a-paused-leader.md), [Snapshots did not ask a voter that was leaving](bugs/snapshots-did-not-ask-a-leaving-voter.md), [A change of voters made reads wait for a paused leader](bugs/a-change-of-voters-made-reads-wait-for-a-paused-leader.md) |
 | K36 | fixed | [A row lock passed its partition's lock](bugs/a-row-lock-passed-its-partitions-lock.md), [Bookings a year apart met](bugs/bookings-a-year-apart-met.md). A restart still skips numbers |
 | K37 | fixed | `import/the_imports_check_names_a_trigger_that_fails_on_the_data.py` (holds now) |
 | K38 | partly fixed | `limits/an_index_on_many_partitions_holds_up_no_other_session.py` (holds now). No hour of hostile clients was run |

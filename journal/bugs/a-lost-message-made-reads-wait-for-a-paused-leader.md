@@ -17,7 +17,7 @@ A log that ends in the present term is a prefix of the leader's, so this is as s
 
 ## What is left
 
-While a change of voters is uncommitted, followers do not count for themselves. Reads then still wait for the election.
+While a change of voters is uncommitted, followers do not count for themselves. Reads then still wait for the election. [That has since been mended](a-change-of-voters-made-reads-wait-for-a-paused-leader.md).
 
 ## Test
 

@@ -206,6 +206,11 @@ impl Log {
         self.members_at(self.commit())
     }
 
+    /// The index of the last change of membership, committed or not.
+    pub fn last_change(&self) -> u64 {
+        self.index.last_change()
+    }
+
     /// The index of a change of membership that is not known to be committed.
     pub fn pending_change(&self) -> Option<u64> {
         Some(self.index.last_change()).filter(|index| *index > self.commit())

@@ -4,7 +4,7 @@
 //!
 //! Invariant: a follower commits only what its leader would, given the same acknowledgements: an
 //! entry of the current term that a majority of the voters synced during that term, and in the processes
-//! that we know. While the voters are changing, it waits for the leader's word.
+//! that we know. A change of voters is counted by the old ones, and what follows it by the new.
 
 use super::Group;
 use super::library::to_message;
@@ -27,11 +27,23 @@ impl Group {
     }
 
     fn announce(&self, context: &mut Context) {
-        for &voter in self.voters() {
-            if voter != self.config.me && Some(voter) != self.leader() {
-                self.send(voter, Body::Synced(self.announced), context);
-            }
-        }
+        self.other_followers().for_each(|peer| self.send(peer, Body::Synced(self.announced), context));
+    }
+
+    /// The voters, and any that a pending change makes one.
+    fn other_followers(&self) -> impl Iterator<Item = NodeId> {
+        let promoted = self.latest_voters().iter().filter(|it| !self.voters().contains(it));
+        let all = self.voters().iter().chain(promoted).copied();
+        all.filter(|it| *it != self.config.me && Some(*it) != self.leader())
+    }
+
+    /// A reader needs a majority that agrees on the voters, so it also waits for a change that only some have.
+    fn has_change_that_a_follower_may_lack(&self) -> bool {
+        let change = self.log().last_change();
+        let may_lack = |id| self.peers.get(&id).is_none_or(|peer| peer.synced.index < change);
+        self.announced.term == self.term()
+            && change <= self.announced.index
+            && self.other_followers().any(may_lack)
     }
 
     /// Readers wait for an entry that one follower has, and that neither knows to be committed. If that lasts while the
@@ -43,17 +55,18 @@ impl Group {
                 && is_open(peer.synced)
                 && self.term_at(peer.synced.index) != Some(self.term())
         });
-        if !self.config.followers_announce
-            || self.raft.state != StateRole::Follower
-            || ahead.is_none() && !is_open(self.announced)
-        {
+        if !self.config.followers_announce || self.raft.state != StateRole::Follower {
+            return Time::NEVER;
+        }
+        let has_news = is_open(self.announced) || self.has_change_that_a_follower_may_lack();
+        if ahead.is_none() && !has_news {
             return Time::NEVER;
         }
         if context.now >= self.timers.settle_at {
             if let Some((&peer, _)) = ahead {
                 self.send(peer, Body::Probe { copy_after: Some(self.committed()) }, context);
             }
-            if is_open(self.announced) {
+            if has_news {
                 self.announce(context);
             }
             self.put_off_settling(context.now);
@@ -95,10 +108,7 @@ impl Group {
 
     pub(super) fn count_syncs(&mut self) {
         let term = self.term();
-        if self.raft.state != StateRole::Follower
-            || self.recovery.is_some()
-            || self.log().pending_change().is_some()
-        {
+        if self.raft.state != StateRole::Follower || self.recovery.is_some() {
             return;
         }
         let synced = |voter: &NodeId| match self.peers.get(voter) {
@@ -110,8 +120,12 @@ impl Group {
             |index: &u64| 2 * indexes().filter(|other| other >= index).count() > self.voters().len();
         // The others may be ahead of us. If our own entry is of this term, it is the one that they have.
         let index = indexes().filter(has_majority).max().unwrap_or(0).min(self.last().index);
-        if self.raft.raft_log.maybe_commit(index, term) {
+        let limit = self.log().pending_change().unwrap_or(index);
+        if self.raft.raft_log.maybe_commit(index.min(limit), term) {
             self.settle(None);
+            if limit < index {
+                self.count_syncs();
+            }
         }
     }
 }

@@ -141,6 +141,26 @@ impl Cluster {
         self.servers.insert(me, server);
     }
 
+    /// Starts a replica of the sequencer on an empty disk, and proposes that it take the place of `leaver`.
+    pub fn replace_sequencer(&mut self, leaver: NodeId) -> NodeId {
+        let mut next = Topology::clone(&self.topology());
+        let heir = next.add_node(NodeSpec::new(Role::Sequencer, "", "spare"));
+        next.sequencer.retain(|replica| *replica != leaver);
+        next.sequencer.push(heir);
+        next.version += 1;
+        let server = sequencer::Sequencer::open(
+            heir,
+            self.topology(),
+            Box::<MemoryDisk>::default(),
+            Default::default(),
+        );
+        self.servers.insert(heir, Box::new(server.unwrap()));
+        self.contexts.insert(heir, Context::new(heir, heir.0, Waker::noop().clone()));
+        self.wakes.insert(heir, self.now);
+        self.propose(next);
+        heir
+    }
+
     /// Puts the `nodes` of another cluster, as they are, in the place of ours. What was on its way to ours is lost.
     pub fn transplant(&mut self, nodes: &[NodeId], mut other: Cluster) {
         self.in_flight.retain(|(_, to, _)| !nodes.contains(to));
@@ -263,7 +283,8 @@ impl Cluster {
         }
         for (&node, context) in &mut self.contexts {
             // Groups finish their syncs in the turn after they start them.
-            let is_due = self.now >= self.wakes[&node] || node < SHARDS[0][0];
+            let has_log = node < SHARDS[0][0] || node > STORAGE[2] && self.servers.contains_key(&node);
+            let is_due = self.now >= self.wakes[&node] || has_log;
             if is_due && !self.frozen.contains(&node) {
                 let wake = match self.servers.get_mut(&node) {
                     Some(server) => server.tick(context).unwrap(),

@@ -146,6 +146,37 @@ fn snapshots_go_on_whichever_messages_about_a_paused_leaders_last_cut_were_lost(
     }
 }
 
+/// The changes add a learner, make it a voter, and remove the leaver.
+#[test]
+fn snapshots_go_on_if_the_leader_is_paused_while_it_changes_the_voters() {
+    for (changes, steps) in (1..=3).flat_map(|changes| (0..5).map(move |steps| (changes, steps))) {
+        for losses in 0..4 {
+            let mut cluster = Cluster::start();
+            let leader = cluster.leader(&SEQUENCERS);
+            let followers = Vec::from_iter(SEQUENCERS.into_iter().filter(|replica| *replica != leader));
+            let heir = cluster.replace_sequencer(followers[0]);
+            cluster.run_until(|cluster| {
+                cluster.write(0, &[b"in flight"]);
+                cluster.metric(leader, "raft_member_changes_total") == changes
+            });
+            cluster.severed.extend([followers[0], followers[1], heir].get(losses).map(|to| (leader, *to)));
+            let mut waited = 0..steps;
+            cluster.run_until(|_| waited.next().is_none());
+            cluster.frozen.insert(leader);
+            cluster.run_for(2);
+            cluster.severed.clear();
+            let streamed = cluster.listener(STORAGE[0]).through;
+            cluster.listener(GATEWAY).subscriber.request_snapshot();
+            let millis = cluster.run_until(|cluster| cluster.listener(GATEWAY).snapshot.is_some());
+            assert!(
+                millis < 100,
+                "{millis} ms, paused {steps} steps after change {changes} with losses {losses}"
+            );
+            assert!(cluster.listener(GATEWAY).snapshot.unwrap().1 >= streamed);
+        }
+    }
+}
+
 #[test]
 fn a_gateway_whose_only_router_is_cut_off_from_the_sequencers_leader_is_still_served() {
     let mut cluster = Cluster::start();
