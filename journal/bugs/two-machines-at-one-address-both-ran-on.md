@@ -21,14 +21,14 @@ for a while, and it is not the successor that should go. The directories' ages c
 
 We did not have the neighbours answer by broadcast. They are often on other networks, and the answer would come from outside TLS.
 
-**Still open:** where IPv6 is switched off or filtered, both run on as before. Over IPv4 each would drop what the other sends, since it comes from its own address.
-They also run on if a machine's name leads it only to loopback, or to an address that none of its interfaces bears. And a machine's kernel answers for its address until it is switched off.
+Where IPv6 is switched off or filtered, both ran on as before, until [a later fix](two-machines-at-one-address-needed-ipv6.md).
+They still run on if a machine's name leads it only to loopback, or to an address that none of its interfaces bears. And a machine's kernel answers for its address until it is switched off.
 
 ## Tests
 
 In `tests/bugs/cluster`: `one_of_two_machines_without_a_log_at_one_address_stops.py` and `of_two_machines_at_one_address_the_replaced_one_stops.py`.
 `a_sound_machine_without_a_log_is_not_stopped_by_its_neighbours.py` has the cuts and crashes that must stop nobody.
-`a_machine_asks_for_its_rival_on_the_clusters_network_only.py` has a second network, and `a_machine_finds_its_rival_after_its_interface_was_made_anew.py` a new interface. `one_of_two_machines_at_one_address_stops_without_ipv6.py` is expected to fail.
+`a_machine_asks_for_its_rival_on_the_clusters_network_only.py` has a second network, and `a_machine_finds_its_rival_after_its_interface_was_made_anew.py` a new interface.
 
 ## Attempts to break it
 

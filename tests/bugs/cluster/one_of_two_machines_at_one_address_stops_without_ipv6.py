@@ -3,7 +3,6 @@
 Seen on 9efac7c5. The two find each other by link-local IPv6 (crates/base/runtime/src/nearby.rs). Over IPv4 each drops what the other sends,
 because that comes from its own address. journal/bugs/two-machines-at-one-address-both-ran-on.md has more.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _twins import *

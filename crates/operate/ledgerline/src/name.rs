@@ -15,12 +15,14 @@ use console::Monitor;
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::{Message, Node, NodeId, Role, Topology, timing};
+use rand::seq::IteratorRandom;
 use runtime::{Access, Call, Nearby};
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 const CHECK_INTERVAL: Duration = timing::MAX_DELAY;
 /// How many other machines are asked where the name leads.
@@ -73,6 +75,28 @@ impl Name {
 
     /// Returns once another machine answers under it.
     pub async fn await_rival(&self, monitor: &Monitor) {
+        tokio::select! {
+            () = self.look_for_rival(monitor) => {}
+            never = self.repeat_for_rivals(monitor) => match never {},
+        }
+    }
+
+    /// Without IPv6, two others at one address hear each other only through a third machine on their link.
+    async fn repeat_for_rivals(&self, monitor: &Monitor) -> Infallible {
+        let Some(port) = self.meeting_port else { return std::future::pending().await };
+        loop {
+            Nearby::repeat_as(&full_name(&monitor.topology(), &self.host), &self.host, port).await;
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Any other machine. One that is cut off cannot look up which of them share its link.
+    fn choose_repeater(&self, topology: &Topology) -> String {
+        let others = topology.nodes.values().filter(|it| it.machine != self.host);
+        full_name(topology, others.choose(&mut rand::rng()).map_or("", |it| &it.machine))
+    }
+
+    async fn look_for_rival(&self, monitor: &Monitor) {
         let (mut checks_lost, mut nearby) = (0, None);
         loop {
             let topology = monitor.topology();
@@ -85,7 +109,7 @@ impl Name {
             }
             // A copy of the cluster may have the same number and names at other addresses.
             let subject =
-                |nearby: &Nearby| format!("{:016x} {} {}", topology.cluster, self.host, nearby.address);
+                |nearby: &Nearby| format!("{} {}", full_name(&topology, &self.host), nearby.address);
             // A machine that asks gives no answers meanwhile, so two cannot yield to each other.
             match (holder, &nearby) {
                 (Some(Holder::Another), _) => return,
@@ -96,7 +120,10 @@ impl Name {
                     nearby.serve(&subject(nearby), next, answer).await;
                 }
                 (Some(_), Some(nearby)) if self.asks_neighbours(&topology) => {
-                    if let Ok(Ok(rival_saved_at)) = timeout_at(next, nearby.ask(&subject(nearby))).await {
+                    let repeater = self.choose_repeater(&topology);
+                    if let Ok(Some(rival_saved_at)) =
+                        timeout_at(next, nearby.ask(&subject(nearby), repeater)).await
+                    {
                         checks_lost += 1;
                         if rival_saved_at > self.address_saved_at || checks_lost > MOST_LOST_CHECKS {
                             return;
@@ -177,6 +204,10 @@ impl Name {
         let machines = others.map(|(node, it)| ((it.machine < self.host, &it.machine), *node));
         BTreeMap::from_iter(machines).into_values().take(NEIGHBOURS).collect()
     }
+}
+
+fn full_name(topology: &Topology, host: &str) -> String {
+    format!("{:016x} {host}", topology.cluster)
 }
 
 async fn ask_for_nonce(
