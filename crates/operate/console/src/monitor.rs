@@ -90,6 +90,14 @@ impl Monitor {
         })))
     }
 
+    /// Takes a topology that was found in some other way, if it is a later one of the same cluster.
+    pub fn learn(&self, topology: Arc<Topology>) {
+        let state = &mut *self.0.borrow_mut();
+        if topology.cluster == state.topology.cluster && topology.version > state.topology.version {
+            state.adopt(topology);
+        }
+    }
+
     pub fn set_scope(&self, scope: Scope) {
         self.0.borrow_mut().scope = scope;
     }
@@ -156,6 +164,11 @@ impl Monitor {
 }
 
 impl State {
+    fn adopt(&mut self, topology: Arc<Topology>) {
+        self.contacts.retain(|node, _| topology.nodes.contains_key(node));
+        self.topology = topology;
+    }
+
     pub fn report(&self, node: NodeId) -> Option<&Report> {
         match &self.contacts.get(&node)?.word {
             Word::Heard { report, .. } => Some(report),
@@ -240,8 +253,7 @@ impl Node for Monitor {
             }
             Message::Admin(Admin::Update(update)) => {
                 let Some(topology) = update.apply(&state.topology) else { return };
-                state.contacts.retain(|node, _| topology.nodes.contains_key(node));
-                state.topology = topology;
+                state.adopt(topology);
             }
             _ => {}
         }

@@ -1,4 +1,5 @@
 //! How a machine without a topology comes by one: it finds the cluster, is handed it by `scale`, or founds it.
+//! One whose topology is too old to lead to the cluster finds it in the same way.
 //!
 //! Invariant: each founding has an id of its own, so no disk of an earlier cluster from the same file passes for one of
 //! ours. The first of the sequencer's machines draws it, and only when all three have been through `init` and hold no cluster.
@@ -6,12 +7,15 @@
 use crate::cluster_file::{ClusterFile, Ports};
 use crate::ports;
 use anyhow::Result;
+use console::Monitor;
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use runtime::{Access, Call, Endpoint};
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -145,6 +149,25 @@ pub async fn join(
         found = search => found,
         Ok(topology) = invited => Ok(topology),
         fatal = runtime::drive(applicant, Endpoint::member(NodeId(0), listener, access.clone())) => Err(fatal.into()),
+    }
+}
+
+/// All the nodes that `monitor` knows may have been replaced while this machine was away. So for as long as it finds no
+/// leader of the sequencer, the machines of the cluster file at `path` are asked too. That file may be mended meanwhile.
+pub async fn keep_in_touch(
+    monitor: &Monitor,
+    path: &Path,
+    mut file: ClusterFile,
+    host: &str,
+    access: &Access,
+) -> Infallible {
+    loop {
+        tokio::time::sleep(QUIET_WAIT).await;
+        if monitor.sequencer_leaders().is_empty() {
+            file = ClusterFile::read(path).unwrap_or(file);
+            let findings = discover(&file, host, access).await.unwrap_or_default();
+            findings.clusters.into_values().for_each(|(topology, _)| monitor.learn(topology));
+        }
     }
 }
 

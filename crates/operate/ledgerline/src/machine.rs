@@ -81,7 +81,13 @@ pub fn run(arguments: Arguments, tuning: Tuning) -> Result<()> {
     take_directory(directory, &file, &host, &site)?;
     let (home, port) = (directory.clone(), ports::listen(&format!("{host}:{}", file.ports.switch()))?);
     let switch = crate::on_thread(move || switch::supervise(&home, &port));
-    supervise(directory, site, file.ports.clients, console, async |_| switch.await)
+    let access = site.access()?;
+    supervise(directory, site, file.ports.clients, console, async |monitor| {
+        tokio::select! {
+            outcome = switch => outcome,
+            never = joining::keep_in_touch(monitor, &arguments.file, file, &host, &access) => match never {},
+        }
+    })
 }
 
 /// Sees to it that the directory has this cluster's topology. One that is anybody else's is left as it is.

@@ -42,6 +42,8 @@ pub struct Supervisor {
     topology: Arc<Topology>,
     /// The directory has an older topology, or some of this one's nodes are not among the children.
     is_behind: bool,
+    /// They are to be restarted, once the directory has the topology.
+    has_stranded_children: bool,
     children: BTreeMap<NodeId, Child>,
     /// The nodes that have just left the topology. Their data is still here.
     retired: Vec<(Role, NodeId)>,
@@ -83,6 +85,7 @@ impl Supervisor {
             running,
             topology,
             is_behind: false,
+            has_stranded_children: false,
             children: BTreeMap::new(),
             retired: Vec::new(),
             client_port,
@@ -153,9 +156,7 @@ impl Supervisor {
             let access = self.running.site.access()?;
             join_all(self.children.keys().map(|node| restart::stop(&self.topology, *node, &access))).await;
         }
-        for process in self.children.values_mut().filter_map(|child| child.process.as_mut()) {
-            let _ = process.kill();
-        }
+        self.kill_children();
         self.running.pids.clear();
         self.directory.save_running(&self.running)
     }
@@ -198,16 +199,35 @@ impl Supervisor {
     fn review(&mut self, newest: Arc<Topology>) -> Result<()> {
         let started = self.start_due();
         if newest.version > self.topology.version {
+            self.has_stranded_children |= self.is_out_of_reach(&newest);
             (self.topology, self.is_behind) = (newest, true);
             // First, because the disk may have no room for the topology until then.
             self.retire_unassigned();
         }
         if self.is_behind {
             self.directory.save_topology(&self.topology)?;
+            if std::mem::take(&mut self.has_stranded_children) {
+                self.kill_children();
+            }
             self.adopt_assigned()?;
             self.is_behind = false;
         }
         started
+    }
+
+    /// Whether `newest` has none of the sequencer's replicas and routers that our children know on other machines.
+    /// They would never hear of it, so they have to start from it.
+    fn is_out_of_reach(&self, newest: &Topology) -> bool {
+        let guides = self.topology.nodes.iter().filter(|(_, spec)| {
+            matches!(spec.role, Role::Sequencer | Role::Router) && !self.running.site.runs(&spec.machine)
+        });
+        guides.map(|(node, _)| newest.nodes.contains_key(node)).max() == Some(false)
+    }
+
+    fn kill_children(&mut self) {
+        for process in self.children.values_mut().filter_map(|child| child.process.as_mut()) {
+            let _ = process.kill();
+        }
     }
 
     fn adopt_assigned(&mut self) -> Result<()> {
