@@ -12,7 +12,7 @@ groups:
           runbook: docs/runbook.md#look
       - alert: LedgerlineCommitsForgotten
         expr: >-
-          max by (job) (ledgerline_sequencer_history_lost) == 1
+          max by (job) (ledgerline_cluster_losses) > 0 or max by (job) (ledgerline_sequencer_history_lost) == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.job }} has forgotten commits, and takes no more."

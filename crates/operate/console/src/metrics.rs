@@ -15,6 +15,7 @@ impl Monitor {
         let status = self.status();
         let (state, silent, mut page) = (self.0.borrow(), Report::default(), Exposition::default());
         page.add(&Vec::new(), "cluster_healthy", status.healthy.into());
+        page.add(&Vec::new(), "cluster_losses", status.losses.len() as u64);
         page.add(&Vec::new(), "cluster_single_points", status.single_points.len() as u64);
         page.add(&Vec::new(), "cluster_slow_disks", slow_disks(&status.processes).len() as u64);
         let lag = standby_lag(&state.topology).unwrap_or_default();
