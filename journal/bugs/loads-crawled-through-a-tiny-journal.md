@@ -18,6 +18,18 @@ In 243 that took 0.2 s each time. In 238 a flush takes half a second, and one th
 None. That wait is what bounds a journal's disk, and as shipped the budget is 2 GiB. Today 2 of 8 runs that are like 238 fail with the same message, and none of 8 like 243.
 A smaller range of budgets or a longer limit would hide that, so both are as they were.
 
-## Test
+## A second attempt
+
+We meant to hold back the flush that begins too early, and first read the messages of a failing run (seed 1, like 238). There is no such flush to hold back: one with no new rows ends within 50 ms.
+Room came back every 0.6 s, of which the one flush took 0.5. The rest was the store's report and the sequencer's notice. Each time, a few entries filled the journal again within 20 ms, since one that touches a table's 256 guards is as large as the budget.
+
+A journal that keeps to its budget can carry at most one budget for each flush, and this run is within a fifth of that. To go faster it would have to overrun the budget, or drop entries that no two stores have.
+
+The simulator counts a flush's length in polls, so to poll more often would pass the test. That would make no real disk faster, and we did not do it.
+
+## Tests
+
+`a_commit_waits_for_a_full_journal_until_the_next_flush_ends` needs no seed. It has the quick flushes of 243 and the slow ones of 238, and holds a commit's wait to the flush that is under way, the next, and 0.3 s.
+Its first form allowed one flush, and failed: with two journals, a flush of the other's rows may be under way.
 
 `tests/bugs/cluster/loads_finish_in_time_through_a_tiny_journal.py`, which is expected to fail. It keeps that seed's settings, and varies the faults.

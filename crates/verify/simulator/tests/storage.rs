@@ -150,3 +150,30 @@ fn a_commit_that_is_larger_than_the_room_is_refused_unless_it_frees_room() {
     copy.note_freeing_room();
     cluster.block_on(copy.commit()).unwrap();
 }
+
+/// See journal/bugs/loads-crawled-through-a-tiny-journal.md.
+#[test]
+fn a_commit_waits_for_a_full_journal_until_the_next_flush_ends() {
+    for writer_polls in [0, 19] {
+        let mut cluster = Cluster::start_adjusted(|settings| {
+            settings.journal.disk_budget_bytes = 3_000;
+            settings.storage.flush_interval = Duration::from_millis(25);
+            settings.writer_polls = writer_polls;
+        });
+        let database = cluster.add_gateway();
+        let (journals, flush) =
+            (database.topology().journals.len(), writer_polls * protocol::timing::RETRY_INTERVAL);
+        let waits = Vec::from_iter((0..10 * journals).map(|_| {
+            let (transaction, began) = (database.begin(Isolation::Snapshot), cluster.world.now());
+            (FIRST..=LAST).for_each(|bucket| transaction.put(key(bucket), row(i64::MAX)).unwrap());
+            cluster.block_on(transaction.commit()).unwrap();
+            cluster.world.now() - began
+        }));
+        // A flush that is under way lacks the entries that filled the journal.
+        let longest = *waits.iter().max().unwrap();
+        assert!(
+            flush < longest && longest < 2 * flush + Duration::from_millis(300),
+            "{waits:?}, and a flush takes {flush:?}"
+        );
+    }
+}
