@@ -4,7 +4,6 @@ Promise: D60. journal/bugs/a-held-cursor-kept-its-catalog.md admits it, but no m
 Cause: `Portal::needs_no_catalog` (crates/sql/session/src/session/portal.rs).
 Control: a_held_cursor_keeps_no_old_catalog.py is the same with an integer.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _partitions import partitioned

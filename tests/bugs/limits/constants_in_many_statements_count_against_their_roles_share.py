@@ -4,7 +4,6 @@ Under a limit of 512 MB the gateway takes about 1,400 MB. Promises: D60 and D123
 Cause: `Catalog::affords` (crates/sql/catalog/src/lib.rs, 4f3869f1) lets 64 KB pass uncounted, and is asked for each statement's plan, not for each routine.
 Seen 3 of 3 on 4f3869f1. With CONTROL=1 the letter is repeated 25 times.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import log_in

@@ -87,7 +87,7 @@ pub struct Catalog {
     pub stale_storage: BTreeSet<Oid>,
     /// By oid: a table's bound expressions or a routine's parsed body, whose types only higher layers know.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
-    /// See [`Self::affords`].
+    /// See [`Self::make_room_for_derived`].
     uncharged_bytes: std::cell::Cell<usize>,
 }
 
@@ -456,17 +456,29 @@ impl Catalog {
     }
 
     /// Whether `bytes` that were derived from a definition may be kept. Its owner is charged only for its weight, so
-    /// whatever outgrows that, as folded constants can, comes out of one allowance.
-    pub fn affords(&self, bytes: usize, weight_bytes: impl FnOnce() -> usize) -> bool {
-        const SMALL_BYTES: usize = 64 << 10;
+    /// whatever outgrows that, as plans and folded constants do, comes out of one allowance. Once that is spent, all that
+    /// was kept is dropped, and what is still in use is derived again.
+    pub fn make_room_for_derived(&self, bytes: usize, weight_bytes: usize) -> bool {
         const USUAL_GROWTH: usize = 8;
-        const ALLOWANCE_BYTES: usize = 16 << 20;
-        let Some(beyond) = bytes.checked_sub(SMALL_BYTES) else { return true };
-        let total = self.uncharged_bytes.get() + beyond.saturating_sub(USUAL_GROWTH * weight_bytes());
-        (total <= ALLOWANCE_BYTES).then(|| self.uncharged_bytes.set(total)).is_some()
+        let allowance_bytes = match (governor::process_is_half_full(), self.temporary_schema) {
+            (false, _) => 64 << 20,
+            (true, None) => 16 << 20,
+            // Every session may have such a copy.
+            (true, Some(_)) => 256 << 10,
+        };
+        let uncharged = bytes.saturating_sub(USUAL_GROWTH * weight_bytes);
+        if uncharged > allowance_bytes {
+            return false;
+        }
+        if self.uncharged_bytes.get() + uncharged > allowance_bytes {
+            self.uncharged_bytes.set(0);
+            self.derived.take();
+        }
+        self.uncharged_bytes.update(|bytes| bytes + uncharged);
+        true
     }
 
-    /// Keeps `value` until the catalog is edited.
+    /// Keeps `value` until the catalog is edited, or needs the room.
     pub fn keep_derived(&self, table: Oid, value: Rc<dyn Any>) {
         self.derived.borrow_mut().insert(table, value);
     }

@@ -49,8 +49,11 @@ impl Code {
             return Ok(code);
         }
         let (row_type, plans) = Default::default();
-        let code = Rc::new(Code { routine: routine.clone(), source: Source::of(routine)?, row_type, plans });
-        catalog.keep_derived(user, code.clone());
+        let (source, bytes) = governor::measured(|| Source::of(routine));
+        let code = Rc::new(Code { routine: routine.clone(), source: source?, row_type, plans });
+        if catalog.make_room_for_derived(bytes, routine.body.len()) {
+            catalog.keep_derived(user, code.clone());
+        }
         Ok(code)
     }
 
@@ -74,7 +77,7 @@ impl Code {
         }
         let (plan, bytes) = governor::measured(|| Planned::new(&sql.syntax, scope, context));
         let plan = Rc::new(plan?);
-        if !context.rights.are_reduced() && catalog.affords(bytes, || self.routine.body.len()) {
+        if !context.rights.are_reduced() && catalog.make_room_for_derived(bytes, 0) {
             let mut all = self.plans.borrow_mut();
             let plans = all.entry(sql.number).or_default();
             plans.drain(..plans.len().saturating_sub(PLANS_PER_STATEMENT - 1));

@@ -64,12 +64,15 @@ impl Binder<'_> {
             Some(entry) => entry,
             None => {
                 let binder = Binder::new(self.context, self.catalog).unrestricted();
-                let test = binder.enter_domain(Expr::slot(0, ty.ty()), Some(domain))?;
+                let (test, bytes) = governor::measured(|| binder.enter_domain(Expr::slot(0, ty.ty()), Some(domain)));
                 let routines = binder.callees.take().iter().map(|it| it.oid).collect();
-                Rc::new(Entry { test, routines, homes: binder.homes.take() })
+                let entry = Rc::new(Entry { test: test?, routines, homes: binder.homes.take() });
+                if self.catalog.make_room_for_derived(bytes, 0) {
+                    self.catalog.keep_derived(domain, entry.clone());
+                }
+                entry
             }
         };
-        self.catalog.keep_derived(domain, entry.clone());
         self.require_homes(&entry.homes)?;
         self.require_routines(&entry.routines).map(|()| Some(entry))
     }

@@ -61,17 +61,11 @@ impl Portal {
             || matches!(&self.progress, Progress::Fetching(rest, _) if rest.minds_writes())
     }
 
-    /// Whether it has only stored rows, whose text names nothing.
-    pub fn needs_no_catalog(&self) -> bool {
+    /// Whether the text of its rows depends on the catalog.
+    fn names_objects(&self) -> bool {
         let mut types =
             self.prepared.columns.as_deref().into_iter().flatten().map(|it| it.ty.element_or_self());
-        self.committed
-            && types.all(|ty| {
-                ty.user_id().is_none()
-                    && !ty.is_record()
-                    && !ty.is_object_name()
-                    && ty != types::Type::ACLITEM
-            })
+        types.any(|ty| ty.user_id().is_some() || ty.is_record() || ty.is_object_name() || ty == types::Type::ACLITEM)
     }
 
     pub fn is_unstarted_query(&self) -> bool {
@@ -168,6 +162,15 @@ impl Session {
         self.portals[place].overtaken.as_ref().map(|overtaken| overtaken.past(&self.context)).transpose()
     }
 
+    /// A held cursor keeps no catalog between transactions. As in PostgreSQL, its rows get the names of the time of the fetch.
+    async fn load_names_for(&mut self, name: &str) -> Outcome<()> {
+        let needs_names = |it: &Portal| it.committed && it.name == name && it.names_objects();
+        if !self.context.has_snapshot.get() && self.portals.iter().any(needs_names) {
+            protocol::rarely(|| self.preview_catalog()).await?;
+        }
+        Ok(())
+    }
+
     /// Answers an Execute message.
     pub(super) async fn run_portal(
         &mut self,
@@ -207,6 +210,7 @@ impl Session {
         Execute { max_rows, is_last }: Execute,
         sink: &mut Sink<'_>,
     ) -> Outcome<()> {
+        self.load_names_for(name).await?;
         let place = self.find_portal(name)?;
         let prepared = self.portals[place].prepared.clone();
         let statement = prepared.statement.as_ref().expect("an empty query is never run");
@@ -269,6 +273,7 @@ impl Session {
         sends_rows: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<u64> {
+        self.load_names_for(name).await?;
         let place = self.find_portal(name)?;
         let portal = &mut self.portals[place];
         if portal.is_running() {

@@ -32,7 +32,7 @@ impl Session {
     pub fn pause(&mut self) {
         self.pause_transaction();
         let is_at_rest = self.open.is_none()
-            && self.portals.iter().all(|it| it.needs_no_catalog())
+            && self.portals.iter().all(|it| it.committed)
             && self.history.is_none();
         self.context.activity.is_at_rest.set(is_at_rest);
         if self.context.services.has_new_catalog.take() {
