@@ -3,7 +3,6 @@
 Seen on fd00f39a, and the first case on 4f9b8974 too. Here both the rows and the memory are a sixteenth of the real ones. Such a load cannot be staged.
 With the unique key a slightly larger one commits, so `Room` seems to reckon too little for an ordinary write.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -3,7 +3,6 @@
 `Room::of` takes each batch to be as wide as the first rows. Here the memory is a sixteenth of the usual.
 On 4f9b8974 both commit at 75,000 rows, and from 80,000 the load gets 53200.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server(gateways=1, journals=1, checkers=1) as s:

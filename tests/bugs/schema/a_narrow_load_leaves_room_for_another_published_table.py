@@ -4,7 +4,6 @@ Seen on 739804b6, and committed before it. The narrow load used to be staged, wh
 and takes its part of the 255 MiB that a transaction may write to published tables. Nobody knows at its end whether a writer will come, or a second load.
 Fix: stage a load into an empty published table, however small, once the commit has no room for it.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

@@ -9,7 +9,6 @@ after the third nobody has it.
 
 It showed in 3 of 3 runs, and 0.4.0 has it too. With CONTROL=1 there is no restart, and the load commits.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _machines import *
 

@@ -5,7 +5,6 @@ Promise: D40 (a snapshot can be read for as long as its transaction is open, thr
 Cause: each store saves the four oldest snapshots, and holds the others in memory. `restart` neither waits for those nor has them saved.
 Seen in 3 of 3 runs, and 0.4.0 has it too. It holds with CONTROL=1, which has four readers.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

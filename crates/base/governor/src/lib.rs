@@ -16,6 +16,7 @@
 //! | loop or recurse as often as a client says | [`work`], [`work_on_bytes`], or [`paced`] on an iterator |
 //! | allocate much at once | [`reserve`], first |
 //! | call a library that may run long, and has no checkpoints | [`offload`] |
+//! | go through millions of keys outside a statement | [`in_turns`] |
 //! | free a tree of many megabytes | [`discard`] |
 //! | decide whether to spill, or to take more in | [`memory_left`], [`process_has_room`] |
 //!
@@ -30,6 +31,7 @@ mod checkpoint;
 mod fiber;
 mod helper;
 mod memory;
+mod turns;
 mod working_set;
 
 use std::cell::{Cell, RefCell};
@@ -47,6 +49,7 @@ pub use memory::{
     Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
     release_free_memory, set_process_limit,
 };
+pub use turns::{Pace, STEPS_PER_TURN, in_turns};
 pub use working_set::{WorkingSet, boxed, pinned, prefetch};
 
 /// A wait that the [`Host`] provides.

@@ -24,6 +24,8 @@ use std::time::Duration;
 const MOST_HELD: usize = limits::LONG_QUEUE;
 /// Each may come to keep its own copy of the rows. Further holds last as long as the process does.
 const MOST_SAVED: usize = 4;
+/// Before a planned restart. Each keeps some files open, so the restart has to wait for any others to end.
+const MOST_SAVED_ON_DEMAND: usize = 64;
 /// A reader renews its hold more often than this in one lease. One that has not has probably ended.
 const RENEWALS_PER_LEASE: u32 = 5;
 /// After saving a snapshot, a node rests for this many times as long as that took.
@@ -67,6 +69,8 @@ pub struct Holds<E: Engine> {
     pub awaits_flush: bool,
     /// Snapshots up to here were let go to free the disk, and are not held again.
     evicted: Option<Epoch>,
+    /// Snapshots up to here are saved at once, since the node is to be restarted.
+    demanded: Option<Epoch>,
 }
 
 impl<E: Engine> Holds<E> {
@@ -80,6 +84,7 @@ impl<E: Engine> Holds<E> {
             strained_until: Time::ZERO,
             awaits_flush: false,
             evicted: None,
+            demanded: None,
         }
     }
 
@@ -147,10 +152,32 @@ impl<E: Engine> Holds<E> {
             (is_abandoned || applied.since(*epoch) > snapshot_lifetime).then_some(*epoch)
         });
         lapsed.collect::<Vec<_>>().into_iter().for_each(|epoch| self.release(epoch, engine));
-        if std::mem::take(&mut self.awaits_flush) || now >= self.next_saving {
+        let (has_awaited_flush, demanded) =
+            (std::mem::take(&mut self.awaits_flush), self.demanded(now).next());
+        if let Some(epoch) = demanded {
+            if self.saving.is_none() && self.saved() < MOST_SAVED_ON_DEMAND {
+                self.start_saving(epoch, index, engine, now);
+            }
+        } else if has_awaited_flush || now >= self.next_saving {
             self.next_saving = now + self.saving_age().mul_f64(context.random.random_range(0.25..0.5));
             self.save_oldest(applied, index, engine, now);
         }
+    }
+
+    /// Has the snapshots up to `through` saved, whatever their age. Returns how many are left.
+    pub fn save_all_through(&mut self, through: Epoch, now: Time) -> usize {
+        self.demanded = self.demanded.max(Some(through));
+        self.demanded(now).count()
+    }
+
+    /// Oldest first. A reader may have missed a renewal.
+    fn demanded(&self, now: Time) -> impl Iterator<Item = Epoch> {
+        let is_recent = move |renewed: Time| now - renewed <= 2 * self.config.hold_lease / RENEWALS_PER_LEASE;
+        let old = self.holds.iter().take_while(|(epoch, _)| Some(**epoch) <= self.demanded);
+        old.filter(move |(_, hold)| {
+            matches!(hold.state, State::InMemory) && hold.renewed.is_some_and(is_recent)
+        })
+        .map(|(epoch, _)| *epoch)
     }
 
     /// Most holds end before their snapshot is this old, and are not worth saving. It is early in the retention.
@@ -166,20 +193,25 @@ impl<E: Engine> Holds<E> {
         let least_age = if now < self.strained_until { retention / 2 } else { self.saving_age() };
         if self.saving.is_none()
             && self.saved() < MOST_SAVED
-            && let Some((&epoch, hold)) =
+            && let Some((&epoch, _)) =
                 self.holds.iter().find(|(_, hold)| matches!(hold.state, State::InMemory) && is_in_use(hold))
             && applied.since(epoch) >= least_age
         {
-            let rows = index.at(hold.stamp);
-            if !rows.are_flushed() {
-                self.awaits_flush = true;
-                return;
-            }
-            let version = Version { rows: rows.stored(), held: hold.held.clone() };
-            let most_deleted_singly = self.config.most_rows_deleted_singly;
-            engine.start_saving(epoch, move |fork| version.rewind(epoch, most_deleted_singly, fork));
-            self.saving = Some((epoch, now));
+            self.start_saving(epoch, index, engine, now);
         }
+    }
+
+    fn start_saving(&mut self, epoch: Epoch, index: &Index<E::Snapshot>, engine: &mut E, now: Time) {
+        let hold = &self.holds[&epoch];
+        let rows = index.at(hold.stamp);
+        if !rows.are_flushed() {
+            self.awaits_flush = true;
+            return;
+        }
+        let version = Version { rows: rows.stored(), held: hold.held.clone() };
+        let most_deleted_singly = self.config.most_rows_deleted_singly;
+        engine.start_saving(epoch, move |fork| version.rewind(epoch, most_deleted_singly, fork));
+        self.saving = Some((epoch, now));
     }
 
     fn finish_saving(&mut self, engine: &mut E, now: Time) {

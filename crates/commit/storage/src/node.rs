@@ -674,6 +674,10 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, ToSequencer::Seen([self.store.history, self.subscriber.seen().cut()]))
             }
             Message::Admin(Admin::Flush) => self.flusher.hurry(context.now),
+            Message::Admin(Admin::SaveSnapshots(through)) => {
+                let unsaved = self.store.holds.save_all_through(through, context.now);
+                context.send(from, Admin::UnsavedSnapshots(unsaved as u64))
+            }
             Message::GetLoad(question) => {
                 let load = self.load(question, context);
                 context.send(from, load)

@@ -22,6 +22,7 @@ use crate::state::buffer::Write;
 use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
+use governor::Pace;
 use protocol::message::check::QueueMode;
 use protocol::{Epoch, Key, NodeId, Operation, TableId, rarely};
 use std::future::poll_fn;
@@ -103,15 +104,10 @@ impl Transaction {
     /// Waits until a replica of each bucket that was written has applied `epoch`. Otherwise the client's next read would
     /// wait for that, and a read may wait only two seconds.
     async fn await_storage(&self, epoch: Epoch) -> Result<()> {
-        let mut samples = vec![None; protocol::BUCKETS];
-        for (key, _) in self.state().writes.iter() {
-            samples[usize::from(key.bucket())].get_or_insert_with(|| protocol::KeyRange::only(key.clone()));
-        }
+        let samples =
+            Vec::from_iter(self.state().writes.first_of_each_bucket().cloned().map(protocol::KeyRange::only));
         let reader = self.database.begin_reading_at(epoch);
-        let (samples, tries) = (
-            Vec::from_iter(samples.into_iter().flatten()),
-            self.state().writes.bytes() / SLOW_TO_APPLY_BYTES,
-        );
+        let tries = self.state().writes.bytes() / SLOW_TO_APPLY_BYTES;
         for _ in 0..tries {
             reader.read_patiently();
             if !matches!(reader.size_bytes(samples.clone()).await, Err(Error::Unavailable(_))) {
@@ -155,7 +151,8 @@ impl Transaction {
             return Err(Error::TooLarge("reads too many separate rows to be serializable"));
         }
         self.learn(&mut self.state(), true);
-        self.database.cache(|cache| self.state().writes.iter().for_each(|(key, _)| cache.count_write(key)));
+        let count = |(key, _): (&Key, &Write)| _ = self.database.cache(|cache| cache.count_write(key));
+        self.in_turns(|state, pace| pace.over(state.writes.iter()).for_each(count)).await;
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
         if self.isolation() == Isolation::Serializable && !self.has_changed_schema() {
             machine.comparisons = MOST_COMPARISONS;
@@ -224,27 +221,29 @@ impl Transaction {
         }
         self.check_public_id(&topology)?;
         self.check_locks_are_known()?;
-        let (fate, asked, transaction) = {
-            let mut state = self.state();
-            state.writes.change_list.check_slot_scopes(&topology)?;
-            let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
-            let mut read_write_sets = state.read_write_sets(&topology, validated, self.database.config());
-            self.database
-                .filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut read_write_sets));
+        self.state().writes.change_list.check_slot_scopes(&topology)?;
+        let id = self.state().early_attempt.unwrap_or_else(|| self.database.attempt_id());
+        let (config, expected) = (self.database.config(), Expected::default());
+        let prepare = |state: &State, pace: &Pace| {
+            let mut read_write_sets =
+                state.read_write_sets_with(&expected, &topology, validated, config, pace);
+            self.database.filtered_tables(|it| it.show_images(state, &expected, &mut read_write_sets));
             let holdings = state.holdings(&topology);
+            let change_list = state.change_list(id, &topology, self.database.now(), config.row_piece_bytes);
             let changes = state.changes(
                 (id, topology.cluster_version),
                 &read_write_sets,
                 &holdings,
-                self.database.receipt_key(),
-                self.database.config().row_piece_bytes,
-                &state.change_list(
-                    id,
-                    &topology,
-                    self.database.now(),
-                    self.database.config().row_piece_bytes,
-                ),
+                (self.database.receipt_key(), &change_list),
+                config.row_piece_bytes,
+                pace,
             );
+            (read_write_sets, holdings, changes)
+        };
+        let (mut read_write_sets, holdings, changes) = self.in_turns(prepare).await;
+        let (fate, asked, transaction) = {
+            let mut state = self.state();
+            state.early_attempt = None;
             state.ask_lock_checkers(&holdings, &topology, &mut read_write_sets);
             state.queue_entries.set_committing(true);
             let asked: Vec<NodeId> = read_write_sets.keys().copied().collect();

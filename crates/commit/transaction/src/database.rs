@@ -742,6 +742,10 @@ impl Node for Database {
             ("gateway_sequence_requests_total", parts.owners.requests),
             ("gateway_rereads_total", parts.counters.rereads),
             ("gateway_checker_window_waits_total", parts.checkers.admission_waits()),
+            (
+                "gateway_snapshots_held_before_epoch",
+                parts.holds.told_before(parts.stream.position().unwrap_or_default()).0,
+            ),
             ("gateway_detours_total", parts.scout.detours_taken),
         ];
         let metrics = own

@@ -32,6 +32,7 @@ pub(crate) mod staged;
 mod summary;
 mod tentative;
 mod told;
+mod turns;
 pub(crate) mod versions;
 mod vouching;
 
@@ -366,7 +367,7 @@ impl Transaction {
 
     /// Known once the transaction has a snapshot.
     pub fn id(&self) -> TransactionId {
-        self.state().id
+        self.observed_state().id
     }
 
     /// Whether it is the gateway's own, so that a client's transaction may be waiting for it.
@@ -1006,6 +1007,7 @@ impl Drop for Transaction {
         for &table in &state.queue_entries.locked_tables {
             self.database.lockers(|lockers| lockers.leave(table, state.queue_entries.committed));
         }
+        state.writes.discard();
     }
 }
 

@@ -1,20 +1,23 @@
 //! `ledgerline restart`: restarts processes one at a time.
 //!
 //! Invariant: a process is restarted only while the cluster is healthy, so every group and range has
-//! all its other replicas.
+//! all its other replicas. A store has first saved the snapshots that are in use.
 
 use crate::directory::Directory;
 use crate::{machine, status};
 use anyhow::{Result, ensure};
 use console::Monitor;
 use protocol::message::admin::Admin;
-use protocol::{Node, NodeId, Role, Topology};
+use protocol::{ClusterVersion, Message, Node, NodeId, Role, Topology, timing};
 use runtime::{Access, Call};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 /// More than a process takes to hand over what it leads.
 const STOP_TIME: Duration = Duration::from_secs(3);
+/// More than a gateway takes to ask storage to hold a snapshot.
+const HOLD_TIME: Duration = timing::IDLE_TIMEOUT.saturating_mul(3);
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Restart {
@@ -37,6 +40,10 @@ pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()
         ensure!(!nodes.is_empty(), "no process runs on that host");
         nodes.retain(|_, spec| !(keep_gateways && spec.role == Role::Gateway));
         for (count, (node, spec)) in (1..).zip(&nodes) {
+            if spec.role == Role::Storage && monitor.topology().cluster_version >= ClusterVersion::V9 {
+                machine::await_health(monitor).await;
+                save_snapshots(monitor, *node, &access).await;
+            }
             machine::await_health(monitor).await;
             let (step, what) =
                 (format!("[{count}/{}]", nodes.len()), format!("{} {node} on {}", spec.role, spec.machine));
@@ -49,12 +56,45 @@ pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()
             while pid(monitor, *node) == Some(old) {
                 stop(&monitor.topology(), *node, &access).await;
                 // Unless the monitor has seen it go, its old report would pass for the new process's.
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(POLL).await;
             }
         }
         machine::await_health(monitor).await;
         Ok(())
     })
+}
+
+/// Returns once `store` has saved the snapshots of the transactions that are open now, or those have ended.
+async fn save_snapshots(monitor: &Monitor, store: NodeId, access: &Access) {
+    let Some(present) = monitor.status().processes.iter().filter_map(|it| it.epoch).max() else { return };
+    let has_unheld = || {
+        let mut running = monitor.status().processes.into_iter().filter(|process| process.ready);
+        running.any(|it| {
+            it.metrics.get("gateway_snapshots_held_before_epoch").is_some_and(|it| *it <= present.0)
+        })
+    };
+    let mut quiet_since = Instant::now();
+    while has_unheld() && quiet_since.elapsed() < HOLD_TIME {
+        tokio::time::sleep(POLL).await;
+    }
+    while pid(monitor, store).is_some() {
+        let ask = async {
+            Call::dial(&monitor.topology(), store, access).await?.ask(Admin::SaveSnapshots(present)).await
+        };
+        let unsaved = match timeout(STOP_TIME, ask).await {
+            Ok(Ok(Message::Admin(Admin::UnsavedSnapshots(0)))) => return,
+            Ok(Ok(Message::Admin(Admin::UnsavedSnapshots(unsaved)))) => Some(unsaved),
+            _ => None,
+        };
+        if quiet_since.elapsed() > HOLD_TIME {
+            tracing::warn!(
+                unsaved,
+                "still waiting: storage {store} has yet to save the snapshots of open transactions"
+            );
+            quiet_since = Instant::now();
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 fn pid(monitor: &Monitor, node: NodeId) -> Option<u32> {

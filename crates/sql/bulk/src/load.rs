@@ -115,7 +115,7 @@ impl<'a> Load<'a> {
             replacement.room.count(&row);
             replacement.stage.push(&row).await?;
             let Replacement { stage, held_bytes, room, old_rows, .. } = &**replacement;
-            let are_too_many = !room.has_few_rows() && !room.holds(stage);
+            let are_too_many = !room.has_few_rows() && !room.holds(stage) || !room.can_commit(stage);
             if old_rows.is_none() && (stage.unsent_bytes() >= *held_bytes || are_too_many) {
                 Box::pin(self.stop_holding_back()).await?;
             }
@@ -173,7 +173,8 @@ impl<'a> Load<'a> {
                 return Box::pin(self.replace_storage(*replacement)).await;
             }
             if let Some(provisions) = provisions {
-                return Box::pin(self.write_narrow_rows(replacement.stage, provisions)).await;
+                return Box::pin(self.write_narrow_rows(replacement.stage, &replacement.room, provisions))
+                    .await;
             }
             self.is_read_whole = true;
             Box::pin(self.take_back(replacement.stage)).await?;

@@ -220,7 +220,8 @@ impl Node for Member {
         metrics.extend(self.proxy.report().metrics);
         metrics.extend(self.cache_report.lock().iter().flat_map(|report| report.metrics.clone()));
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
-            *metrics.entry(name.clone()).or_default() += value;
+            let join = if name.ends_with("_epoch") { u64::min } else { u64::saturating_add };
+            metrics.entry(name.clone()).and_modify(|all| *all = join(*all, *value)).or_insert(*value);
         }
         Report {
             ready: self.crew.is_ready() && !self.reach.borrow().is_cut_off(),

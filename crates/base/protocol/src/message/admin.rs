@@ -51,6 +51,10 @@ pub enum Admin {
     OriginChecked {
         is_kept: bool,
     },
+    /// A storage node is about to be restarted, and is to save every snapshot that it holds up to this epoch. It answers
+    /// with how many are left. From version 9 on.
+    SaveSnapshots(Epoch),
+    UnsavedSnapshots(u64),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].

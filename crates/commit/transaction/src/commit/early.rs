@@ -37,6 +37,7 @@ impl Transaction {
             &topology,
             validation.covers_reads(),
             self.database.config(),
+            &governor::Pace::default(),
         );
         self.database.filtered_tables(|it| it.show_images(state, expected, &mut read_write_sets));
         state.ask_lock_checkers(&state.holdings(&topology), &topology, &mut read_write_sets);

@@ -35,9 +35,9 @@ impl State {
         (attempt, version): (AttemptId, ClusterVersion),
         read_write_sets: &BTreeMap<NodeId, ReadWriteSet>,
         holdings: &[Holding],
-        receipt: Key,
+        (receipt, change_list): (Key, &[(Key, Bytes)]),
         row_piece_bytes: usize,
-        change_list: &[(Key, Bytes)],
+        pace: &governor::Pace,
     ) -> Changes {
         let change_list_bytes: usize = change_list.iter().map(|(key, piece)| key.len() + piece.len()).sum();
         let moves = self
@@ -66,7 +66,7 @@ impl State {
 
         let mut builder = ChangesBuilder::with_capacity(self.writes.bytes() + 64);
         let mut delta = Vec::new();
-        for (key, write) in self.writes.iter() {
+        for (key, write) in pace.over(self.writes.iter()) {
             while let Some(mark) = marks.next_if(|mark| mark.key <= &key[..]) {
                 builder.push(mark);
             }

@@ -6,6 +6,7 @@ use crate::locks::lost::Holding;
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
 use crate::state::schema::guard_key;
+use governor::Pace;
 use protocol::message::check::{Access, Allowance, RangeRead, ReadWriteSet};
 use protocol::row::{Columns, Filter};
 use protocol::{Epoch, Key, KeyRange, NodeId, PartitionOwner, TableId, Topology};
@@ -13,6 +14,7 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 const FEW_KEYS: usize = 24;
+const COMPARISONS_PER_STEP: usize = 16;
 
 /// What a transaction has not done yet, and is expected to do before it commits.
 #[derive(Clone, Debug, Default)]
@@ -106,8 +108,12 @@ impl<'a> Divider<'a> {
     }
 
     /// Each read and write set has its keys in order, and each once.
-    fn finish(mut self) -> BTreeMap<NodeId, ReadWriteSet> {
-        let keys = merged(std::mem::take(&mut self.keys));
+    fn finish(self) -> BTreeMap<NodeId, ReadWriteSet> {
+        self.finish_at(&Pace::default())
+    }
+
+    fn finish_at(mut self, pace: &Pace) -> BTreeMap<NodeId, ReadWriteSet> {
+        let keys = merged_at(std::mem::take(&mut self.keys), pace);
         if let (Some((first, _)), Some((last, _))) = (keys.first(), keys.last())
             && let (partition, checker) = self.topology.checkers.get(first)
             && *last < partition.end
@@ -126,8 +132,19 @@ impl<'a> Divider<'a> {
 }
 
 /// In order, with the accesses of each key united.
-pub fn merged(mut keys: Vec<(Key, Access)>) -> Vec<(Key, Access)> {
-    keys.sort_by(|a, b| a.0.cmp(&b.0));
+pub fn merged(keys: Vec<(Key, Access)>) -> Vec<(Key, Access)> {
+    merged_at(keys, &Pace::default())
+}
+
+fn merged_at(mut keys: Vec<(Key, Access)>, pace: &Pace) -> Vec<(Key, Access)> {
+    let mut comparisons = 0usize;
+    keys.sort_by(|a, b| {
+        comparisons += 1;
+        if comparisons.is_multiple_of(COMPARISONS_PER_STEP) {
+            pace.step();
+        }
+        a.0.cmp(&b.0)
+    });
     keys.dedup_by(|later, first| {
         let same = later.0 == first.0;
         if same {
@@ -146,19 +163,20 @@ impl State {
         validated: bool,
         config: &Config,
     ) -> BTreeMap<NodeId, ReadWriteSet> {
-        self.read_write_sets_with(&Expected::default(), topology, validated, config)
+        self.read_write_sets_with(&Expected::default(), topology, validated, config, &Pace::default())
     }
 
     /// The same, once the transaction has also done what is `expected`.
-    pub(super) fn read_write_sets_with(
+    pub(crate) fn read_write_sets_with(
         &self,
         expected: &Expected,
         topology: &Topology,
         validated: bool,
         config: &Config,
+        pace: &Pace,
     ) -> BTreeMap<NodeId, ReadWriteSet> {
         let mut divider = Divider::new(self, topology, Vec::with_capacity(self.writes.iter().len() + 12));
-        for (key, write) in self.writes.iter() {
+        for (key, write) in pace.over(self.writes.iter()) {
             divider.keys.push((key.clone(), write.access(validated)));
             if let Write::Add { counters, .. } = write {
                 divider.of_key(key).counters.extend(counters.iter().map(|counter| (key.clone(), *counter)));
@@ -177,9 +195,9 @@ impl State {
         }
         let is_new = |table: &TableId| self.guarded_tables(validated).all(|known| known != *table);
         divider.guard(self.guarded_tables(validated).chain(expected.guarded.iter().copied().filter(is_new)));
-        let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
-        reads.iter().filter(|read| validated || read.required).for_each(|read| divider.read(read));
-        divider.finish()
+        let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX }, pace);
+        pace.over(reads.iter()).filter(|read| validated || read.required).for_each(|read| divider.read(read));
+        divider.finish_at(pace)
     }
 
     /// Adds an empty read and write set for each checker that has only locks to answer for.

@@ -484,7 +484,7 @@ impl State {
 impl Transaction {
     /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
     pub fn row_locks(&self) -> Vec<RowLock> {
-        let (queue_entries, mut locks) = (&self.state().queue_entries, Vec::new());
+        let (queue_entries, mut locks) = (&self.observed_state().queue_entries, Vec::new());
         for (key, entry) in &queue_entries.by_key {
             locks.extend(entry.hold.map(|hold| RowLock {
                 key: key.clone(),

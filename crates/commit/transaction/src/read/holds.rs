@@ -30,6 +30,8 @@ pub struct Holds {
     in_use: Vec<Weak<Cell<Epoch>>>,
     next_renewal: Time,
     next_word_to_leavers: Time,
+    /// Storage has been told of the snapshots up to here.
+    told_through: Epoch,
 }
 
 impl Holds {
@@ -47,6 +49,12 @@ impl Holds {
     pub fn oldest(&self) -> impl Iterator<Item = Epoch> + use<> {
         let all: BTreeSet<_> = self.in_use.iter().filter_map(|it| Some(it.upgrade()?.get())).collect();
         all.into_iter()
+    }
+
+    /// Storage has been told of every snapshot in use that is older than this.
+    pub fn told_before(&self, present: Epoch) -> Epoch {
+        let in_use = self.in_use.iter().filter_map(|it| Some(it.upgrade()?.get()));
+        in_use.filter(|snapshot| *snapshot > self.told_through).fold(present, Epoch::min)
     }
 
     fn tell_leavers(&self, present: Epoch, topology: &Topology, context: &mut Context) {
@@ -75,6 +83,7 @@ impl Holds {
             return;
         }
         self.next_renewal = context.now + config.renew_holds_every;
+        self.told_through = present.before(config.hold_after);
         for snapshot in self.oldest().take_while(|snapshot| present.since(*snapshot) >= config.hold_after) {
             topology.nodes_in(Role::Storage).for_each(|node| context.send(node, Hold { snapshot }));
         }

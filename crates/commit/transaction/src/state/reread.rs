@@ -36,7 +36,7 @@ impl Transaction {
     /// Moves to a fresh snapshot, or fails with [`Error::SnapshotTooOld`] if storage cannot vouch for that.
     pub(crate) async fn reread_at_new_snapshot(&self) -> Result<()> {
         let (keys, dependences): (Vec<Key>, Vec<Dependence>) =
-            self.state().dependences().ok_or(Error::SnapshotTooOld)?.into_iter().unzip();
+            self.in_turns(State::dependences).await.ok_or(Error::SnapshotTooOld)?.into_iter().unzip();
         let old_snapshot = self.snapshot().await?;
         let (new_snapshot, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.check_guards(old_snapshot, new_snapshot)?;
@@ -123,16 +123,16 @@ impl Database {
 
 impl State {
     /// `None` unless the transaction has only put rows, and read them. The ranges that it has read are left out.
-    fn dependences(&self) -> Option<Vec<(Key, Dependence)>> {
+    fn dependences(&self, pace: &governor::Pace) -> Option<Vec<(Key, Dependence)>> {
         if self.pinned || !self.reads.is_complete() {
             return None;
         }
         let mut dependences = Vec::new();
-        for (key, write) in self.writes.iter() {
+        for (key, write) in pace.over(self.writes.iter()) {
             let Write::Put(_) = write else { return None };
             dependences.push((key.clone(), Dependence::Vacancy));
         }
-        for read in self.reads.iter() {
+        for read in pace.over(self.reads.iter()) {
             let key = match &read.target {
                 Target::Key(key) => key,
                 Target::Range(_) if read.required => return None,

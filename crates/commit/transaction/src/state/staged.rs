@@ -8,9 +8,10 @@
 //! only where they are copies of rows that others can see.
 
 use super::buffer::{Read, Write};
-use super::{Savepoint, Target};
+use super::{Savepoint, State, Target};
 use crate::commit::machine::Validation;
-use crate::{Error, Result, Transaction};
+use crate::{Error, Expected, Result, Transaction};
+use governor::Pace;
 use protocol::message::check::{Counter, RangeRead, ReadWriteSet, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
@@ -236,17 +237,20 @@ impl Transaction {
             (self.state().validation(), self.database.now() + config.commit_timeout);
         loop {
             let topology = self.database.assigned_topology().await?;
-            let unsettled = || {
-                let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
-                read_write_sets.extend(self.state().read_write_sets(
+            let validated = validation.covers_reads();
+            let unsettled = |state: &State, pace: &Pace| {
+                let mut read_write_sets = state.earlier_read_write_sets(&topology);
+                read_write_sets.extend(state.read_write_sets_with(
+                    &Expected::default(),
                     &topology,
-                    validation.covers_reads(),
+                    validated,
                     config,
+                    pace,
                 ));
                 let settled = read_write_sets.iter_mut().try_for_each(|(_, it)| known.settle(it));
                 settled.map(|()| read_write_sets).map_err(|_| Error::SchemaChanged)
             };
-            match self.database.confirm_read_write_sets(unsettled()?, to).await {
+            match self.database.confirm_read_write_sets(self.in_turns(unsettled).await?, to).await {
                 Ok(()) => break,
                 // As in the commit: snapshot isolation allows a stale read, at the price of exclusive deltas.
                 Err(Refusal::Changed(_) | Refusal::TooOld) if validation == Validation::ReadsIfUnchanged => {
@@ -254,7 +258,8 @@ impl Transaction {
                 }
                 Err(Refusal::Changed(key)) => return Err(Error::changed(key)),
                 Err(Refusal::TooOld) => {
-                    break Box::pin(self.compare_read_write_sets(&unsettled()?, to)).await?;
+                    break Box::pin(self.compare_read_write_sets(&self.in_turns(unsettled).await?, to))
+                        .await?;
                 }
                 Err(_) if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
                 Err(_) => self.database.sleep(config.ask_again_after).await,

@@ -33,7 +33,7 @@ impl Read {
 
 impl State {
     /// The reads as they are, if they are no more than `most_exact`, and otherwise a summary.
-    pub(crate) fn summarised_reads(&self, most_exact: usize) -> Cow<'_, [Read]> {
+    pub(crate) fn summarised_reads(&self, most_exact: usize, pace: &governor::Pace) -> Cow<'_, [Read]> {
         let reads = self.reads.as_slice();
         if reads.len() <= most_exact {
             return Cow::Borrowed(reads);
@@ -43,9 +43,9 @@ impl State {
             read.required || matches!(&read.target, Target::Key(key) if self.writes.get(key).is_some())
         };
         let (mut summary, others): (Vec<&Read>, Vec<&Read>) =
-            reads.iter().partition(|read| stays_exact(read));
+            pace.over(reads).partition(|read| stays_exact(read));
         let mut spans = HashMap::<_, Span>::default();
-        for read in &others {
+        for read in pace.over(&others) {
             let range = read.target.range();
             let first = || Span { range: range.as_ref().clone(), columns: Columns::NONE, reads: 0 };
             let span = spans.entry(read.group()).or_insert_with(first);

@@ -64,7 +64,8 @@ impl Binder<'_> {
             Some(entry) => entry,
             None => {
                 let binder = Binder::new(self.context, self.catalog).unrestricted();
-                let (test, bytes) = governor::measured(|| binder.enter_domain(Expr::slot(0, ty.ty()), Some(domain)));
+                let (test, bytes) =
+                    governor::measured(|| binder.enter_domain(Expr::slot(0, ty.ty()), Some(domain)));
                 let routines = binder.callees.take().iter().map(|it| it.oid).collect();
                 let entry = Rc::new(Entry { test: test?, routines, homes: binder.homes.take() });
                 if self.catalog.make_room_for_derived(bytes, 0) {

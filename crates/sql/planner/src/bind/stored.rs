@@ -147,7 +147,8 @@ impl Binder<'_> {
             (Binder::new(self.context, self.catalog).unrestricted().over_table(table), true);
         let (layout, bytes) = governor::measured(|| binder.lay_out(table, &mut is_sound));
         let mut layout = layout?;
-        let mut is_shared = self.catalog.make_room_for_derived(bytes, Object::Table(table.clone()).weight_bytes());
+        let mut is_shared =
+            self.catalog.make_room_for_derived(bytes, Object::Table(table.clone()).weight_bytes());
         for (index, bound) in table.indexes.iter().zip(&mut layout.indexes) {
             let has_literal = bound.settings.is_none() && self.has_unsteady_literal(table, index);
             if !has_literal && !bound.is_unsteady {

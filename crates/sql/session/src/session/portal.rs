@@ -65,7 +65,9 @@ impl Portal {
     fn names_objects(&self) -> bool {
         let mut types =
             self.prepared.columns.as_deref().into_iter().flatten().map(|it| it.ty.element_or_self());
-        types.any(|ty| ty.user_id().is_some() || ty.is_record() || ty.is_object_name() || ty == types::Type::ACLITEM)
+        types.any(|ty| {
+            ty.user_id().is_some() || ty.is_record() || ty.is_object_name() || ty == types::Type::ACLITEM
+        })
     }
 
     pub fn is_unstarted_query(&self) -> bool {

@@ -31,9 +31,8 @@ impl Session {
     /// Must be called whenever the client's next message has yet to arrive, before waiting for it.
     pub fn pause(&mut self) {
         self.pause_transaction();
-        let is_at_rest = self.open.is_none()
-            && self.portals.iter().all(|it| it.committed)
-            && self.history.is_none();
+        let is_at_rest =
+            self.open.is_none() && self.portals.iter().all(|it| it.committed) && self.history.is_none();
         self.context.activity.is_at_rest.set(is_at_rest);
         if self.context.services.has_new_catalog.take() {
             self.engine.sessions.drop_old_catalogs(&self.context.services);

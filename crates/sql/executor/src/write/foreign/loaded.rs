@@ -90,12 +90,17 @@ impl Parents {
         Ok(Some(parents))
     }
 
-    /// The room that `find_room` gives for the memory of `all` of them. If they are very many together, whole indexes
-    /// may come to be required in their place.
-    pub fn make_fit<T>(all: &mut [Parents], find_room: impl Fn(usize) -> Option<T>) -> Option<T> {
+    /// The room that `find_room` gives for the memory of `all` of them. If they are very many together, or if they
+    /// `must_fit`, whole indexes may come to be required in their place.
+    pub fn make_fit<T>(
+        all: &mut [Parents],
+        must_fit: bool,
+        find_room: impl Fn(usize) -> Option<T>,
+    ) -> Option<T> {
+        let few = if must_fit { 0 } else { MOST_REQUIRED_PARENTS };
         loop {
             let room = find_room(all.iter().map(Parents::memory).sum());
-            if room.is_some() || all.iter().map(Parents::count).sum::<usize>() <= MOST_REQUIRED_PARENTS {
+            if room.is_some() || all.iter().map(Parents::count).sum::<usize>() <= few {
                 return room;
             }
             all.iter_mut().max_by_key(|it| it.count()).expect("there are many").found = None;
