@@ -109,6 +109,8 @@ impl From<std::io::Error> for Error {
 /// How the disk under an engine is used.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Space {
+    /// Tells file systems apart, also those of other machines. `None` if no other store can share it.
+    pub disk: Option<u64>,
     pub total_bytes: u64,
     pub free_bytes: u64,
     /// What would be freed if no snapshot were saved.

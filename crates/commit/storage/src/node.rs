@@ -549,6 +549,8 @@ impl<E: Engine> Storage<E> {
         let free_bytes = |space: Space| (space.free_bytes + yielding_bytes).saturating_sub(unflushed_bytes);
         let usual_bytes = 2 * self.config.write_buffer_bytes + self.config.most_foreseen_bytes / 2;
         Room {
+            disk: self.space.and_then(|space| space.disk).unwrap_or(self.me.0),
+            unflushed_bytes,
             free_bytes: self.space.map_or(u64::MAX, free_bytes),
             reserve_bytes: self.reserve_bytes,
             is_behind: self.store.ahead.as_ref().map_or(self.store.applied(), |it| it.through) < snapshot,

@@ -135,7 +135,12 @@ fn with_free_bytes(free_bytes: u64) -> (Cluster, Database) {
     });
     let database = cluster.add_gateway();
     for node in replicas(&database, FIRST) {
-        cluster.rows_of(node).set_space(Space { total_bytes: 1 << 40, free_bytes, saved_bytes: 0 });
+        cluster.rows_of(node).set_space(Space {
+            disk: None,
+            total_bytes: 1 << 40,
+            free_bytes,
+            saved_bytes: 0,
+        });
     }
     pass_millis(&mut cluster, 2000);
     (cluster, database)

@@ -75,6 +75,10 @@ pub enum Finding {
 /// What a store could take besides all that it has been sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
+    /// The same for all stores on one file system.
+    pub disk: u64,
+    /// What the store has yet to write. It has been taken off its own free bytes.
+    pub unflushed_bytes: u64,
     /// Of its disk, once it has flushed and its old versions have given way.
     pub free_bytes: u64,
     /// How much of that compaction needs.

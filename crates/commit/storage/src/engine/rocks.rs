@@ -325,6 +325,13 @@ impl Drop for Rocks {
     }
 }
 
+/// A file system's own id would not do, since the machines that are made from one image share that.
+fn file_system_of(directory: &Path) -> Option<u64> {
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    let device = std::os::unix::fs::MetadataExt::dev(&directory.metadata().ok()?);
+    Some(xxhash_rust::xxh3::xxh3_64_with_seed(&boot, device))
+}
+
 fn has_less_free(directory: &Path, bytes: u64) -> bool {
     rustix::fs::statvfs(directory).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < bytes)
 }
@@ -552,6 +559,7 @@ impl Engine for Rocks {
     fn space(&self) -> Option<Space> {
         let disk = rustix::fs::statvfs(&self.directory).ok()?;
         Some(Space {
+            disk: file_system_of(&self.directory),
             total_bytes: disk.f_blocks * disk.f_frsize,
             free_bytes: disk.f_bavail * disk.f_frsize,
             saved_bytes: self.saved.own_bytes(&self.directory),

@@ -137,7 +137,12 @@ fn a_row_log_that_a_full_disk_has_trimmed_is_fetched_again() {
     let from = LogPosition::start_of(world.epoch.next());
     world.run_millis(10);
     for free_bytes in [1 << 20, 1 << 39] {
-        disks[0].set_space(storage::engine::Space { total_bytes: 1 << 40, free_bytes, saved_bytes: 0 });
+        disks[0].set_space(storage::engine::Space {
+            disk: None,
+            total_bytes: 1 << 40,
+            free_bytes,
+            saved_bytes: 0,
+        });
         for number in 0..100 {
             world.commit_to_table([(number + 100 * u16::from(free_bytes > 1 << 20), Put(1))]);
             world.run_millis(100);

@@ -135,7 +135,7 @@ fn a_hold_ends_before_it_fills_the_disk() {
     world.commit([(1, Put(2))]);
     hold_for(&mut world, old, 12);
     assert!(world.load(0, 0).holds_history);
-    disks[0].set_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 1 << 39 });
+    disks[0].set_space(Space { disk: None, total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 1 << 39 });
     hold_for(&mut world, old, 6);
     assert_eq!(world.get(0, old, 1), "TooOld");
     assert_eq!(world.load(0, 0).room_bytes, Some(0));
@@ -145,7 +145,7 @@ fn a_hold_ends_before_it_fills_the_disk() {
 fn old_versions_give_way_before_they_fill_the_disk() {
     let (mut world, disk) = (World::new(&[(0, &[0], &[])]), storage::memory::Disk::default());
     world.config = storage::Config { write_buffer_bytes: 1 << 20, ..Default::default() };
-    disk.set_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 0 });
+    disk.set_space(Space { disk: None, total_bytes: 1 << 40, free_bytes: 1 << 20, saved_bytes: 0 });
     world.start(0, disk.open());
     let old = world.commit([(1, Put(1))]);
     for round in 0..200 {

@@ -8,7 +8,7 @@ use crate::{Error, Result, Transaction};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use protocol::message::probe::{Finding, Question, Room};
-use protocol::{ClusterVersion, Key, Node, NodeId, Operation, Role, TableId, Topology, timing};
+use protocol::{ClusterVersion, JournalSpec, Key, Node, NodeId, Operation, Role, TableId, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ struct Survey<'a> {
     topology: &'a Topology,
     /// The most that the commit adds to each store that it writes to.
     shares: BTreeMap<NodeId, u64>,
+    entry_bytes: u64,
     frees_room: bool,
     rooms: BTreeMap<NodeId, Room>,
 }
@@ -31,6 +32,25 @@ impl Survey<'_> {
         } else {
             room.reserve_bytes
         })
+    }
+
+    /// What the disk of `store` has yet to take, but for that store's earlier commits. Other stores and a journal may share it.
+    fn needed_bytes(&self, store: NodeId, room: &Room) -> u64 {
+        let machine = |node: &NodeId| self.topology.nodes.get(node).map(|it| &it.machine);
+        let is_beside = |node: &&NodeId| {
+            self.rooms.get(node).map_or(machine(node) == machine(&store), |other| other.disk == room.disk)
+        };
+        let sharers = self.shares.keys().filter(is_beside);
+        let others = self.rooms.iter().filter(|(node, _)| **node != store && is_beside(node));
+        // Machines that share a disk are one machine, as those of `up` are. It then has all of a journal's replicas.
+        let is_one_machine = sharers.clone().any(|node| machine(node) != machine(&store));
+        let copies = |journal: &JournalSpec| {
+            journal.replicas.iter().filter(|node| is_one_machine || machine(node) == machine(&store)).count()
+                as u64
+        };
+        sharers.map(|node| self.shares[node]).sum::<u64>()
+            + others.map(|(_, other)| other.unflushed_bytes).sum::<u64>()
+            + self.entry_bytes * self.topology.journals.values().map(copies).max().unwrap_or(0)
     }
 
     fn written_ranges(&self) -> impl Iterator<Item = &[NodeId]> {
@@ -52,14 +72,18 @@ impl Survey<'_> {
         self.written_ranges().all(|it| self.holds_for_most(it, |room| !room.is_behind && !room.is_loaded))
     }
 
+    /// Even if all stores and journals should turn out to share one disk.
     fn fits_on_most(&self) -> bool {
-        let most_bytes = self.shares.values().copied().max().unwrap_or(0);
+        let copies = self.topology.journals.values().map(|it| it.replicas.len() as u64).max().unwrap_or(0);
+        let unflushed = self.rooms.values().map(|room| &room.unflushed_bytes);
+        let most_bytes = self.shares.values().chain(unflushed).sum::<u64>() + copies * self.entry_bytes;
         self.written_ranges().all(|it| self.holds_for_most(it, |room| self.room_bytes(room) >= most_bytes))
     }
 
     fn verdict(&self) -> Result<()> {
-        let is_full =
-            |node: &&NodeId| self.rooms.get(node).is_some_and(|it| self.room_bytes(it) < self.shares[node]);
+        let is_full = |node: &&NodeId| {
+            self.rooms.get(node).is_some_and(|it| self.room_bytes(it) < self.needed_bytes(**node, it))
+        };
         let Some(replicas) =
             self.written_ranges().find(|it| 2 * it.iter().filter(is_full).count() > it.len())
         else {
@@ -131,8 +155,9 @@ impl Transaction {
         } else {
             self.shares(&topology)
         };
-        let frees_room = self.state().frees_room;
-        let mut survey = Survey { topology: &topology, shares, frees_room, rooms: BTreeMap::new() };
+        let (entry_bytes, frees_room) = (self.entry_bytes() as u64, self.state().frees_room);
+        let mut survey =
+            Survey { topology: &topology, shares, entry_bytes, frees_room, rooms: BTreeMap::new() };
         let (commit_timeout, timeout) =
             (database.config().commit_timeout, timing::FAILURE_TIMEOUT + 2 * database.distance());
         let mut give_up = began + if is_huge { 4 * commit_timeout } else { commit_timeout / 4 };

@@ -112,10 +112,11 @@ pub(super) async fn compare_range(
 }
 
 impl Database {
-    /// A transaction that only reads, at an epoch that this gateway's stream has reached.
+    /// A transaction that only reads, at an epoch that this gateway's stream has reached. It keeps that in use.
     pub fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
         let reader = self.begin_internal();
         reader.state().move_snapshot(snapshot);
+        reader.state().in_use = Some(self.use_snapshot(snapshot));
         reader.stop_tracking();
         reader
     }

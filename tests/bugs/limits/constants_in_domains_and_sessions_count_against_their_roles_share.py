@@ -1,7 +1,6 @@
-"""S4: A role with no grant fills a gateway past its memory limit with folded constants, if they are in many small routines, in domains, or in many sessions.
+"""S4: A role with no grant fills a gateway past its memory limit with folded constants, if they are in domains or in many sessions.
 
-Promises: D60 and D123. Cause: `Catalog::affords` (crates/sql/catalog/src/lib.rs) lets 64 KB of each object pass uncounted, is not asked for
-domains, and gives each session with a temporary object an allowance of its own.
+Promises: D60 and D123. Cause: `Catalog::affords` (crates/sql/catalog/src/lib.rs) is not asked for domains, and gives each session with a temporary object an allowance of its own.
 """
 # Slow set: takes long, takes gigabytes.
 from rig import *
@@ -9,13 +8,6 @@ from _roles import log_in
 from _watch import megabytes
 
 LIMIT = 512
-
-
-def small_routines(eve, url):
-    body = "RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM x <> repeat('a', 25000); END$$"
-    for first in range(0, 12_000, 1000):
-        eve.must(";".join(f"CREATE FUNCTION pg_temp.f{n} (x text) {body}" for n in range(first, first + 1000)))
-    eve.must(*[f"SELECT pg_temp.f{n}('x')" for n in range(12_000)])
 
 
 def domains(eve, url):
@@ -33,7 +25,7 @@ def sessions(eve, url):
 
 
 cases = []
-for fill in small_routines, domains, sessions:
+for fill in domains, sessions:
     with cluster(gateways=1, gateway_threads=1, gateway_memory=LIMIT, journals=1, checkers=1) as c:
         gateway = c.pids("gateway")[0]
         Session(c.url).must("CREATE USER eve")
