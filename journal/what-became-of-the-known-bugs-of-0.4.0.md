@@ -80,7 +80,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | L14 | not reproduced | A probe, once: a store was paused through the DROP of 4 million rows and 300 MB of inserts. The longest gap of reads was 22 ms after it woke, and 21 before. Weak: nothing shows that it caught up by `changes_in`, and the lead had 16 million rows |
 | L15 | fixed | `storage/a_repair_ends_although_the_peers_disks_are_slow.py` (holds now) (2 of 2, and once by a probe; needs strace). The log copier: not tried |
 | L16 | not reproduced | A probe, once: one row with a key of 8 KB and 12,000 terms took stores of 256 MB to peaks of 193, 178 and 183 MB. Snapshots of gigabytes: not tried at that size |
-| L17 | shown | `storage/a_fifth_long_snapshot_outlasts_a_rolling_restart.py` (marked) (2 of 2, and once by a probe). It needs no heavy writes. Three snapshots of about 79 s outlasted kills of the stores in turn under 5 MB/s of writes (a probe, once) |
+| L17 | fixed for `restart` | [A planned restart ended snapshots](bugs/a-planned-restart-ended-snapshots.md) (2 of 2, and once by a probe). It needs no heavy writes. Three snapshots of about 79 s outlasted kills of the stores in turn under 5 MB/s of writes (a probe, once) |
 | L18 | seen, no test | As K52 |
 | L19 | not reproduced | A probe, once: 2,803 transactions beside 39 builds and drops of an index (three kinds), and 1,491 pipelines beside 337 `ALTER POLICY`. No error |
 | L20 | not reproduced on idle cores | On saturated cores the DELETE of 24,000 keys of 8 KB timed out "waiting for a checker" 3 of 3 times (a probe). On idle ones a like DELETE committed (a probe, once). **Unexplained:** a probe (moves 1,600 keys of 4 KB beside one waiter; no fault, nothing else of mine running) once gave the waiter 40001 in 18 of 30 rounds, and the mover 40003 in 2. The messages were not kept; the machine's disk was busy. A second run, of 25 rounds, had no error |

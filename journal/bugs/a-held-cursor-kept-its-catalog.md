@@ -12,7 +12,7 @@ Found by a tester of earlier fixes, a model.
 
 ## Fix
 
-It is at rest unless a column is of an enum, a record, a `reg…` type or `aclitem`. **Those still keep the catalog.** No cost to reads.
+It is at rest unless a column is of an enum, a record, a `reg…` type or `aclitem`. Those were [fixed later](a-held-cursor-of-an-enum-kept-its-catalog.md). No cost to reads.
 
 ## Test
 

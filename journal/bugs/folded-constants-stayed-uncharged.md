@@ -12,7 +12,7 @@ Each table's bound expressions are kept with the catalog, and only their text ha
 
 ## Fix
 
-A layout of over 64 KB that is also over 64 times its table's weight is not kept. Each plan makes its own, and the cache of plans is bounded. What is kept for domains and routines has no such bound yet, and was not tried.
+A layout of over 64 KB that is also over 64 times its table's weight is not kept. Each plan makes its own, and the cache of plans is bounded. What is kept for domains and routines was [bounded later](constants-in-many-statements-stayed-uncharged.md).
 
 ## Test
 

@@ -39,7 +39,7 @@ a second load, duplicates in a primary and another unique key, deferred keys and
 - Of three or four loads that ended together, some or all got 53200. Each had seen room in the gateway before any had taken it. A load now earmarks its memory until it has written,
   and one that does not fit beside the earmarks is staged: `tests/bugs/schema/loads_of_narrow_rows_at_once_all_commit.py`.
 - One transaction that loads 3 million narrow rows into one empty published table and 150 MB into another gets 54000. That is the cost below, and is left:
-  `tests/bugs/schema/a_narrow_load_leaves_room_for_another_published_table.py` is expected to fail. To stage the first load again would make it lose to a writer, and nobody knows at its end which of the two will come.
+  `tests/bugs/schema/a_narrow_load_leaves_room_for_another_published_table.py` was [fixed later](three-kinds-of-load-were-misjudged.md). To stage the first load again would make it lose to a writer, and nobody knows at its end which of the two will come.
 
 With the earmarks, six loads of 900,000 rows ran at once in a gateway of 1 GB, seven times over. One of the 42 got 53200 for its statement's limit of 256 MB. The cause was not found, and
 it did not recur beside an idle holder of memory or in a larger gateway. Before either fix none of 24 did. Of eight at once, two are refused for the gateway's sake, then as now.

@@ -3,6 +3,7 @@
 use crate::stocked;
 use crate::world::World;
 use crate::world::Write::{Delete, Empty, Put};
+use protocol::message::admin::Admin;
 use protocol::message::read::{Hold, Scan};
 use protocol::{Epoch, KeyRange};
 use std::time::Duration;
@@ -166,4 +167,20 @@ fn a_verification_that_takes_longer_than_the_retention_holds_its_epoch() {
     let verdict = world.verify();
     let took = world.epoch.since(verdict.epoch);
     assert!(verdict.agrees() && took > 2 * world.config.retention, "after {took:?}: {verdict}");
+}
+
+#[test]
+fn many_young_snapshots_are_saved_before_a_planned_restart() {
+    let (mut world, disks) = stocked();
+    let snapshots = [1, 2, 3, 4, 5, 6].map(|value| world.commit([(1, Put(value))]));
+    let last = world.commit([(1, Put(7))]);
+    world.run_millis(20);
+    snapshots.into_iter().for_each(|snapshot| world.send(0, Hold { snapshot }));
+    for _ in 0..20 {
+        world.send(0, Admin::SaveSnapshots(last));
+        world.run_millis(100);
+    }
+    world.start(0, disks[0].open());
+    world.run_millis(100);
+    assert_eq!(snapshots.map(|snapshot| world.get(0, snapshot, 1)), ["1", "2", "3", "4", "5", "6"]);
 }
