@@ -5,7 +5,7 @@ use crate::world::World;
 use crate::world::Write::{Delete, Empty, Put};
 use protocol::message::admin::Admin;
 use protocol::message::read::{Hold, Scan};
-use protocol::{Epoch, KeyRange};
+use protocol::{Epoch, KeyRange, Message};
 use std::time::Duration;
 use storage::engine::Space;
 
@@ -176,10 +176,13 @@ fn many_young_snapshots_are_saved_before_a_planned_restart() {
     let last = world.commit([(1, Put(7))]);
     world.run_millis(20);
     snapshots.into_iter().for_each(|snapshot| world.send(0, Hold { snapshot }));
-    for _ in 0..20 {
-        world.send(0, Admin::SaveSnapshots(last));
+    let answers = [(); 20].map(|()| {
         world.run_millis(100);
-    }
+        world.send(0, Admin::SaveSnapshots(last));
+        world.reply()
+    });
+    assert!(matches!(answers[0], Message::Admin(Admin::UnsavedSnapshots(6))));
+    assert!(matches!(answers[19], Message::Admin(Admin::UnsavedSnapshots(0))));
     world.start(0, disks[0].open());
     world.run_millis(100);
     assert_eq!(snapshots.map(|snapshot| world.get(0, snapshot, 1)), ["1", "2", "3", "4", "5", "6"]);
