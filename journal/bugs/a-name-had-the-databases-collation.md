@@ -14,6 +14,8 @@ Only columns of that type had the collation C.
 
 So has any `name` that is not made of text. Beside a column with another collation it gives way, where PostgreSQL fails, since such queries have worked. What was stored before version 9 keeps its meaning.
 
+It took three more tries to keep that collation through the folding of constants and the removal of casts. The fix's tester found the same gap (`queries/a_constant_name_keeps_its_collation_through_a_cast.py`).
+
 ## Cost
 
 None.

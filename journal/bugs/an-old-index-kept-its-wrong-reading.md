@@ -16,6 +16,8 @@ A copy and a rebuilt index take the cluster's rules. `ledgerline upgrade` binds 
 
 Refusing the rows on which the two readings differ was considered. In the reproduction that is every row, so the upgrade would have stopped all writes.
 
+The tester of this fix found that an upsert no longer matched an index's expression that had other rules than its own, as in an old routine. Its keys are now bound by both, as its condition was (`backup/an_upsert_finds_the_index_that_the_upgrade_rebuilt.py`).
+
 An old check, view or routine keeps its meaning, since rows were admitted by it. So does the check that a new partition inherits.
 
 ## Cost

@@ -23,7 +23,8 @@ def lose(victim, random, _seconds):
     deadline = now() + 90
     while True:
         problem = fleet.await_health()
-        points = problem or json.loads(fleet.command("status", "--json")[1])["single_points"]
+        # A `status` that hears nobody lists no single point either.
+        points = problem or (status := json.loads(fleet.command("status", "--json")[1]))["problems"] or status["single_points"]
         if not points and not fleet.having(draining=True):
             return None
         if now() > deadline:

@@ -363,10 +363,19 @@ impl<'a> Binder<'a> {
         let mut condition = self.condition("WHERE", &infer.where_clause)?;
         // The same words name an index that was stored under other rules.
         let mut stored =
-            indexes.iter().filter_map(|it| Some(it.predicate.as_ref()?.resolution.as_ref()?.rules));
+            indexes.iter().flat_map(|it| it.sql()).filter_map(|it| Some(it.resolution.as_ref()?.rules));
+        let mut other_keys = keys.clone();
         if let Some(rules) = stored.find(|&it| it != self.rules()) {
             self.borrowed_rules = Some(rules);
-            let again = self.condition("WHERE", &infer.where_clause);
+            let mut bind_again = || {
+                for (key, element) in other_keys.iter_mut().zip(&infer.index_elems) {
+                    if let Some(expression) = &unpack!(element, IndexElem)?.expr {
+                        *key = self.scalar("ON CONFLICT", expression)?.without_noop_casts();
+                    }
+                }
+                self.condition("WHERE", &infer.where_clause)
+            };
+            let again = bind_again();
             self.borrowed_rules = None;
             condition.extend(again?);
         }
@@ -378,8 +387,7 @@ impl<'a> Binder<'a> {
             indexes[index].ready
                 && indexes[index].kind != catalog::IndexKind::Exclusion
                 && (layout.family.is_none() || self.catalog.is_complete(layout.table.oid, indexes[index].oid))
-                && within(&own, &keys)
-                && within(&keys, &own)
+                && [&keys, &other_keys].iter().any(|keys| within(&own, keys) && within(keys, &own))
         });
         // It then fails the write, and tells the reason.
         let is_stale = |&index: &usize| self.catalog.stale_storage.contains(&indexes[index].storage);
