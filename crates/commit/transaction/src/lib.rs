@@ -72,7 +72,9 @@ pub enum Error {
     #[error("the schema changed during the transaction")]
     SchemaChanged,
     /// See [`Transaction::tell_position`]. 40001.
-    #[error("rows changed between the transaction's snapshot and the position that it was told")]
+    #[error(
+        "rows or the schema changed between the transaction's snapshot and the position that it was told"
+    )]
     BehindToldPosition,
     /// Says what was waited for in vain. 40001.
     #[error("timed out waiting for {0}")]

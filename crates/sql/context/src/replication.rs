@@ -363,9 +363,6 @@ impl Context {
     pub async fn current_lsn(&self, transaction: &Transaction) -> Outcome<Lsn> {
         if !self.is_stricter_than_named() {
             return self.services.current_lsn().await;
-        } else if self.is_alone.get() {
-            // Its snapshot has every commit that was acknowledged before it was sent.
-            return Ok(lsn_after(transaction.snapshot().await?));
         }
         let catalog = self.catalog();
         let is_routine = |oid| matches!(catalog.get(oid), Some(catalog::Object::Routine(_)));

@@ -693,6 +693,15 @@ pub struct CounterBound {
 }
 
 impl Program {
+    /// False if it surely reads neither a table nor the catalog's relations.
+    pub fn has_sources(&self) -> bool {
+        fn has_any(plan: &Plan) -> bool {
+            plan.inputs.is_empty() && !matches!(plan.node, Node::Unit) || plan.inputs.iter().any(has_any)
+        }
+        let has_subquery = |output: &Expr| output.any(&mut |it| matches!(it.op, expression::Op::Subquery(_)));
+        self.nesting.reads() || has_any(&self.plan) || self.outputs.iter().any(has_subquery)
+    }
+
     /// Whether the index's entries say all that the scan needs. A change to any of that writes the entry, so it is
     /// enough to have read the index. A statement that writes or locks wants the rows themselves.
     #[inline]

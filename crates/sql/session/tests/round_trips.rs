@@ -327,28 +327,28 @@ fn no_write_at_a_sleeping_gateway_reads_by_a_lost_right() {
 #[test]
 fn a_silent_gateway_costs_a_revoke_the_lease_on_which_older_releases_rely() {
     let (mut world, mut owner, _clerk, _) = clerk_at_work();
-    world.are_surveys_lost.set(true);
+    world.silent_gateways.borrow_mut().push(NodeId(99));
     let (time, answer) = timed(&mut world, &mut owner, "REVOKE ALL ON notes FROM clerk");
     assert!(answer == "REVOKE" && time > Duration::from_millis(450), "{answer} after {time:?}");
 }
 
 #[test]
 fn a_first_statement_runs_on_no_row_that_it_has_lost_the_right_to() {
-    let lookups = |guess: u32| {
-        let probe = format!(
-            "UPDATE cards SET pin = pin, uses = CASE WHEN pin = {guess} THEN (SELECT n FROM other WHERE id = 1) END WHERE id = 1"
-        );
-        let (mut world, mut eve) = left_behind(
-            "CREATE TABLE cards (id int PRIMARY KEY, pin int, uses int); INSERT INTO cards VALUES (1, 4711);
-             CREATE TABLE other (id int PRIMARY KEY, n int); CREATE ROLE eve; GRANT ALL ON cards, other TO eve",
-            &["SET ROLE eve", &probe],
-            "REVOKE ALL ON cards FROM eve",
-        );
-        let before = count(&eve, "lookups");
-        assert_eq!(world.ask(&mut eve, &probe), "ERROR 42501");
-        count(&eve, "lookups") - before
-    };
-    assert_eq!(lookups(4711), lookups(1234));
+    let (mut world, laggard) = left_behind(
+        "CREATE TABLE cards (id int PRIMARY KEY); CREATE ROLE eve; GRANT ALL ON cards TO eve",
+        &["DELETE FROM cards WHERE id = 1"],
+        "REVOKE ALL ON cards FROM eve",
+    );
+    let transaction = laggard.database.begin(transaction::Isolation::Snapshot);
+    let keys = [protocol::Key::new(0, protocol::TableId::FIRST_FOR_USERS, &[1])];
+    let rows = world.cluster.block_on(async {
+        transaction.begin_tentatively().await?;
+        assert!(transaction.is_tentative());
+        transaction.begin_statement();
+        transaction.request_locks_ahead(&keys, transaction::LockMode::Write);
+        transaction.get(&keys, transaction::Reading::Untracked).await
+    });
+    assert_eq!(rows, Err(transaction::Error::SchemaChanged));
 }
 
 #[test]

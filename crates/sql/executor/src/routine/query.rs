@@ -329,6 +329,9 @@ impl<'a> Activation<'a> {
 
     /// Comes before each run of a program.
     pub fn admit(&self, program: &Program) -> Outcome<()> {
+        if self.caller.transaction.was_told_position() && program.has_sources() {
+            self.caller.transaction.check_schema_at_told_position()?;
+        }
         if program.writes && !program.nesting.only_routines_write {
             let what = program.tag.trim_end_matches(" 0");
             self.require_volatile(what)?;

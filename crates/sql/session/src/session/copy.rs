@@ -31,9 +31,7 @@ impl Session {
         input: &mut Input,
         sink: &mut Sink<'_>,
     ) -> Outcome<u64> {
-        if self.load_catalog().await?.has_unheeded_position() {
-            Box::pin(self.heed_told_position()).await?;
-        }
+        self.load_catalog().await?;
         if statement.is_from && (self.context.locks_keys() || self.context.has_temporary_schema()) {
             self.edit_catalog(async |session, transaction| {
                 copy::lock_table(&session.context, transaction, statement).await

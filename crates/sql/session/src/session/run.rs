@@ -51,7 +51,7 @@ pub fn is_planned_whole(statement: &Syntax) -> bool {
 }
 
 /// Whether a session that is refused memory may need it, to let go of what it holds.
-fn may_free_memory(statement: &Syntax) -> bool {
+pub(super) fn may_free_memory(statement: &Syntax) -> bool {
     matches!(
         statement,
         Syntax::TransactionStmt(_)
@@ -148,7 +148,7 @@ impl Session {
     pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
         let transaction = self.load_catalog().await?;
         let mut program = self.program(call)?;
-        if transaction.has_unheeded_position() && (program.nesting.reads() || program.writes) {
+        if transaction.was_told_position() && (program.has_sources() || program.writes) {
             rarely(|| self.heed_told_position()).await?;
             program = self.program(call)?;
         }

@@ -158,14 +158,17 @@ impl Session {
         Ok(transaction)
     }
 
-    /// Due before a statement that reads tables, if the transaction [has an unheeded position](Transaction::tell_position).
+    /// Due before a statement that may read, if its transaction [was told a position](Transaction::tell_position).
     pub(super) async fn heed_told_position(&mut self) -> Outcome<()> {
-        // A cursor's rows are those of the snapshot at which it was opened.
-        self.run_started_portals_ahead().await?;
         let transaction = self.begin().transaction.clone();
-        self.unless_stopped(transaction.try_to_reach_told_position()).await?;
-        transaction.heed_told_position();
-        self.load_catalog().await.map(drop)
+        if transaction.has_unheeded_position() {
+            // A cursor's rows are those of the snapshot at which it was opened.
+            self.run_started_portals_ahead().await?;
+            self.unless_stopped(transaction.try_to_reach_told_position()).await?;
+            transaction.heed_told_position();
+            self.load_catalog().await?;
+        }
+        Ok(transaction.check_schema_at_told_position()?)
     }
 
     pub(super) fn needs_new_snapshot(&self) -> bool {

@@ -58,6 +58,10 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
+        let reads_nothing_new = super::run::may_free_memory(&call.statement.syntax);
+        if !reads_nothing_new && self.begin().transaction.was_told_position() {
+            Box::pin(self.heed_told_position()).await?;
+        }
         let columns = self.result_columns(call.statement, None);
         if let Some(prepared) = call.prepared.filter(|_| columns.is_some()) {
             prepared.check_columns(columns.as_ref())?;
