@@ -28,3 +28,4 @@ To read at each change was rejected: a thousand consoles would do so at once, wh
 Cost: if an outage begins within a console's interval after any change of schema, that console stays shut until it ends. So it may if the sequencer could not rule a change out. `ledgerline status` and the metrics' token still work.
 
 The test is `tests/bugs/access/a_large_clusters_console_takes_no_retired_password.py`. Its first draft ran 100 processes on two cores of a machine with a load of 110, and its set-up got "the cluster is overloaded". It now has just over 33.
+Its second draft failed once with 200. It asked only a second after the change, within the 2 s for which any console keeps its last reading. It now waits those out during the outage.

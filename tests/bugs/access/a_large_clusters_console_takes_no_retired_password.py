@@ -12,6 +12,7 @@ with guarded_cluster(checkers=18) as (c, leaked):
     time.sleep(1)
     send(signal.SIGSTOP, *stores)
     try:
+        time.sleep(2.1)  # A healthy console too may take an old password for 2 s.
         expect(console_status(c, leaked), 401, 503, what="the console's answer to the old password")
     finally:
         send(signal.SIGCONT, *stores)
