@@ -24,6 +24,8 @@ Two calls that PostgreSQL makes in vain are still not made: any for a row that i
 `tests/bugs/locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out.py` is open.
 A statement that looks again by itself still has the rows of its first look, and could make these calls. One that is run again whole does not, so that would mend only some shapes.
 And it would repeat the effects of a function such as `SELECT send(id) … FOR UPDATE` for a row that a rival has taken, where today there are none. So it was left.
+A later attempt made those calls for routines among the outputs. One of the test's two cases held, and `SELECT send(id) … FOR UPDATE` sent its one row twice after a wait.
+PostgreSQL does that too, but a program that works here today would begin to repeat its effects. So it was undone. The call for a row that is left out was not attempted.
 
 ## Tests
 

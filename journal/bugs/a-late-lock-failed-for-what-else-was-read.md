@@ -34,3 +34,6 @@ Two new mutants show that the simulator comes this way. It catches a summary wit
 There is a new message between checkers, with up to 1 MiB of keys for each move that it tells of, and a checker keeps up to 4 MiB of those. It follows the locks, so that a slow link does not make those late.
 A commit that comes before it is judged as it used to be. So is one after a fault, when nothing is handed over. And a transaction that has sat through more than those 25,000 changes is still judged by storage, if one of the older was in its row's table and bucket.
 That much is open: `tests/bugs/locks/a_late_lock_outlasts_a_change_of_checkers_in_a_very_busy_table.py`.
+
+With a summary of up to 48 MiB that test held. But on a crowded machine the checker then stood still for 26 ms to sum up 36,000 keys, and for 45 ms to sum up 72,000.
+At that rate a full history of 900,000 takes half a second, twice the silence after which a checker is replaced. So that was undone. A summary that is made over many turns was not built.

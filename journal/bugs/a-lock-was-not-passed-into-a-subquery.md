@@ -27,3 +27,5 @@ A second review tried views with a `LIMIT` or an order beside a rival: in joins,
 Such queries lock more rows, as in PostgreSQL. A row of a sorted subquery that a join rejects is not locked. There that depends on the plan: `tests/bugs/locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery.py` is open.
 PostgreSQL took all 10,000 rows of such a subquery to return one, with a hash join and with a merge join. To do the same, the lock would have to go below the join.
 But only a lock at the top of its query lets a cursor take its rows as they are fetched, and a changed row be tested again with its old partners. Both are promised, and this is not, so the lock stays where it is.
+
+That was tried later, for queries without `LIMIT` or `SKIP LOCKED`. The reproduction held. But a cursor over such a join then took all three rows at its first fetch, where PostgreSQL and the present code take one. So it was undone.
