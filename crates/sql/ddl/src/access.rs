@@ -44,12 +44,13 @@ impl Editor<'_> {
             && before.acts_as(actor, before.owner(schema))
     }
 
-    /// To lock a view is to lock what it reads, with the rights by which it would read that.
-    pub(super) fn require_sources_of(&self, object: &Object) -> Result<()> {
+    /// To lock a view is to lock what it reads, with the rights by which it would read that. Returns all of those, and the object.
+    pub(super) fn require_sources_of(&self, object: &Object) -> Result<BTreeSet<Oid>> {
         let ((actor, before), mut unvisited) = (self.actor(), vec![object.oid()]);
         let mut found = BTreeSet::new();
         while let Some(next) = unvisited.pop() {
-            let Some(Object::View(view)) = before.get(next).filter(|_| found.insert(next)) else { continue };
+            let is_new = found.insert(next);
+            let Some(Object::View(view)) = before.get(next).filter(|_| is_new) else { continue };
             self.context.require_not_withdrawn(next)?;
             let reader = if view.security.is_invoker { actor } else { before.owner(next) };
             for source in governor::paced(view.sources()) {
@@ -59,7 +60,7 @@ impl Editor<'_> {
                 }
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     pub(super) fn require_superuser(&self, action: &str) -> Result<()> {

@@ -663,21 +663,29 @@ impl<'a> Editor<'a> {
                 .into());
         }
         for relation in &lock.relations {
-            let name = Name::of(unpack!(relation, RangeVar)?);
+            let relation = unpack!(relation, RangeVar)?;
+            let name = Name::of(relation);
             let object = self.find(name).ok_or_else(|| undefined_relation(name))?;
             let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
             // Whoever drops a table or changes it needs its name.
-            let name = Vec::from_iter(difference::key_of_name(&self.catalog, object.oid()));
-            let lock_name = async |mode| {
-                let turn = Vec::from_iter(name.iter().map(difference::turn_key));
-                self.transaction.hint(&turn, mode, wait).await?;
-                self.transaction.lock(&name, mode, wait).await
+            let lock_names = async |mut oids: BTreeSet<Oid>, mode| {
+                for oid in oids.clone().into_iter().filter(|&oid| relation.inh || oid != object.oid()) {
+                    if let Some(Object::Table(_)) = self.catalog.get(oid) {
+                        oids.extend(self.catalog.family(oid).iter().map(|member| member.oid));
+                    }
+                }
+                let names = Vec::from_iter(
+                    oids.iter().filter_map(|&oid| difference::key_of_name(&self.catalog, oid)),
+                );
+                let turns = Vec::from_iter(names.iter().map(difference::turn_key));
+                self.transaction.hint(&turns, mode, wait).await?;
+                self.transaction.lock(&names, mode, wait).await
             };
             if mode == Mode::AccessShareLock {
                 self.require(Privileges::SELECT, object.oid())?;
-                self.require_sources_of(object)?;
+                let with_sources = self.require_sources_of(object)?;
                 if self.context.must_lock_to_keep_tables() {
-                    lock_name(LockMode::Share).await?;
+                    lock_names(with_sources, LockMode::Share).await?;
                     self.transaction.note_lock_is_asked_for();
                 }
                 continue;
@@ -692,7 +700,7 @@ impl<'a> Editor<'a> {
                 table_locks::lock(self.context, self.transaction, member.oid, mode, wait).await?;
             }
             if mode == Mode::AccessExclusiveLock {
-                lock_name(LockMode::Write).await?;
+                lock_names([object.oid()].into(), LockMode::Write).await?;
             }
             for member in self.catalog.family(object.oid()) {
                 table_locks::leave_trace(self.context, member.oid, mode).await?;

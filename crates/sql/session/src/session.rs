@@ -102,6 +102,8 @@ pub struct Session {
     replaying: Option<Replaying>,
     /// Its transaction has given locks back since the client was last answered.
     has_released_locks: bool,
+    /// Its block has failed for want of an answer from the cluster.
+    has_failed_late: bool,
     canceller: Canceller,
     /// Present once it has logged in.
     listing: Option<Listing>,
@@ -250,6 +252,7 @@ impl Session {
             concluding: None,
             replaying: None,
             has_released_locks: false,
+            has_failed_late: false,
             canceller,
             listing: None,
             listener: None,

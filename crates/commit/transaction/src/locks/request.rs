@@ -10,7 +10,7 @@ use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
 use protocol::message::check::{LockLeaseId, News, Question, QueueMode, ReadWriteSet, Reply};
-use protocol::{Epoch, Generation, Key, Node, NodeId, TransactionId, limits, timing};
+use protocol::{Epoch, Generation, Key, Node, NodeId, TransactionId, limits};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -113,15 +113,15 @@ impl Database {
         Ok(())
     }
 
-    /// Returns once the locks that this thread has given back are free for everybody, or their checker seems to have failed.
-    pub async fn await_releases(&self) {
+    /// Returns once the locks that this thread has given back are free for everybody, or else after `patience`.
+    pub async fn await_releases(&self, patience: Duration) {
         let topology = self.topology();
         let is_assigned =
             |checker: &NodeId| topology.checkers.values().flatten().any(|owner| owner.node == *checker);
         let ping = async |checker| {
             let mut pending = PendingRequest::default();
             pending.ask(self, checker, Question::Ping);
-            pending.reply_within(self, timing::FAILURE_TIMEOUT).await
+            pending.reply_within(self, patience).await
         };
         let checkers = self.checkers(|checkers| checkers.with_unread_releases());
         join_all(checkers.into_iter().filter(is_assigned).map(ping)).await;

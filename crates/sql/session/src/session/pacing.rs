@@ -13,7 +13,7 @@ use flow::TokenBucket;
 use protocol::{Time, rarely, timing};
 use types::Result;
 
-use super::Session;
+use super::{Session, Status};
 
 /// The share of a thread's time that may go to transactions that lose. With less, too few would be under way to
 /// keep it busy.
@@ -54,12 +54,17 @@ impl Session {
             && done.as_ref().is_err_and(|it| (it.is_conflict() || it.is_timeout()) && !it.is_deadlock());
         let _concluding =
             self.context.activity.owes_news_of_commit.get().then(|| self.context.defer_termination());
+        let is_unavailable = |error: &transaction::Error| matches!(error, transaction::Error::Unavailable(_));
+        let is_late = matches!(&done, Err(Failure::Transaction(error)) if is_unavailable(error));
         let done = self.conclude(done);
         if !self.context.locks.are_none() {
             rarely(|| self.settle_advisory_locks(is_undone)).await;
         }
-        if std::mem::take(&mut self.has_released_locks) {
-            rarely(|| self.context.services.database.await_releases()).await;
+        // Such an error has used up its statement's time. The end of its block can wait in its place.
+        self.has_failed_late = (self.has_failed_late || is_late) && self.status == Status::Failed;
+        if !self.has_failed_late && std::mem::take(&mut self.has_released_locks) {
+            let patience = if is_late { timing::JITTER } else { timing::FAILURE_TIMEOUT };
+            rarely(|| self.context.services.database.await_releases(patience)).await;
         }
         if has_lost {
             rarely(|| self.pace_loser()).await;
