@@ -89,6 +89,8 @@ impl Transaction {
                     mode = QueueMode::Add;
                 }
             } else if mode == QueueMode::Exclusive {
+                // An earlier run may have queued for a row that the holder of this one is about to want.
+                self.leave_other_queues(&mut self.state(), &[&key]);
                 self.await_keys(std::slice::from_ref(&key), mode, false, wait).await?;
             } else if let Some(news) = self.request_lock(&key, mode, wait).await? {
                 news.lock_grant.into_iter().for_each(|lease_id| self.state().hold(&key, mode, lease_id));
