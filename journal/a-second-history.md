@@ -62,9 +62,6 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 
 - **Nobody who saw the commits survives.** That takes three faults: one machine is out of touch, a second is put back with its memory, and the third dies. It is a [known issue](../README.md#known-issues).
   Images of *all* machines look the same if none holds a later cut than the sequencer's: the cluster then serves that earlier moment, whole.
-- **The journals' images are under a second later than all others.** A journal hears of a cut once a second, and [writes it](bugs/later-journals-were-dropped-in-silence.md). Its entries prove nothing: a sound cluster that loses its power also leaves
-  entries that no cut covers, and an entry's deadline is its gateway's guess, not a cut that anybody saw. So the cluster serves the earlier moment, whole, as it does if all images are of that moment.
-  To tell the two apart, each commit would have to wait until its journal had synced the cut too. `a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` stays marked.
 - **The only witness is away, and has no data.** Those with data are [waited for](the-roll-call.md). Otherwise the cluster serves the earlier moment, and takes commits, until the witness is heard.
 - **A running router that missed a journal's lost entries** has [no digest of them](bugs/a-refilled-journal-outlasted-its-witnesses.md).
 - **A sequencer's leader that goes on in its timeline** is told apart only while [it still has the digest](bugs/a-new-router-mixed-two-histories.md).
@@ -88,8 +85,8 @@ Take three runs that leave the same disks: the sequencer's end at one cut, and a
 So no rule for a start is right. An entry could name the newest cut that its gateway had seen, at no further sync. But the last commit is named by no later entry, and that is the test's case.
 Telling the journals of cuts more often would likewise shorten the second, and not remove it.
 
-**A fix does exist, and was not built:** tell no client any outcome until a journal has synced the cut. That adds a round trip and a sync to every commit, and was not measured.
-It would help only where all three of the sequencer's disks and every store have gone back, and the journals' have not.
+**The fix [was built later](bugs/barely-later-journals-were-dropped-in-silence.md):** acknowledge no commit until a journal has synced the cut. That adds a round trip and a sync to every commit.
+It helps only where all three of the sequencer's disks and every store have gone back, and the journals' have not.
 
 ## What testing showed
 

@@ -9,7 +9,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | id | outcome | where, or what was run |
 |---|---|---|
 | K1 | fixed | [The roll call](the-roll-call.md) |
-| K2 | shown | [Commits on later images of the journals were dropped in silence](bugs/later-journals-were-dropped-in-silence.md), but for the last second: `cluster/a_commit_on_barely_later_images_of_the_journals_is_kept_or_missed.py` (marked) |
+| K2 | fixed | [Commits on later images of the journals were dropped in silence](bugs/later-journals-were-dropped-in-silence.md), and [so was the last second](bugs/barely-later-journals-were-dropped-in-silence.md) |
 | K3 | fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md), [A refilled journal went unnoticed once all routers had restarted](bugs/a-refilled-journal-outlasted-its-witnesses.md) |
 | K4 | fixed | [`force-rejoin` trusted disks that nobody could judge](bugs/force-rejoin-trusted-an-image.md) |
 | K5 | partly fixed | [A fence took sound rows whose keys were long](bugs/a-fence-took-sound-rows-with-long-keys.md), [Three damaged manifests needed a backup](bugs/three-damaged-manifests-needed-a-backup.md). Nothing joins two damaged logs, and that has no test |

@@ -14,7 +14,7 @@ A journal wrote the newest cut that it had seen only with a trim, and trims trai
 
 It also writes the next two cuts that it hears of after any new entry. After a start it shows that cut, and the sequencer announces the loss.
 
-A journal hears of a cut once a second. Images that are closer than that still give the earlier moment, whole and unannounced.
+A journal hears of a cut once a second. Images that are closer than that still give the earlier moment, whole and unannounced. [A second fix](barely-later-journals-were-dropped-in-silence.md) has closed that.
 
 ## Tests
 

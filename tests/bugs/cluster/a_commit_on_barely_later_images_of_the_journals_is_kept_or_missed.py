@@ -5,7 +5,6 @@ It breaks D146.
 Cause: a journal hears of a cut only after the client has, and up to a second later. Until then its disk is just what a loss of power would have left
 before the entry was ordered. To tell the two apart, every commit would have to wait for a second sync of its journal. See journal/a-second-history.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 from _machines import *

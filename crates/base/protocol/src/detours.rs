@@ -170,6 +170,7 @@ fn is_question(message: &Message) -> bool {
     matches!(
         message,
         Message::Append(_)
+            | Message::KeepCut(_)
             | Message::ToChecker(ToChecker::Check(_) | ToChecker::Ask { .. } | ToChecker::Sequence(_))
             | Message::ToSequencer(ToSequencer::Join { .. } | ToSequencer::Holdings(_))
     )

@@ -82,6 +82,8 @@ messages! {
     Survey(survey::Survey),
 
     Partitioning(load::Partitioning),
+
+    KeepCut(append::KeepCut),
 }
 
 impl Message {
@@ -97,6 +99,7 @@ impl Message {
             self,
             Message::FromRouter(stream::FromRouter::Batch(_))
                 | Message::Append(append::Append { is_urgent: false, .. })
+                | Message::KeepCut(_)
         )
     }
 

@@ -1,4 +1,4 @@
-//! What one command of the log holds: many small entries, or one piece of a large one.
+//! What one command of the log holds: many small entries and perhaps a [cut](crate::kept_cuts), or one piece of a large entry.
 //!
 //! A large entry is cut into pieces at consecutive indexes, so that no message, sync or turn grows
 //! with it. Each piece names the index of the last.
@@ -7,19 +7,34 @@
 //! first, every replica skips them all.
 
 use bytes::Bytes;
-use protocol::codec::{Malformed, put_bytes, put_varint, take_bytes, take_varint};
+use protocol::codec::{self, Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use protocol::message::append::Entry;
 use protocol::message::tail::BatchDigest;
-use protocol::{Changes, Epoch, Fatal, Generation, Position};
+use protocol::{Changes, CutId, Epoch, Fatal, Generation, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Stands where a piece names the last.
 const NOT_A_PIECE: u64 = 0;
+/// Likewise, and is followed by a cut. No piece has this index, which is that of the first members. Since version 9.
+const NAMES_A_CUT: u64 = 1;
 
-pub fn begin(capacity_bytes: usize) -> Vec<u8> {
+pub fn begin(cut: Option<CutId>, capacity_bytes: usize) -> Vec<u8> {
     let mut batch = Vec::with_capacity(capacity_bytes);
-    put_varint(&mut batch, NOT_A_PIECE);
+    put_varint(&mut batch, if cut.is_some() { NAMES_A_CUT } else { NOT_A_PIECE });
+    cut.inspect(|cut| put_bytes(&mut batch, &codec::encode(cut)));
     batch
+}
+
+/// What comes before the entries: the index of the last piece or [`NOT_A_PIECE`], and an encoded cut.
+fn take_head<'a>(rest: &mut &'a [u8]) -> Result<(u64, Option<&'a [u8]>), Malformed> {
+    match if rest.is_empty() { NOT_A_PIECE } else { take_varint(rest)? } {
+        NAMES_A_CUT => Ok((NOT_A_PIECE, Some(take_bytes(rest)?))),
+        last => Ok((last, None)),
+    }
+}
+
+pub fn cut((_, batch): &(Position, Bytes)) -> Option<CutId> {
+    codec::decode(take_head(&mut &batch[..]).ok()?.1?).ok()
 }
 
 pub fn push(entry: &Entry, batch: &mut Vec<u8>) {
@@ -52,11 +67,17 @@ pub fn split(entry: &Entry, piece_bytes: usize) -> Vec<Entry> {
 
 /// Whether this batch is a piece of a large entry, and not the last.
 pub fn is_continued((position, batch): &(Position, Bytes)) -> bool {
-    take_varint(&mut &batch[..]).is_ok_and(|last| position.index < last)
+    take_head(&mut &batch[..]).is_ok_and(|(last, _)| position.index < last)
 }
 
 pub fn has_entries((_, batch): &(Position, Bytes)) -> bool {
-    !batch.is_empty()
+    let mut rest = &batch[..];
+    take_head(&mut rest).is_ok() && !rest.is_empty()
+}
+
+/// No cut needs to cover such a batch, and one that did so at once would hold up the next for a tick.
+pub fn has_only_a_cut(batch: &(Position, Bytes)) -> bool {
+    !batch.1.is_empty() && !has_entries(batch)
 }
 
 /// Every entry names its attempt, so two histories do not have the same batch by chance.
@@ -81,7 +102,7 @@ pub fn unpack(
     for (position, batch) in batches {
         let malformed = |_| Fatal(format!("{position:?} is not a journal's batch"));
         let mut rest = &batch[..];
-        let last = if rest.is_empty() { NOT_A_PIECE } else { take_varint(&mut rest).map_err(malformed)? };
+        let (last, _) = take_head(&mut rest).map_err(malformed)?;
         let counts = last == NOT_A_PIECE || is_committed(Position { index: last, ..*position });
         assert!(
             last == NOT_A_PIECE || position.index <= last,

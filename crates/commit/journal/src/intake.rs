@@ -4,6 +4,7 @@
 //! comes. A term has one leader, in one process, so memory is enough to keep a repeated append out of
 //! the log.
 
+use crate::kept_cuts::KeptCuts;
 use crate::pacer::Pacer;
 use crate::{Config, batch};
 use bytes::Bytes;
@@ -27,6 +28,7 @@ pub struct Intake {
     waiting: VecDeque<Waiting>,
     waiting_bytes: u64,
     pub pacer: Pacer,
+    pub cuts: KeptCuts,
     /// The indexes of the newest large entry, and those of its pieces that are yet to be proposed.
     large: Range<u64>,
     pieces: VecDeque<Entry>,
@@ -70,6 +72,7 @@ impl Intake {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             pacer: Pacer::default(),
+            cuts: KeptCuts::default(),
             large: 0..0,
             pieces: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -120,6 +123,7 @@ impl Intake {
     pub fn reset(&mut self, group: &Group, context: &mut Context) {
         self.proposed.clear();
         self.pieces.clear();
+        self.cuts = KeptCuts::default();
         self.large = 0..0;
         self.waiting_bytes = 0;
         for Waiting { gateway, number, .. } in std::mem::take(&mut self.waiting) {
@@ -158,7 +162,9 @@ impl Intake {
                 self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
                 self.propose_batch(batch::piece(&piece, self.large.end - 1), group);
                 self.pacer.note_batch(self.large.end - 1, context.now);
-            } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config)) {
+            } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config))
+                || self.cuts.unwritten().is_some()
+            {
                 let due = self.pacer.due(context.now);
                 if context.now < due && self.waiting_bytes < self.config.batch_bytes {
                     next_call = due;
@@ -180,6 +186,7 @@ impl Intake {
         let is_idle = self.waiting.is_empty() && self.pieces.is_empty();
         assert!(!is_idle || self.waiting_bytes == 0, "nothing waits, yet {} bytes do", self.waiting_bytes);
         self.acknowledge(group, context);
+        self.cuts.answer(group.committed(), context);
         next_call
     }
 
@@ -190,7 +197,8 @@ impl Intake {
             self.large
         );
         let mut placed = BTreeMap::<NodeId, Vec<u64>>::new();
-        let mut batch = batch::begin(self.waiting_bytes.min(self.config.batch_bytes) as usize);
+        let cut = self.cuts.unwritten();
+        let mut batch = batch::begin(cut, self.waiting_bytes.min(self.config.batch_bytes) as usize);
         let (empty_length, first) = (batch.len(), self.proposed.len());
         while ((batch.len() - empty_length) as u64) < self.config.batch_bytes
             && let Some(next) = self.waiting.pop_front_if(|next| !next.is_large(&self.config))
@@ -204,9 +212,14 @@ impl Intake {
             }
             self.proposed.push_back((0, next.gateway, next.number));
         }
-        if batch.len() > empty_length {
+        let has_entries = batch.len() > empty_length;
+        if has_entries || cut.is_some() {
             self.propose_batch(batch.into(), group);
-            self.pacer.note_batch(group.last().index, context.now);
+            self.cuts.note_batch(group.last().index);
+            // A lone client's next commit is not kept apart from its last one's cut.
+            if has_entries || self.pacer.is_on_beat(context.now) {
+                self.pacer.note_batch(group.last().index, context.now);
+            }
         }
         for (gateway, numbers) in placed {
             context.send(gateway, AppendReply::Placed { numbers, position: group.last() });

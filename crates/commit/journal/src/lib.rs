@@ -8,6 +8,7 @@
 mod batch;
 mod continuity;
 mod intake;
+mod kept_cuts;
 mod outlet;
 mod pacer;
 mod report;
@@ -18,8 +19,10 @@ use bytes::Bytes;
 use consensus::{Disk, Group, Timing};
 use continuity::Continuity;
 use intake::Intake;
+use kept_cuts::CutFinder;
 use outlet::Outlet;
 use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
+use protocol::message::append::KeepCut;
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{BatchDigest, FromJournal, Tail, ToJournal, Trim};
 use protocol::{
@@ -97,6 +100,7 @@ pub struct Journal {
     /// The newest goes to the disk after new entries and with each trim, so a journal that is newer than the sequencer
     /// shows that.
     seen: CutsSeen,
+    cut_finder: CutFinder,
     /// The commit index when each of the last two cuts was heard of, the latest first.
     committed_when_seen: [u64; 2],
     intake: Intake,
@@ -122,12 +126,14 @@ impl Journal {
         }
         let group =
             Group::open(consensus::Config { cluster: seed.cluster, me, ..config.group.clone() }, disk)?;
-        let mut seen = CutsSeen::default();
+        let (mut seen, mut cut_finder) = (CutsSeen::default(), CutFinder::default());
         // The state is empty until the first trim.
-        codec::decode(group.base_state()).into_iter().for_each(|cut| seen.note(cut));
+        let stated = codec::decode(group.base_state()).ok();
+        stated.max(cut_finder.find(&group)?).into_iter().for_each(|cut| seen.note(cut));
         let mut journal = Journal {
             continuity: Continuity::default(),
             seen,
+            cut_finder,
             committed_when_seen: [group.committed(); 2],
             topology: seed.clone(),
             id: None,
@@ -220,6 +226,15 @@ impl Journal {
         }
     }
 
+    /// A gateway of another history gets no answer, and so acknowledges nothing.
+    fn keep_cut(&mut self, gateway: NodeId, cut: CutId, context: &mut Context) {
+        self.group.rouse(context);
+        let newest = self.seen.newest();
+        if self.leading.is_some() && !cut.timeline.contradicts(cut.epoch, newest.timeline, newest.epoch) {
+            self.intake.cuts.ask(gateway, cut, newest);
+        }
+    }
+
     fn follow_leadership(&mut self, context: &mut Context) {
         // Until it knows which journal it leads, it cannot serve.
         let leading = self.group.leading().filter(|_| self.id.is_some());
@@ -271,6 +286,7 @@ impl Node for Journal {
                 let term = self.leading.filter(|_| !self.is_over_budget());
                 self.intake.receive(from, append, term, &self.group, context);
             }
+            Message::KeepCut(KeepCut(cut)) => self.keep_cut(from, cut, context),
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
@@ -294,6 +310,7 @@ impl Node for Journal {
             self.adopt(context.me, self.topology.clone());
         }
         self.follow_leadership(context);
+        self.cut_finder.find(&self.group)?.into_iter().for_each(|cut| self.seen.note(cut));
         self.trim();
         self.ask_for_flush_if_short_of_room(context);
         self.seen.tick(&self.topology.sequencer, context);

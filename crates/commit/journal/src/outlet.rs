@@ -64,7 +64,14 @@ impl Stretch {
         assert_eq!(through.index, after + batches.len() as u64, "the batches after {after} have a gap");
         let is_committed =
             |last: Position| last.index <= finished && group.term_at(last.index) == Some(last.term);
-        let committed = group.applied().min(through);
+        let mut committed = group.applied().min(through);
+        // Not at the end of an earlier term, or the router would drop that batch, and take the next for a gap.
+        if committed.term == group.term()
+            && group.read(committed.index, 0)?.first().is_some_and(batch::has_only_a_cut)
+        {
+            // A term begins with an empty entry, so the one before is of the same term.
+            committed.index -= 1;
+        }
         let digest = batches.iter().rfind(|it| batch::has_entries(it)).map(batch::digest);
         Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)?, digest })
     }

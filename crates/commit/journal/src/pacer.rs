@@ -74,6 +74,10 @@ impl Pacer {
         Time { micros } + self.replication.mean() + self.replication.deviation()
     }
 
+    pub fn is_on_beat(&self, now: Time) -> bool {
+        !self.beat.period(self.tick, now).is_zero()
+    }
+
     /// The earliest time for a batch that is not full.
     pub fn due(&self, now: Time) -> Time {
         let period = self.beat.period(self.tick, now);

@@ -82,13 +82,16 @@ impl Reporter {
         assert!(committed.term >= self.position.term, "{committed:?} is committed after {:?}", self.position);
         self.digest_through(committed.index, group)?;
         self.examined = committed.index;
+        let last = group.read(committed.index, 0)?.pop();
+        let can_wait =
+            committed.index == self.position.index + 1 && last.as_ref().is_some_and(batch::has_only_a_cut);
         // An entry that has been trimmed away was covered by a cut, which fell on no piece.
-        if !group.read(committed.index, 0)?.first().is_some_and(batch::is_continued) {
+        if !last.as_ref().is_some_and(batch::is_continued) {
             if committed.term > self.position.term {
                 self.term_follows = last_before_term(committed, group);
             }
             self.position = committed;
-            self.has_news |= group.leading().is_none() || !group.followers_see_commits();
+            self.has_news |= !can_wait && (group.leading().is_none() || !group.followers_see_commits());
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use consensus::MemoryDisk;
 use journal::{Config, Journal};
 use protocol::message::Credit;
-use protocol::message::append::{Append, AppendReply, Entry};
+use protocol::message::append::{Append, AppendReply, Entry, KeepCut};
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail, ToJournal, Trim};
 use protocol::{
@@ -151,6 +151,7 @@ impl Rig {
             Message::FromJournal(FromJournal::Trimmed { .. }) => Some("trimmed".into()),
             Message::AppendReply(AppendReply::Durable { number, .. }) => Some(format!("durable {number}")),
             Message::AppendReply(AppendReply::Refused { number, .. }) => Some(format!("refused {number}")),
+            Message::AppendReply(AppendReply::Kept(epoch)) => Some(format!("kept {}", epoch.0)),
             _ => None,
         };
         self.received.drain(..).filter_map(describe).collect()
@@ -353,4 +354,48 @@ fn a_router_that_holds_entries_which_the_log_lacks_is_sent_no_slice() {
         "only an entry that a cut covers is a loss: {:?}",
         rig.received
     );
+}
+
+fn cut_of(epoch: u64) -> KeepCut {
+    KeepCut(CutId { epoch: Epoch(epoch), ..CutId::default() })
+}
+
+#[test]
+fn a_cut_counts_as_kept_only_once_a_quorum_has_it() {
+    let mut rig = Rig::new(Config::default());
+    rig.send(0, cut_of(5));
+    assert_eq!(rig.heard(), ["kept 5"]);
+    for (journal, _) in rig.replicas.iter().flatten() {
+        assert!(journal.report().metrics.contains(&(protocol::Report::SEEN_EPOCH.into(), 5)));
+    }
+    (rig.replicas[1], rig.replicas[2]) = (None, None);
+    rig.send(0, cut_of(4));
+    rig.send(0, cut_of(6));
+    assert_eq!(rig.heard(), ["kept 4"]);
+}
+
+#[test]
+fn a_full_journal_still_keeps_cuts() {
+    let mut rig = Rig::new(Config { disk_budget_bytes: 1, ..Config::default() });
+    rig.append(0, 1, "a");
+    rig.send(0, cut_of(5));
+    assert_eq!(rig.heard(), ["refused 1", "kept 5"]);
+}
+
+#[test]
+fn a_cut_that_ends_an_earlier_term_is_served_as_committed() {
+    let mut rig = Rig::new(Config { batch_bytes: 1, ..Config::default() });
+    rig.send(0, cut_of(5));
+    assert_eq!(rig.heard(), ["kept 5"]);
+    rig.replicas[0] = None;
+    rig.run(1000);
+    (1..3).for_each(|replica| rig.tail(replica, KeyRange::all(), 0, 10_000));
+    rig.received.clear();
+    rig.run(50);
+    let slices = Vec::from_iter(rig.received.iter().filter_map(|message| match message {
+        Message::FromJournal(FromJournal::Slice { slice, .. }) => Some(slice),
+        _ => None,
+    }));
+    assert!(slices.last().is_some_and(|it| it.through.term > rig.term), "{slices:?}");
+    assert!(slices.iter().all(|it| it.committed == it.through), "{slices:?}");
 }

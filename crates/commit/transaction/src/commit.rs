@@ -14,6 +14,7 @@ pub(crate) mod machine;
 pub(crate) mod outcome;
 pub(crate) mod read_write_set;
 mod room;
+mod unacknowledged;
 
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};

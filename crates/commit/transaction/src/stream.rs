@@ -23,8 +23,8 @@ use crate::{Config, Error, Result};
 use protocol::message::cut::{Cut, Snapshot, ToSequencer};
 use protocol::message::stream::Stride;
 use protocol::{
-    Changes, Context, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology,
-    timing,
+    Changes, Context, CutId, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time,
+    Topology, timing,
 };
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -176,6 +176,11 @@ impl Stream {
     /// Every receipt up to here has been seen, and every later one will be.
     pub fn position(&self) -> Option<Epoch> {
         self.position
+    }
+
+    /// It is no older than any that has given a verdict.
+    pub fn newest_cut(&self) -> CutId {
+        self.subscriber.seen().cut().max(self.last_cut.as_ref().map(|(cut, _)| cut.id()).unwrap_or_default())
     }
 
     /// The newest committed epoch whose schema is known. It may be older than an acknowledged commit.

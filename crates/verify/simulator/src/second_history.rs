@@ -143,8 +143,10 @@ impl Run {
     fn forget_cuts(&mut self, record: &Rc<Record>, gateways: Vec<NodeId>) {
         let kind = self.dice.between(0..=7);
         let has_proof = kind < 6 || self.dice.percent(67);
-        if !has_proof {
-            // The journals take entries, and hear of no later cut before they lose their power.
+        // As witnesses, the journals have their proof only from routers (6) or only from gateways (7).
+        self.cluster.world.feigns_kept_cuts = kind == 6 || !has_proof;
+        if kind == 7 || !has_proof {
+            // The journals take entries, and hear of no later cut from a router before they lose their power.
             // They are told of one at intervals, and whenever storage has flushed.
             let (mut silent, never) = (settings(), Duration::from_secs(3600));
             silent.sequencer.trim_interval = never;
@@ -182,6 +184,7 @@ impl Run {
         }
         self.work(record);
 
+        self.cluster.world.feigns_kept_cuts = false;
         self.note(format_args!("FAULT all but {witnesses:?} go back; memory kept: {keeps_memory}"));
         self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), timeline);
         let mut others = Vec::from_iter(topology.nodes.keys().copied().chain(gateways));

@@ -9,6 +9,7 @@ use crate::dice::Dice;
 use crate::network::Network;
 use crate::switches::{Delivery, Switches, Trouble};
 use crate::trace::Trace;
+use protocol::message::append::{AppendReply, KeepCut};
 use protocol::{Context, HashMap, HashSet, Message, Node, NodeId, Report, Time, codec};
 use runtime::silence;
 use std::cmp::Reverse;
@@ -33,6 +34,8 @@ pub struct World {
     pub(crate) switches: Switches,
     pub trace: Trace,
     pub wiretap: Wiretap,
+    /// Gateways are told that journals have kept their cuts, which never get there. That is how it is before version 9.
+    pub feigns_kept_cuts: bool,
     /// The nodes that have stopped themselves, with their reasons.
     pub stopped: Vec<(NodeId, String)>,
     /// The counters of every process that has ended, summed by name.
@@ -119,6 +122,7 @@ impl World {
             slow_disks: BTreeMap::new(),
             dice,
             wiretap,
+            feigns_kept_cuts: false,
             processes: HashMap::default(),
             refusing: HashSet::default(),
             agenda: BinaryHeap::new(),
@@ -337,6 +341,10 @@ impl World {
             for messages in messages.chunks(if one_by_one { 1 } else { messages.len() }) {
                 let mut write = Vec::with_capacity(128);
                 for (_, message) in messages {
+                    if let (true, Message::KeepCut(KeepCut(cut))) = (self.feigns_kept_cuts, message) {
+                        self.inject(to, from, &AppendReply::Kept(cut.epoch).into());
+                        continue;
+                    }
                     (self.wiretap)(from, to, message);
                     encoded.clear();
                     codec::encode_into(message, &mut encoded);

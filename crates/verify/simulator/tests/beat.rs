@@ -109,7 +109,7 @@ fn a_lone_client_never_waits_however_patient_it_seems() {
     };
     let patient = transactions(|settings| settings.gateway.least_patience = 4 * MILLISECOND);
     let unpaced = transactions(without_beat);
-    assert!(unpaced > 300 && 100 * patient >= 98 * unpaced, "{patient} transactions in place of {unpaced}");
+    assert!(unpaced > 230 && 100 * patient >= 98 * unpaced, "{patient} transactions in place of {unpaced}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Between a gateway and a journal.
 
 use crate::message::cut::Cut;
-use crate::{Changes, Epoch, Generation, JournalId, NodeId, Position};
+use crate::{Changes, CutId, Epoch, Generation, JournalId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -73,6 +73,11 @@ pub struct Append {
     pub is_urgent: bool,
 }
 
+/// Asks a journal's leader to put this cut, or a later one, in its log. It may be repeated, and only
+/// [`AppendReply::Kept`] answers it. Since version 9.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeepCut(pub CutId);
+
 /// None of these tells the fate of an attempt: only a cut does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AppendReply {
@@ -83,4 +88,6 @@ pub enum AppendReply {
     Durable { number: u64, term: u64 },
     /// The append was not taken, because this is not the leader of that term or it is overloaded.
     Refused { number: u64, leader: Option<NodeId>, term: u64 },
+    /// The cut of a [`KeepCut`], or a later one, is on a quorum of the journal's disks. Since version 9.
+    Kept(Epoch),
 }

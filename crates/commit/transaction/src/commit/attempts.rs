@@ -6,6 +6,7 @@
 
 use crate::commit::grants::{Grants, LeaseIds, Progress};
 use crate::commit::journals::Journals;
+use crate::commit::unacknowledged::Unacknowledged;
 use crate::locks::checkers::Checkers;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
@@ -67,6 +68,7 @@ pub struct Attempts {
     granted: VecDeque<AttemptId>,
     /// Where entries are in their journals, until a cut goes that far.
     placed: Vec<(AttemptId, Appended)>,
+    pub unacknowledged: Unacknowledged,
     /// The latest attempt whose fate the cuts will not tell.
     left_to_stream: Option<AttemptId>,
     /// How long an attempt takes to be ordered, by the epochs.
@@ -251,7 +253,7 @@ impl Attempts {
                 self.ordering_time.note_commit(epoch.since(sent_at));
             }
             (self.commits, self.doublings) = (self.commits + 1, 0);
-            live.sender.send(Fate::Committed(epoch));
+            self.unacknowledged.add(epoch, live.give_up, live.sender, live.trace);
         }
     }
 
@@ -298,7 +300,10 @@ impl Attempts {
     }
 
     pub fn has_any(&self) -> bool {
-        !(self.live.is_empty() && self.submitted.is_empty() && self.early.is_empty())
+        !(self.live.is_empty()
+            && self.submitted.is_empty()
+            && self.early.is_empty()
+            && self.unacknowledged.is_empty())
     }
 
     /// Whether some attempt waits for a verdict that only the stream can give.
@@ -387,7 +392,7 @@ impl Attempts {
             }
         }
         self.hold_back(now, config);
-        if self.live.is_empty() && self.submitted.is_empty() {
+        if self.live.is_empty() && self.submitted.is_empty() && self.unacknowledged.is_empty() {
             self.granted.clear();
             self.placed.clear();
             // An attempt that has its grants already must find a journal known to be awake.
@@ -400,12 +405,19 @@ impl Attempts {
             self.time_awake += REVIEW_INTERVAL;
             let time_awake = self.time_awake;
             self.end_where(|live| live.give_up < time_awake, Live::without_verdict, context);
+            self.unknowns += self.unacknowledged.give_up_overdue(time_awake);
             self.placed.retain(|(id, ..)| self.live.contains_key(id));
             self.next_review = now + REVIEW_INTERVAL;
         }
         self.append_granted(journals, stream, checkers, config, context);
         let next_repetition = self.repeat_lost_checks(context);
-        self.next_review.min(next_repetition).min(journals.survey(stream.topology(), config, context))
+        let next_hedge =
+            self.unacknowledged.tick(stream.newest_cut(), journals, stream.topology(), config, context);
+        self.next_review.min(next_repetition).min(next_hedge).min(journals.survey(
+            stream.topology(),
+            config,
+            context,
+        ))
     }
 
     fn hold_back(&mut self, now: Time, config: &Config) {

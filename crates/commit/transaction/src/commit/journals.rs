@@ -147,6 +147,11 @@ impl Journals {
         Some(chosen)
     }
 
+    /// That of the journal which was chosen last.
+    pub fn current_leader(&self) -> Option<NodeId> {
+        self.journals.get(&self.current?.0).map(|journal| journal.leader)
+    }
+
     /// How many appends the journal has left unanswered for longer than `due`.
     fn backlog(&self, id: JournalId, due: Duration, now: Time) -> usize {
         self.journals[&id].unanswered.partition_point(|append| now - append.sent > due)
@@ -249,7 +254,7 @@ impl Journals {
             return;
         };
         match reply {
-            AppendReply::Placed { .. } => {}
+            AppendReply::Placed { .. } | AppendReply::Kept(_) => {}
             AppendReply::Durable { number, term } => {
                 journal.term = term;
                 journal.settled = journal.settled.max(number);
