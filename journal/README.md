@@ -27,7 +27,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [A record after the first fixes](a-record-after-the-first-fixes.md): eleven runs under faults, and the leads that testers had no time for
 - [What the fixes after 0.4.0 cost](what-the-fixes-after-0.4.0-cost.md): rate, processor time and round trips
 - [Failed runs after 0.4.0](failed-runs-after-0.4.0.md): each run of the suite that failed, and why
-- [What differs in the regression scripts](what-differs-in-the-regression-scripts.md): 154 statements, sorted by cause
+- [What differs in the regression scripts](what-differs-in-the-regression-scripts.md): two runs, sorted by cause
+- [Rare differences from PostgreSQL that stay](differences-that-stay.md): the marked reproductions of queries, and why
 - [Fencing an old primary](fencing-an-old-primary.md): why one that cannot reach its backup cannot know of a promotion
 - [The states of a switch](the-states-of-a-switch.md): how two clusters that share only a store agree on which one goes on
 - [Where the leads ended](where-the-leads-ended.md): what was seen on 95cb781 and had no reproduction, and four caveats

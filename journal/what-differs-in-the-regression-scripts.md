@@ -16,3 +16,15 @@ Of 8,456 statements, 6,915 agree, 457 are refused, 517 depend on a refusal, and 
 | Another code | 55 | Both refuse the statement |
 
 The scripts on rights and row security were left out, since they are an outside security set.
+
+## Against version 18
+
+The same 23 scripts, as of 18.3, were run against PostgreSQL 18.6 on a63ecfa0. Of 8,789 statements 172 differ, so the release's 12,716 must have included other scripts. A model read all 172. None returns or stores a wrong value of a user's table.
+
+| verdict | count | beside the kinds above |
+|---|---|---|
+| Another answer | 11 | Nine plans, and two types of a catalog's column |
+| Fails only in PostgreSQL | 31 | Names of `NOT NULL` constraints, and options of partitioned tables |
+| Fails only here | 27 | Sixteen use what is newer than version 15, such as `conenforced` and `100_000` |
+| The catalog | 37 | A partition's own `NOT VALID` foreign key stays beside the inherited one |
+| Another code | 66 | `RESTRICT` has a code of its own there |

@@ -17,7 +17,7 @@ A check that reads the clock or the session, or calls a user's function that may
 A later tester, a model, showed that `at::date = day` fails in the same way for a row from another time zone. The rule had listed functions. Now any that is not immutable counts, and so does any cast through text.
 
 A domain's check could not be put off, since `ALTER DOMAIN … NOT VALID` was refused. To refuse all such domains would stop imports that work, as with `VALUE <= now()`. So that form and `VALIDATE CONSTRAINT` now work, and the importer treats domains as it does tables.
-The stored form had the flag already, so nothing waits for an upgrade.
+The stored form had the flag already, but [it must wait for the upgrade](a-domains-old-values-were-tested-again.md) all the same.
 
 That showed another bug: a row with such a value could not be updated in any column, because a table's copy of the check was tested at every write. As in PostgreSQL, a column that neither the statement nor a trigger sets is no longer tested.
 

@@ -150,6 +150,13 @@ impl Editor<'_> {
         if constraint.contype() != ast::ConstrType::ConstrCheck {
             return Err(syntax_error("this kind of constraint is not possible for domains"));
         }
+        // 0.4.0 would take it for valid.
+        if constraint.skip_validation
+            && self.context.services.database.cluster_version() < protocol::ClusterVersion::V9
+        {
+            let error = Error::unsupported("a domain's NOT VALID check before the cluster is upgraded");
+            return Err(error.with_hint("Run `ledgerline upgrade`."));
+        }
         let mut table =
             Table { name: ty.name.clone(), checks: std::mem::take(&mut domain.checks), ..Table::default() };
         super::constraint::check_constraint_is_new(&table, &constraint.conname)?;
@@ -178,6 +185,8 @@ impl Editor<'_> {
     pub(super) fn alter_domain(&mut self, alter: &ast::AlterDomainStmt) -> Result<&'static str> {
         let ty = self.own_type(ast::ObjectType::ObjectDomain, Name::from_nodes(&alter.type_name)?)?;
         let mut domain = ty.domain().expect("it was found as a domain").clone();
+        let validates =
+            alter.subtype == "V" && domain.checks.iter().any(|it| it.name == alter.name && !it.validated);
         // The grammar names each form by a letter.
         match alter.subtype.as_str() {
             "T" => domain.base.default = alter.def.as_deref().map(draft).transpose()?,
@@ -203,6 +212,10 @@ impl Editor<'_> {
             let uses_it = |column: &Column| self.catalog.domains(column.domain).any(|(ty, _)| ty.oid == oid);
             let places: Vec<_> =
                 table.visible().filter(|(_, column)| uses_it(column)).map(|(place, _)| place).collect();
+            // Old values may have been copied even to a column that is newer than the check.
+            for check in table.checks.iter_mut().filter(|it| validates && it.name == alter.name) {
+                check.validated &= check.from_domain.is_none_or(|it| !places.contains(&it.column));
+            }
             places.iter().try_for_each(|&place| self.copy_checks(&mut table, place, false))?;
             if !places.is_empty() {
                 self.cascade_to(table);

@@ -107,4 +107,9 @@ impl Catalog {
         let find = |oid: Option<Oid>| self.user_type(oid?).and_then(|ty| Some((ty, ty.domain()?)));
         std::iter::successors(find(first), move |(_, domain)| find(domain.base.domain))
     }
+
+    /// Those that a value of `domain` may not pass, since they are `NOT VALID`.
+    pub fn unvalidated_checks(&self, domain: Option<Oid>) -> impl Iterator<Item = &Check> {
+        self.domains(domain).flat_map(|(_, domain)| &domain.checks).filter(|check| !check.validated)
+    }
 }

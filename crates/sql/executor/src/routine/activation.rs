@@ -36,7 +36,7 @@ pub struct Activation<'a> {
     pub result_fields: Option<Rc<[OutputColumn]>>,
     pub results: Vec<Value>,
     /// The value of `RETURN`. It is converted once the body has ended, where no handler can catch a failure.
-    pub returned: Option<Typed>,
+    pub returned: Option<(Typed, Origin)>,
     /// The rows of a `RETURN QUERY` that has just failed. They are returned if a handler catches its error.
     pub made_before_failure: Cell<Option<Box<Answer>>>,
     memory: Reservation<'a>,
@@ -52,6 +52,19 @@ pub struct Activation<'a> {
 pub struct Typed {
     pub value: Value,
     pub ty: Type,
+}
+
+/// How a value was declared where it comes from. One that is in a domain already is not tested again, and may be older than a check.
+#[derive(Default)]
+pub struct Origin {
+    pub domain: Option<catalog::Oid>,
+    pub fields: Option<Rc<[OutputColumn]>>,
+}
+
+impl Origin {
+    fn of_row(columns: &Rc<[OutputColumn]>) -> Origin {
+        Origin { domain: None, fields: Some(columns.clone()) }
+    }
 }
 
 impl<'a> Activation<'a> {
@@ -171,15 +184,26 @@ impl<'a> Activation<'a> {
         }
     }
 
-    pub fn assign(&mut self, reference: Reference, mut given: Typed) -> Result<()> {
+    pub fn assign(&mut self, reference: Reference, given: Typed) -> Result<()> {
+        self.assign_from(reference, given, &Origin::default())
+    }
+
+    /// That of the values in a query's `column`.
+    pub fn origin_of(&self, column: &OutputColumn) -> Origin {
+        let fields =
+            column.ty.composite_id().and_then(|oid| row_type(self.caller.context.catalog().get(oid)?));
+        Origin { domain: column.domain, fields }
+    }
+
+    pub fn assign_from(&mut self, reference: Reference, mut given: Typed, origin: &Origin) -> Result<()> {
         let ((ty, modifier), context) = (self.scope().type_of(reference), self.caller.context);
-        let domain = self.scope().declaration(reference).domain;
+        let domain = self.scope().declaration(reference).domain.filter(|&it| origin.domain != Some(it));
         let (variable, old) = (&mut self.variables[reference.variable], &self.values[reference.variable]);
         if let (None, Some(fields), Value::Record(row)) = (reference.field, &variable.fields, &given.value)
             && ty.composite_id().is_some()
             && given.ty.is_record()
         {
-            given = Typed { value: reshape(row, fields, context)?, ty };
+            given = Typed { value: reshape(row, origin, fields, context)?, ty };
         }
         let composite = ty.composite_id().or(given.ty.composite_id());
         let value = in_domain(convert(given, ty, modifier, context)?, domain, context)?;
@@ -190,11 +214,12 @@ impl<'a> Activation<'a> {
                 in_domain(Value::new_record(record(fields, row).record().into())?, variable.domain, context)?
             }
             (None, Some(fields), Value::Record(given)) if variable.has_fixed_fields => {
-                reshape(&given, fields, context)?
+                reshape(&given, origin, fields, context)?
             }
             (None, known, Value::Record(given)) if ty.subtype().is_none() => {
                 let is_same = |known: &[OutputColumn]| {
                     known.iter().map(|it| (&it.name, it.ty)).eq(given.iter().map(|it| (&it.name, it.ty)))
+                        && (origin.fields.is_some() || known.iter().all(|it| it.domain.is_none()))
                 };
                 if let Some(oid) = composite {
                     variable.fields = context.catalog().get(oid).and_then(row_type);
@@ -237,33 +262,42 @@ impl<'a> Activation<'a> {
             let (ty, context) = (self.scope().type_of(reference).0, self.caller.context);
             // A variable that is declared like a column keeps that column's composite type.
             let composite = ty.composite_id().filter(|_| targets.len() == 1 && reference.field.is_none());
+            let mut origin = Origin::of_row(columns);
             let given = if let Some(fields) = composite.and_then(|oid| row_type(context.catalog().get(oid)?))
             {
-                Typed { value: reshape(record(columns, values.by_ref()).record(), &fields, context)?, ty }
+                Typed {
+                    value: reshape(record(columns, values.by_ref()).record(), &origin, &fields, context)?,
+                    ty,
+                }
             } else if targets.len() == 1 && ty == Type::RECORD {
                 self.adopt_fields(reference, columns);
                 Typed { value: record(columns, values.by_ref()), ty: Type::RECORD }
             } else {
+                origin = columns.get(place).map(|column| self.origin_of(column)).unwrap_or_default();
                 let ty = columns.get(place).map_or(Type::UNKNOWN, |column| column.ty);
                 Typed { value: values.next().unwrap_or_default(), ty }
             };
-            self.assign(reference, given)?;
+            self.assign_from(reference, given, &origin)?;
         }
         Ok(())
     }
 
     /// Adds to what the routine returns.
-    pub fn give(&mut self, given: Typed) -> Result<()> {
+    pub fn give(&mut self, given: Typed, origin: &Origin) -> Result<()> {
         self.check_composite(&given.value)?;
         let (context, result) = (self.caller.context, self.code.routine.result);
         let value = match (result, &self.result_fields, given.value) {
             (Type::VOID, ..) => "".into(),
             (.., Value::Null) => Value::Null,
-            (_, Some(fields), Value::Record(row)) => reshape(&row, fields, context)?,
+            (_, Some(fields), Value::Record(row)) => reshape(&row, origin, fields, context)?,
             (Type::RECORD | Type::TRIGGER, None, row @ Value::Record(_)) => row,
             (.., value) => convert(Typed { value, ty: given.ty }, result, NO_MODIFIER, context)?,
         };
-        let value = in_domain(value, self.code.routine.result_domain, context)?;
+        let value = in_domain(
+            value,
+            self.code.routine.result_domain.filter(|&it| origin.domain != Some(it)),
+            context,
+        )?;
         self.memory.add(value.size_bytes())?;
         self.results.push(value);
         Ok(())
@@ -291,9 +325,9 @@ impl<'a> Activation<'a> {
     }
 
     /// Adds a row of a query to what the routine returns.
-    pub fn give_row(&mut self, columns: &[OutputColumn], mut row: Vec<Value>) -> Result<()> {
+    pub fn give_row(&mut self, columns: &Rc<[OutputColumn]>, mut row: Vec<Value>) -> Result<()> {
         let is_only_field = |ty| matches!(self.result_fields.as_deref(), Some([field]) if field.ty == ty);
-        match columns {
+        match &columns[..] {
             [only]
                 if !self.code.routine.result.is_record()
                     || only.ty.is_record() && !is_only_field(only.ty) =>
@@ -302,9 +336,9 @@ impl<'a> Activation<'a> {
                 if self.code.routine.row_type().is_none() && only.ty.is_record() {
                     self.check_shape(&row[0])?;
                 }
-                self.give(Typed { value: row.remove(0), ty: only.ty })
+                self.give(Typed { value: row.remove(0), ty: only.ty }, &self.origin_of(only))
             }
-            _ => self.give(Typed { value: record(columns, row), ty: Type::RECORD }),
+            _ => self.give(Typed { value: record(columns, row), ty: Type::RECORD }, &Origin::of_row(columns)),
         }
     }
 
@@ -324,7 +358,16 @@ impl<'a> Activation<'a> {
             Some(fields) if self.code.routine.result == Type::RECORD => record(fields, outputs),
             _ => self.as_member_of_set(outputs.next().unwrap_or_default()),
         };
-        self.give(Typed { value, ty: self.code.routine.result })
+        // Each was tested as it was assigned, unless it never was.
+        let is_set = |value: &Value| !value.is_null();
+        let has_all = if let Value::Record(row) = &value {
+            row.iter().all(|it| is_set(&it.value))
+        } else {
+            is_set(&value)
+        };
+        let origin = has_all
+            .then(|| Origin { domain: self.code.routine.result_domain, fields: self.result_fields.clone() });
+        self.give(Typed { value, ty: self.code.routine.result }, &origin.unwrap_or_default())
     }
 }
 
@@ -343,12 +386,18 @@ fn in_domain(value: Value, domain: Option<catalog::Oid>, environment: &dyn Envir
 }
 
 /// Converts a record's fields, by position, to those that are `wanted`. Those left over become NULL.
-fn reshape(given: &[Field], wanted: &[OutputColumn], environment: &dyn Environment) -> Result<Value> {
+fn reshape(
+    given: &[Field],
+    origin: &Origin,
+    wanted: &[OutputColumn],
+    environment: &dyn Environment,
+) -> Result<Value> {
     let value = |(place, field): (usize, &OutputColumn)| match given.get(place) {
         Some(Field { value, ty, .. }) => {
             let value =
                 convert(Typed { value: value.clone(), ty: *ty }, field.ty, field.modifier, environment)?;
-            in_domain(value, field.domain, environment)
+            let known = origin.fields.as_ref().and_then(|fields| fields.get(place)?.domain);
+            in_domain(value, field.domain.filter(|&it| known != Some(it)), environment)
         }
         None => Ok(Value::Null),
     };

@@ -150,7 +150,7 @@ impl<'a> BodyCheck<'a> {
             }
             Action::Assign { target, subscript: None, value } => {
                 let fields = match self.expression(value)? {
-                    Type::RECORD => self.activation.fields_of_variable(value)?,
+                    Type::RECORD => self.activation.origin_of_expression(value)?.fields,
                     ty => self.fields_of(ty),
                 };
                 self.shape(std::slice::from_ref(target), fields)?;

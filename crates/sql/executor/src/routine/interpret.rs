@@ -13,7 +13,7 @@ use planner::bind::Reference;
 use protocol::rarely;
 use types::{Error, Result, Type, Value, code};
 
-use super::activation::{Activation, Typed, convert};
+use super::activation::{Activation, Origin, Typed, convert};
 use super::code::is_planned;
 use super::fetch::RowLoop;
 use super::query::{Answer, Wanted};
@@ -46,8 +46,8 @@ impl<'a> Activation<'a> {
             values: self.values.clone(),
             row_count: self.row_count.get(),
         })?;
-        if let Some(given) = self.returned.take() {
-            return Ok(self.give_value(given)?);
+        if let Some((given, origin)) = self.returned.take() {
+            return Ok(self.give_value(given, &origin)?);
         } else if routine.returns_set {
             return Ok(());
         }
@@ -146,23 +146,24 @@ impl<'a> Activation<'a> {
             Action::Return(Some(value)) => {
                 let given = self.evaluate(value).await?;
                 self.check_composite(&given.value)?;
-                self.returned = Some(given);
+                self.returned = Some((given, self.origin_of_expression(value)?));
                 return Ok(Flow::Return);
             }
             Action::ReturnNext(Some(value)) => {
                 let given = self.evaluate(value).await?;
-                self.give_value(given)?
+                self.give_value(given, &self.origin_of_expression(value)?)?
             }
             Action::ReturnNext(None) => self.give_outputs()?,
             Action::ReturnQuery(query) => rarely(|| self.return_query(query)).await?,
             Action::Assign { target, subscript: None, value } => {
                 let (given, target) = (self.evaluate(value).await?, self.find(target)?);
-                if let (Value::Record(_), Type::RECORD) = (&given.value, given.ty)
-                    && let Some(fields) = self.fields_of_variable(value)?
+                let origin = self.origin_of_expression(value)?;
+                if let (Value::Record(_), Type::RECORD, Some(fields)) =
+                    (&given.value, given.ty, &origin.fields)
                 {
-                    self.adopt_fields(target, &fields);
+                    self.adopt_fields(target, fields);
                 }
-                self.assign(target, given)?;
+                self.assign_from(target, given, &origin)?;
             }
             Action::Assign { target, subscript: Some(subscript), value } => {
                 self.check_subscripted(target)?;
@@ -355,10 +356,10 @@ impl<'a> Activation<'a> {
         }
     }
 
-    fn give_value(&mut self, mut given: Typed) -> Result<()> {
+    fn give_value(&mut self, mut given: Typed, origin: &Origin) -> Result<()> {
         given.value = self.as_member_of_set(given.value);
         self.check_shape(&given.value)?;
-        self.give(given)
+        self.give(given, origin)
     }
 
     async fn return_query(&mut self, query: &Query) -> Outcome<()> {

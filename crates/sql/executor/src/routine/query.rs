@@ -15,7 +15,7 @@ use protocol::rarely;
 use transaction::{Isolation, Outer};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
-use super::activation::{Activation, Typed, convert};
+use super::activation::{Activation, Origin, Typed, convert};
 use super::code::{Planned, check_final_columns, is_planned};
 use super::fetch::UnfinishedSet;
 use crate::Execution;
@@ -190,17 +190,17 @@ impl<'a> Activation<'a> {
         Ok(Typed { value: rows.pop().and_then(|mut row| row.pop()).unwrap_or_default(), ty: output.ty })
     }
 
-    /// The shape of the record variable that an expression consists of, if it does.
-    pub fn fields_of_variable(&self, expression: &Sql) -> Result<Option<Rc<[OutputColumn]>>> {
+    /// Its fields are known if it has a composite type, or consists of a record variable.
+    pub fn origin_of_expression(&self, expression: &Sql) -> Result<Origin> {
         let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
-        Ok(match plan.program.outputs.first().map(|output| &output.op) {
-            Some(Op::Parameter(place))
-                if let (Reference { field: None, .. }, variable) = &plan.inputs[*place] =>
-            {
-                variable.fields.clone()
-            }
-            _ => None,
-        })
+        let column = plan.program.columns.as_deref().and_then(<[_]>::first);
+        let mut origin = column.map(|column| self.origin_of(column)).unwrap_or_default();
+        if let Some(Op::Parameter(place)) = plan.program.outputs.first().map(|output| &output.op)
+            && let (Reference { field: None, .. }, variable) = &plan.inputs[*place]
+        {
+            origin.fields.clone_from(&variable.fields);
+        }
+        Ok(origin)
     }
 
     pub async fn evaluate_as(&self, expression: &Sql, ty: Type) -> Outcome<Value> {

@@ -210,11 +210,14 @@ impl Execution<'_> {
         let watched = old.as_ref().filter(|_| has_triggers);
         let version = watched.map(|old| self.transaction.version_of(layout.row_key(old, &mut Vec::new())));
         let writes_before = self.writes_to(layout.table.oid);
-        // A trigger may pass on a NULL that is in a domain, but cannot make one.
+        // A trigger may pass on a NULL or an old value that is in a domain, but cannot make one.
         let mut excused = Vec::new();
         for (column, value) in new.iter().flatten().enumerate() {
-            if value.is_null() && layout.table.columns[column].domain.is_some() && is_in_domain(column) {
-                excused.push(column);
+            if let domain @ Some(_) = layout.table.columns[column].domain
+                && is_in_domain(column)
+                && (value.is_null() || self.context.catalog().unvalidated_checks(domain).next().is_some())
+            {
+                excused.push((column, value.clone()));
             }
         }
         for place in operation.triggers(Timing::Before, true) {
@@ -246,7 +249,8 @@ impl Execution<'_> {
             let kept = operation.kept_in_domains(old.as_deref(), new);
             let is_assigned =
                 |place| is_all_new && !kept.contains(&place) || operation.assigned.contains(&place);
-            let is_excused = |column| excused.contains(&column) || kept.contains(&column);
+            excused.retain(|(column, value)| new[*column].is_identical(value));
+            let is_excused = |column| excused.iter().any(|it| it.0 == column) || kept.contains(&column);
             match checked {
                 // It may yet move to another partition, whose constraints are those that count.
                 Some(write) if write.layout.family.is_some() => {

@@ -67,6 +67,7 @@ pub fn complete_row(
 /// The same for a row of which an update has set the columns that `is_assigned`. A generated column that reads none of
 /// them keeps its value, which others may refer to, although its function may have been replaced since. Any other
 /// column that `is_in_domain` is not tested against that again, since its value may be older than a check.
+/// Even an assigned one is spared the domain's checks that are `NOT VALID`.
 pub fn complete_update(
     layout: &Layout,
     row: &mut [Value],
@@ -81,7 +82,18 @@ pub fn complete_update(
             && layout.table.columns[column].generated != catalog::Generated::Stored
             && is_in_domain(column)
     };
-    test_row(layout, row, context, |check| !check.from_domain.is_some_and(|copied| is_excused(copied.column)))
+    let is_older = |check: &Check, column: usize| {
+        let definition = &layout.table.columns[column];
+        definition.generated != catalog::Generated::Stored
+            && is_in_domain(column)
+            && context
+                .catalog()
+                .unvalidated_checks(definition.domain)
+                .any(|own| own.name == check.name && own.expression.moved(|_| column) == check.expression)
+    };
+    test_row(layout, row, context, |check| {
+        !check.from_domain.is_some_and(|copied| is_excused(copied.column) || is_older(check, copied.column))
+    })
 }
 
 /// The same for the copy that a rewrite makes of a row of the table `old`. Only the generated columns that are added

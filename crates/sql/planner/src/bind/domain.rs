@@ -80,6 +80,15 @@ impl Binder<'_> {
 
     /// `value`, which has the base type, as a value of `domain`.
     pub(super) fn enter_domain(&self, value: Expr, domain: Option<Oid>) -> Result<Expr> {
+        self.test_domain(value, domain, |_| true)
+    }
+
+    /// The same for one that is in it already, and so may be older than a check.
+    pub(super) fn stay_in_domain(&self, value: Expr, domain: Option<Oid>) -> Result<Expr> {
+        self.test_domain(value, domain, |check| check.validated)
+    }
+
+    fn test_domain(&self, value: Expr, domain: Option<Oid>, applies: fn(&Check) -> bool) -> Result<Expr> {
         let Some((outermost, _)) = self.catalog.domains(domain).next() else { return Ok(value) };
         let mut test = DomainTest {
             oid: outermost.oid,
@@ -89,7 +98,8 @@ impl Binder<'_> {
         };
         for (ty, domain) in self.catalog.domains(domain) {
             test.not_null |= domain.base.not_null;
-            test.checks.splice(..0, self.domain_checks(ty, domain)?);
+            let checks = self.domain_checks(ty, domain)?.into_iter().zip(&domain.checks);
+            test.checks.splice(..0, checks.filter(|it| applies(it.1)).map(|it| it.0));
         }
         let ty = value.ty;
         Ok(Expr::new(Op::Domain(Rc::new(test)), vec![value], ty))

@@ -124,6 +124,9 @@ impl Binder<'_> {
             Some(given) if !parameter.is_input() => {
                 self.coerce(given, parameter.ty).map(|it| Expr::null(it.ty))
             }
+            Some(given) if parameter.domain.is_some() && self.domain_of(&given) == parameter.domain => {
+                self.stay_in_domain(given, parameter.domain)
+            }
             Some(given) => {
                 self.coerce(given, parameter.ty).and_then(|it| self.enter_domain(it, parameter.domain))
             }
@@ -132,9 +135,11 @@ impl Binder<'_> {
         let arguments = given.into_iter().zip(routine.passed()).map(argument).collect::<Result<_>>()?;
         let call = self.invoke(Rc::clone(routine), arguments)?;
         // Other calls name the columns that they give in FROM. The routine itself tests what it returns.
-        let is_plain =
-            matches!(call.op, Op::Inline(_)) || !routine.returns_set && named_results(&call).is_empty();
-        self.enter_domain(call, routine.result_domain.filter(|_| is_plain)).map(Some)
+        let is_plain = !routine.returns_set && named_results(&call).is_empty();
+        Ok(Some(match call.op {
+            Op::Inline(_) => self.enter_domain(call, routine.result_domain)?,
+            _ => self.stay_in_domain(call, routine.result_domain.filter(|_| is_plain))?,
+        }))
     }
 
     /// The schemas whose functions hide a built-in one. In an extension's own schema, the user's was there first.
