@@ -27,3 +27,5 @@ Tables of 40 rows never have their indexes compete. So each seed now ends with O
 | A second OR lost an alternative | 23 of 32 |
 | The keys that were put off were forgotten | 4 of 300 |
 | None | 0 of 300 |
+
+On a63ecfa0 the three were put back again, and were found by 20 of 59 seeds, 21 of 30, and 4 of about 130. Without them, 130 seeds passed. So did 40 s of `schema-stress`, with 6 attachments, 5 detachments and 22 audits.
