@@ -6,7 +6,6 @@ Promise: D317 (docs/sql/roles.md: "A change of schema fails with 40001 if its ro
 Cause: only `Editor::authorize` (crates/sql/ddl/src/access.rs) asks `are_reduced_for`, at the statement. Earlier statements stand: see journal/the-revoke-waits.md.
 Seen every time. 0.4.0 has it too. With CONTROL=1 the right goes before the statement, in the same transaction.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 # What gives the right, the change, and what takes the right.

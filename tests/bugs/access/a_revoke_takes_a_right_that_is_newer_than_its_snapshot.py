@@ -6,7 +6,6 @@ Promise: D82 ("a `REVOKE` stops the next statement"), and docs/sql/schema.md (Tw
 Cause: the statement edits the catalog of the snapshot. There it changes nothing, so it writes no key and meets no conflict.
 Seen every time. 0.4.0 has it too. It holds with ON_POSTGRES=1, also at REPEATABLE READ. With CONTROL=1 the snapshot is taken after the grant.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 HIDDEN = "GRANT SELECT ON {t} TO {r}; ALTER TABLE {t} ENABLE ROW LEVEL SECURITY"

@@ -23,6 +23,7 @@ mod like;
 mod materialized;
 mod object;
 mod options;
+mod overtaken;
 mod partition;
 mod policy;
 mod publication;
@@ -68,6 +69,7 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
+pub use self::access::require_no_lost_right;
 pub use self::constraint::await_namesake;
 pub use self::share::commit_within_shares;
 pub use self::table::{create_materialized_view, create_table_as};
@@ -251,6 +253,9 @@ pub async fn run(
         other => return Err(unsupported(other).into()),
     };
     context.check_writable(tag)?;
+    if !is_alone {
+        Box::pin(editor.require_not_overtaken(statement)).await?;
+    }
     let later = match statement {
         _ if !editor.online => Vec::new(),
         Syntax::ReindexStmt(_) => std::mem::take(&mut editor.tasks),

@@ -381,3 +381,26 @@ fn renamed_parts_of_a_type_stop_an_open_transactions_view() {
     assert_eq!(world.ask(&mut owner, "ALTER TYPE audience RENAME VALUE 'all' TO 'none'"), "ALTER TYPE");
     assert_eq!(timed(&mut world, &mut eve, "TABLE shown").1, "ERROR 40001");
 }
+
+#[test]
+fn a_gateway_that_was_told_of_a_revoke_does_not_go_by_its_stream() {
+    let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
+    world.cluster.world.pause(gateway, true);
+    assert_eq!(world.ask(&mut owner, "REVOKE ALL ON notes FROM clerk"), "REVOKE");
+    // The session has not waited for its client, and neither does a routine between its statements.
+    let mut asked = std::pin::pin!(clerk.ask(CHANGE));
+    assert_eq!(world.cluster.block_on(futures_util::future::poll_immediate(&mut asked)), None);
+    world.cluster.world.pause(gateway, false);
+    assert_eq!(world.cluster.block_on(asked), "ERROR 42501");
+}
+
+#[test]
+fn a_revoke_meets_a_grant_from_after_its_snapshot() {
+    let mut world = World::new();
+    let mut granter = world.set_up("CREATE TABLE notes (id int); CREATE USER clerk");
+    let mut revoker = world.connect();
+    world.ask(&mut revoker, "BEGIN; SELECT 1");
+    assert_eq!(world.ask(&mut granter, "GRANT SELECT ON notes TO clerk"), "GRANT");
+    assert_eq!(world.ask(&mut revoker, "REVOKE SELECT ON notes FROM clerk; COMMIT"), "REVOKE; COMMIT");
+    assert_eq!(world.ask(&mut granter, "SELECT has_table_privilege('clerk', 'notes', 'SELECT')"), "f");
+}

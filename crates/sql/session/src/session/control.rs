@@ -152,6 +152,12 @@ impl Session {
         }
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
+            if open.transaction.has_changed_schema() {
+                if self.context.has_stale_rights() {
+                    rarely(|| self.interruptible(self.context.review_rights(&open.transaction))).await?;
+                }
+                ddl::require_no_lost_right(&self.context)?;
+            }
             if self.context.has_obligations() {
                 let checks = executor::check_deferred(&self.context, &open.transaction, true);
                 rarely(|| self.interruptible(checks)).await?;

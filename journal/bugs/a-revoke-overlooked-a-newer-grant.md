@@ -1,0 +1,29 @@
+# A REVOKE overlooked a newer grant
+
+Found by the tester of the remaining promises, a model.
+
+## How it showed
+
+In a transaction block, a `REVOKE` committed and took nothing away, if the right had been granted after the snapshot. So did `NOSUPERUSER`, `SET NOT NULL` and `DROP … IF EXISTS`.
+
+## Cause
+
+A change of schema locks and writes only its difference from the snapshot's catalog, and there was none.
+
+## Fix
+
+In a block, a statement that changes nothing, or that takes rights away, looks at the present catalog. If an object that it names has changed, it runs again there, or fails with 40001.
+Names are matched in the statement's text, so no kind of statement has to remember that.
+
+## What is left
+
+A statement that changes nothing still does not wait for a rival that is open. It counts as the earlier of the two. That would take locks on names that it only looks at, and was not tried.
+`tests/bugs/schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py` shows it.
+
+## Test
+
+`tests/bugs/access/a_revoke_takes_a_right_that_is_newer_than_its_snapshot.py`
+
+## Cost
+
+A round trip for each such statement. A word that happens to be a changed object's name can cause a needless second run, or 40001 if the snapshot cannot move.
