@@ -12,7 +12,7 @@ Only the statement asked whether its role had lost a right.
 
 ## Fix
 
-The commit asks again.
+The commit asks again. At first that gave a dropped role 42501, which `a_user_without_rights_holds_up_no_change` caught. It is 40001 too.
 
 ## Test
 

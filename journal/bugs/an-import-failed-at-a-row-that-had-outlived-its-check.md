@@ -19,6 +19,8 @@ A later tester, a model, showed that `at::date = day` fails in the same way for 
 A domain's check could not be put off, since `ALTER DOMAIN … NOT VALID` was refused. To refuse all such domains would stop imports that work, as with `VALUE <= now()`. So that form and `VALIDATE CONSTRAINT` now work, and the importer treats domains as it does tables.
 The stored form had the flag already, but [it must wait for the upgrade](a-domains-old-values-were-tested-again.md) all the same.
 
+`a_cut_over_tells_a_changed_check_from_a_reprinted_one` then failed: the check of a domain that only the source had was refused before the catalogs were compared. It now goes with its domain.
+
 That showed another bug: a row with such a value could not be updated in any column, because a table's copy of the check was tested at every write. As in PostgreSQL, a column that neither the statement nor a trigger sets is no longer tested.
 
 ## Tests

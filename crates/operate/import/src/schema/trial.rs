@@ -100,6 +100,10 @@ impl Trial {
             }
             match attempt_without_refused_parts(target, &mut statement, &mut self.refused).await? {
                 Ok(()) => statements.push(statement),
+                // It is a part of a domain that has been refused, or that the comparison of the catalogs will name.
+                Err(error)
+                    if statement.stage == Stage::AtSwitch
+                        && error.to_string().starts_with("42704: domain ") => {}
                 Err(error) => {
                     let mut reason = error.to_string();
                     if let Some(substitute) = &statement.substitute

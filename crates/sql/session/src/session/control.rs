@@ -154,7 +154,13 @@ impl Session {
         let checked = async {
             if open.transaction.has_changed_schema() {
                 if self.context.has_stale_rights() {
-                    rarely(|| self.interruptible(self.context.review_rights(&open.transaction))).await?;
+                    match rarely(|| self.interruptible(self.context.review_rights(&open.transaction))).await {
+                        // To lose the role itself is a conflict like the loss of any right.
+                        Err(Failure::Sql(error)) if error.code == types::code::INSUFFICIENT_PRIVILEGE => {
+                            return Err(transaction::Error::SchemaChanged.into());
+                        }
+                        reviewed => reviewed?,
+                    }
                 }
                 ddl::require_no_lost_right(&self.context)?;
             }
