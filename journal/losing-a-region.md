@@ -94,6 +94,7 @@ Over 24 seeds, no gap at 30 ms reaches a second, so the simulator now holds thos
 and the last gateway's commit 0.36 to 0.47 s after that. By the timers, the first part is 0.38 s until the leader is missed, three round trips to elect one, 0.2 s for the checkers' reports, and a round trip for the cut.
 Without any allowance for the distance about 1.15 s would be left. A second needs fewer round trips in the election, or attempts that outlast a generation. Neither was tried.
 `a_lost_region_gives_no_gap_of_a_second.py` is marked for it.
+Now that [a journal keeps each commit's cut](bugs/barely-later-journals-were-dropped-in-silence.md), which takes another round trip, the same 24 seeds have 20 such gaps. None reaches 1.7 s.
 
 ### The checkout's latency
 

@@ -35,6 +35,9 @@ In 240 more rounds with traces, on a busy machine, the longest gaps were 0.99, 0
 In the longest, all four journals were led from the lossy machine. Their leaders took 0.8 to 1.4 s to step down, and the gateway lost one append after another.
 What is left to try: a journal's leader could hand over as soon as the topology calls a checker on its machine hard to reach.
 
+We have since tried that from the followers' side, since they hear of it over sound links: for a second after such a generation, they took a leader on that machine for gone. It gained nothing, and was taken out.
+In 70 rounds each, side by side on a busy machine, the median gap was 0.32 s without it and 0.36 s with it, and the longest 0.72 and 0.79 s. So few rounds cannot show what it does to one round in 500.
+
 With an earlier form of the fix, one statement got 40001 after 2.5 s, which did not recur in 790 rounds. Its message was not kept, and its cause is not known.
 
 Two of 1,000 fresh `failover` seeds missed the simulator's limit of 500 ms, by 25 and 40 ms, as they did before the fix: 2411688190 and 2411688580. In both, a checker's machine can send but not hear.
