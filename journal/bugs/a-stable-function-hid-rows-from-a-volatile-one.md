@@ -19,6 +19,11 @@ Two other ways were rejected. To take the past only when it is needed is too lat
 
 Cost: such writes lose their deltas, as with a direct call.
 
+## What the fix broke
+
+A tester of the fixes, a model, found that the refusal also hit a stable default, and a `COPY` under a stable trigger. A default's calls were not searched, and a `COPY` kept no past. Both are mended: `queries/a_stable_default_may_call_a_volatile_reader_of_its_table.py`.
+A `COPY` into a plain table without triggers stays a load even with such a default, so that it keeps a load's limits. Its function still sees none of its rows.
+
 ## Tests
 
 `queries/rare_calls_settings_and_view_columns_go_as_in_postgresql.py`, and the script `routines_within.sql`.

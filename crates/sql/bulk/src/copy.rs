@@ -182,6 +182,14 @@ async fn copy_in(
         defaults.writes = true;
         defaults.nesting.is_interleaved = true;
     }
+    // A stable routine may have a volatile one look at the rows so far, and needs a past in which it does not see them.
+    let leaves = layout.family.iter().flat_map(|family| &family.leaves);
+    let mut triggers = table.triggers.iter().chain(leaves.flat_map(|it| &it.layout.table.triggers));
+    if triggers.any(|trigger| catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile()))
+        || (is_watched || layout.family.is_some()) && binder.may_reach_volatile()
+    {
+        (defaults.nesting.is_interleaved, defaults.nesting.calls_stable) = (true, true);
+    }
     let mut defaults = Execution::new(context, transaction, &defaults, &[]);
     defaults.can_start_again = false;
     let operation = defaults.begin_operation(&layout, catalog::Event::Insert, Vec::new).await?;

@@ -403,7 +403,7 @@ impl<'a> Binder<'a> {
         let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
-        let is_watched = self.changes_rows && self.calls_stable && self.may_reach_volatile();
+        let is_watched = self.changes_rows && self.may_reach_volatile();
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             may_find_rows_again: false,

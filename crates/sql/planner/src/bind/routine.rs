@@ -297,7 +297,7 @@ impl Binder<'_> {
     }
 
     /// Whether the routines that are called may in turn call a volatile one, to judge by the words in their bodies.
-    pub(super) fn may_reach_volatile(&self) -> bool {
+    pub fn may_reach_volatile(&self) -> bool {
         let mut reached = self.callees.borrow().clone();
         let mut next = 0;
         while let Some(routine) = reached.get(next) {
