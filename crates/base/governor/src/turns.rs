@@ -1,5 +1,5 @@
-//! Spreads one long pass over many turns of its thread, where no [`Governor`](crate::Governor) would: in a commit, which
-//! has no limits and must not be stopped.
+//! Spreads one long pass over many turns of its thread, where checkpoints will not do. A commit must not be stopped, and must not
+//! rest for others' sake either, since its snapshot is growing old.
 
 #![expect(unsafe_code, reason = "a fiber that borrows")]
 

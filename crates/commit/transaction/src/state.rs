@@ -1007,7 +1007,6 @@ impl Drop for Transaction {
         for &table in &state.queue_entries.locked_tables {
             self.database.lockers(|lockers| lockers.leave(table, state.queue_entries.committed));
         }
-        state.writes.discard();
     }
 }
 

@@ -413,6 +413,26 @@ impl Reads {
         self.selector.usual().timeout().min(config.ask_again_after).max(config.hedge_after)
     }
 
+    /// How long `read` waits for `asked` in any case, because the other replicas have long queues too. Its copies would
+    /// make those longer, so stores that had once fallen behind would stay there.
+    fn overload_wait(
+        &self,
+        read: &Pending,
+        asked: NodeId,
+        topology: &Topology,
+        config: &Config,
+        now: Time,
+    ) -> Duration {
+        let others = range_for(&read.lookup, topology).replicas.iter().filter(|node| **node != asked);
+        let quickest = others
+            .map(|node| self.selector.expected(*node, now))
+            .fold(self.selector.usual().mean(), Duration::min);
+        match quickest.saturating_sub(topology.distance) {
+            queue if queue * CROWDED_TIMEOUT < config.ask_again_after => Duration::ZERO,
+            queue => (queue * CROWDED_TIMEOUT).min(config.read_timeout / 3),
+        }
+    }
+
     /// A replica that is answering others is busy, not frozen, and hedging would only add load.
     fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let (now, read) = (context.now, &self.pending[&id]);
@@ -430,7 +450,10 @@ impl Reads {
             let is_queued = is_bulk(&read.lookup)
                 && now - heard < config.ask_again_after
                 && now - ask.sent < config.read_timeout / 3;
-            if is_queued || is_busy && now - ask.sent < times * config.ask_again_after {
+            if is_queued
+                || is_busy && now - ask.sent < times * config.ask_again_after
+                || now - ask.sent < self.overload_wait(read, ask.node, topology, config, now)
+            {
                 return;
             }
         }

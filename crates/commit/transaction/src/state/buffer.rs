@@ -13,7 +13,6 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
 
 /// A shared lock is judged as a delta is, which passes others of its kind and no exclusive write.
 pub(crate) const SHARED: Access = Access { reads: Columns::NONE, adds: Columns::ALL, exclusive: false };
@@ -46,7 +45,7 @@ pub enum Write {
 }
 
 /// The [stamps](row::STAMP) of a delta, by column. Few writes have any, so they take only a pointer's room.
-pub type Stamps = Option<Arc<BTreeMap<u16, i128>>>;
+pub type Stamps = Option<Rc<BTreeMap<u16, i128>>>;
 
 impl Write {
     /// A delta's amounts and stamps, as [`row::add`] takes them. Any other write has none.
@@ -154,13 +153,11 @@ impl Writes {
         totals
     }
 
-    /// For a transaction's end. To free millions of rows would keep the thread for long.
-    #[inline]
-    pub fn discard(&mut self) {
-        // A statement is to be credited with what it frees.
-        if self.undo.len() >= MANY_ENTRIES && !governor::is_governed() {
-            governor::discard(self.bytes, (std::mem::take(&mut self.rows), std::mem::take(&mut self.undo)));
-        }
+    /// For a transaction that has committed. Each step of the result frees one write.
+    pub(super) fn take_apart(&mut self) -> impl Iterator<Item = ()> + use<> {
+        self.forgotten = self.mark();
+        let (rows, undo) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.undo));
+        rows.into_iter().map(drop).chain(undo.into_iter().map(drop))
     }
 
     /// The first key of each bucket that has been written.
@@ -252,7 +249,7 @@ impl Writes {
         let mut write = self.rows[key].clone();
         match &mut write {
             Write::Add { stamps, .. } => {
-                Arc::make_mut(stamps.get_or_insert_default()).extend(values.iter().copied())
+                Rc::make_mut(stamps.get_or_insert_default()).extend(values.iter().copied())
             }
             Write::Put(row) => {
                 *row = add(row, values.iter().map(|(column, value)| (row::STAMP | column, *value)))

@@ -8,6 +8,8 @@ use governor::Pace;
 use protocol::{rarely, timing};
 use std::cell::Ref;
 
+const MOST_UNBROKEN_STEPS: usize = 4 * governor::STEPS_PER_TURN;
+
 impl Transaction {
     /// For whatever another session may ask, which can come in the middle of [a pass](Self::in_turns).
     pub(crate) fn observed_state(&self) -> Ref<'_, State> {
@@ -23,9 +25,25 @@ impl Transaction {
             state.writes.iter().len() + state.reads.mark()
         };
         let pass = |pace: &Pace| pass(&self.observed_state(), pace);
-        if steps <= 4 * governor::STEPS_PER_TURN {
+        if steps <= MOST_UNBROKEN_STEPS {
             return pass(&Pace::default());
         }
         rarely(|| governor::in_turns(|| self.database.sleep(timing::RESOLUTION), pass)).await
+    }
+
+    /// For one that has committed, and is about to be dropped. That would free all its writes at once.
+    #[inline]
+    pub async fn free_many_writes(&self) {
+        if self.state().writes.iter().len() > MOST_UNBROKEN_STEPS {
+            let free = async || {
+                let writes = self.state().writes.take_apart();
+                governor::in_turns(
+                    || self.database.sleep(timing::RESOLUTION),
+                    |pace| pace.over(writes).for_each(drop),
+                )
+                .await
+            };
+            rarely(free).await;
+        }
     }
 }

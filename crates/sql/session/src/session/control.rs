@@ -233,6 +233,9 @@ impl Session {
         if has_new_catalog {
             self.context.services.untidy.raise();
         }
+        if let Some(open) = &self.open {
+            open.transaction.free_many_writes().await;
+        }
         self.end();
         if self.is_listening() {
             rarely(|| self.await_notifications(seen)).await;
