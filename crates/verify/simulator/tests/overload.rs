@@ -175,3 +175,25 @@ fn a_row_beyond_the_limit_is_refused() {
     let refused = transaction.put(key(2), vec![0; MAX_ROW_BYTES + 1].into());
     assert_eq!(refused, Err(Error::TooLarge("writes a row of more than 64 MiB")));
 }
+
+#[test]
+fn no_read_is_sent_twice_while_every_replica_is_slow() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let mut copies_after = |reads: usize| {
+        for _ in 0..reads {
+            let (query, keys) = (database.begin(Isolation::Snapshot), [key(1)]);
+            cluster.block_on(query.snapshot()).unwrap();
+            cluster.pause(Role::Storage);
+            let mut answer = Box::pin(query.get(&keys, Columns::NONE));
+            cluster.block_on(select(&mut answer, Box::pin(clock.sleep(Duration::from_millis(150)))));
+            cluster.resume(Role::Storage);
+            assert_eq!(cluster.block_on(answer), Ok(vec![None]));
+        }
+        let mut metrics = database.report().metrics.into_iter();
+        metrics.find(|(name, _)| name == "gateway_lookups_hedged_total").unwrap().1
+    };
+    let while_learning = copies_after(100);
+    assert!(while_learning > 0);
+    assert_eq!(copies_after(20), while_learning);
+}
