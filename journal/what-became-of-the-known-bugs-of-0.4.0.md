@@ -22,7 +22,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K12 | fixed | [A count told a revoked value](bugs/a-count-told-a-revoked-value.md). [So did the time of a refusal](bugs/the-time-of-a-refusal-told-a-revoked-value.md) |
 | K13 | fixed | [An import kept rights that its source had revoked](bugs/an-import-kept-rights-that-its-source-had-revoked.md), [An import gave a role's rights to any namesake](bugs/an-import-gave-a-roles-rights-to-any-namesake.md) |
 | K14 | fixed | `access/a_revoked_key_loses_its_open_connections.py` (holds now), `access/a_console_that_cannot_read_takes_no_retired_password.py` (holds now). Certificates end in the year 4096 (openssl; no test). A stranger at the nodes' ports: not tried |
-| K15 | shown | `storage/a_sale_right_after_a_load_fails_no_request.py` (marked) |
+| K15 | holds on one machine | [A sale after a load stalled](bugs/a-sale-after-a-load-stalled.md) |
 | K16 | fixed | `storage/a_store_keeps_to_its_memory_during_a_load.py` (holds now) |
 | K17 | shown | `cluster/a_cluster_starts_after_a_loss_of_power_without_one_machine.py` (marked) |
 | K18 | partly fixed | `cluster/a_dead_replica_is_replaced_just_after_a_log_has_left_a_slow_disk.py` (holds now) |
@@ -33,7 +33,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K23 | shown, no test | A probe, once: one EIO on a read stops that store. It restarts, no row is lost, and `verify` agrees. The runbook says just that, so I wrote no test. ext4, and a repair at size: not tried |
 | K24 | not reproduced | Only the scans. A probe, once: 150 clients scanned 100,000 rows for 20 s. 646 answers and 107 of 40001, and every client had an answer. The four other ways: not tried |
 | K25 | shown | `backup/an_upgrade_that_fails_shuts_no_machine_out.py` (marked) (0.4.0 is its old binary). Five rolling upgrades from 0.4.0 under writes lost none of 2,624 commits (a probe) |
-| K26 | shown | `limits/reads_end_within_two_seconds_beside_large_commits.py` (marked) |
+| K26 | fixed | [Reads waited beside huge commits](bugs/reads-waited-beside-huge-commits.md) |
 | K27 | shown | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` ([fixed for stalls of a second](bugs/a-few-long-rows-made-a-read-long.md)) |
 | K28 | shown | `cluster/a_lost_region_gives_no_gap_of_a_second.py` (marked). The stores: [A store in another region caught up too slowly](bugs/a-distant-store-caught-up-too-slowly.md) |
 | K29 | not reproduced | No gap of a second after one fault in [two](a-record-after-the-first-fixes.md) [records](a-second-record-after-0.4.0.md) with 244 faults, on at most nine machines |

@@ -4,7 +4,6 @@ Promise: D9. It first showed on 90 machines, and has not been traced. journal/bu
 This is the same on one machine: three connections for each gateway load 3 GB into stores of 256 MB, and a sale of a minute begins at once.
 Its rate is half of what a cluster with the same data sells after a rest.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes, judges a time.
 from rig import *
 
