@@ -36,6 +36,11 @@ impl Survey<'_> {
 
     /// What the disk of `store` has yet to take, but for that store's earlier commits. Other stores and a journal may share it.
     fn needed_bytes(&self, store: NodeId, room: &Room) -> u64 {
+        // Deletions come out of the reserve, or nothing could free the room.
+        if self.shares[&store] == 0 {
+            return 0;
+        }
+        let journaled_bytes = self.entry_bytes.min(self.shares.values().sum());
         let machine = |node: &NodeId| self.topology.nodes.get(node).map(|it| &it.machine);
         let is_beside = |node: &&NodeId| {
             self.rooms.get(node).map_or(machine(node) == machine(&store), |other| other.disk == room.disk)
@@ -50,7 +55,7 @@ impl Survey<'_> {
         };
         sharers.map(|node| self.shares[node]).sum::<u64>()
             + others.map(|(_, other)| other.unflushed_bytes).sum::<u64>()
-            + self.entry_bytes * self.topology.journals.values().map(copies).max().unwrap_or(0)
+            + journaled_bytes * self.topology.journals.values().map(copies).max().unwrap_or(0)
     }
 
     fn written_ranges(&self) -> impl Iterator<Item = &[NodeId]> {
