@@ -67,3 +67,14 @@ All three passed on 4dea7a59, with 26 cores and a load under 100. That points to
 ## 2b2d79ac
 
 All 74 parts passed.
+
+## The folders `access`, `feed` and `import` on 104afe71
+
+Both sets were run four at a time on two cores, beside builds, at a load of about 120. Of 344, seven in `feed` failed.
+
+- `a_stream_goes_on_after_a_machine_with_much_storage_is_lost` found no simulator beside the copied binary.
+- Three timed out waiting for a journal: `every_kind_of_object_works_in_a_restored_cluster_and_a_standby`, `a_continuous_backup_passes_an_epoch_larger_than_its_memory` and `a_stream_passes_a_transaction_with_more_keys_than_its_memory_holds`.
+- `a_huge_update_passes_unique_values_on_beside_test_decoding` timed out waiting for storage, and `a_huge_load_is_sent_by_a_gateway_without_room_on_disk` reached the stream's timeout.
+- `a_huge_load_is_sent_to_test_decoding_through_kills` got 40001 for its count of the table.
+
+None got wrong rows. One at a time, on the same cores and a build of half an hour later, all seven held. That points to the load, but the six were not traced further.
