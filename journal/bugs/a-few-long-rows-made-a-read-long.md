@@ -44,6 +44,9 @@ The fix had also excused what it leaves, by a sentence in the promises. That was
 
 At a load average of over 80, the test of crowded storage fails now and then, with this fix and without it. Storage then may not get the processor at all in the 4 ms that the test gives it.
 
+When stalls of a second began to count, that test could be run only on two shared cores, at load averages of 45 to 165. It failed in all eight runs with that rule, and in all seven without it, but sooner with it: after 10 to 22 s, against 19 to 31 s.
+A copy that gives storage 20 ms held three times of three. **The test itself has yet to be run with that rule on idle cores.**
+
 ## Cost
 
 A statement of several small scans of long rows now fails with 40001 if the stalls between them add up to 2 s, as one of short rows does. So does any scan of long rows, a dump too, that meets two stalls of a second in its first 32 exchanges. A page has one more field.

@@ -25,7 +25,8 @@ A replica whose answer has begun to arrive is no longer asked again.
 
 ## Tries and cost
 
-With the bypasses alone, a round of the reproduction took about 50 s, since spare copies were no longer lost with their connections. Hence the second rule.
+With the bypasses alone, a round of the reproduction took about 50 s, probably for spare copies that are no longer lost with their connections. The second rule was meant to shorten that, and hardly did.
+All 15 reads were answered, once without that rule and once with it, then in 735 s of the runner's 900. Another run was cut off by its caller's own limit.
 
 After one such loss, a thread that keeps reading such rows stays without its switch for storage, which costs packets. Its other lookups are sent again once.
 
