@@ -15,10 +15,7 @@ A change of schema locks and writes only its difference from the snapshot's cata
 In a block, a statement that changes nothing, or that takes rights away, looks at the present catalog. If an object that it names has changed, it runs again there, or fails with 40001.
 Names are matched in the statement's text, so no kind of statement has to remember that.
 
-## What is left
-
-A statement that changes nothing still does not wait for a rival that is open. It counts as the earlier of the two. That would take locks on names that it only looks at, and was not tried.
-`tests/bugs/schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py` shows it.
+[A rival that is still open](a-change-that-did-nothing-passed-its-rival.md) was dealt with later.
 
 ## Test
 

@@ -7,7 +7,7 @@ Cause, a guess: its reports show no movement of its stream for two long turns. S
 # Slow set: takes long.
 from rig import *
 
-run = subprocess.run(["cargo", "test", "--release", "--locked", "--package=simulator", "--test=lock_requests", "--", "--ignored", "a_crowd_waits_whenever_it_comes"],
+run = subprocess.run(["cargo", "test", "--release", "--locked", "--package=simulator", "--test=lock_requests", "--", "--include-ignored", "a_crowd_waits_whenever_it_comes"],
                      cwd=Path(__file__).parents[3], capture_output=True, text=True)
 assert "running 1 test" in run.stdout, run.stderr
 expect(run.returncode, 0, what="the code of the simulator's test")

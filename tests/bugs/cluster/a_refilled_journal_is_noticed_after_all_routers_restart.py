@@ -6,7 +6,7 @@ Cause: only routers keep the digests of a journal's batches. Cuts would have to 
 # Slow set: takes long.
 from rig import *
 
-run = subprocess.run(["cargo", "test", "--release", "--locked", "--package=router", "--test=stories", "--", "--ignored", Path(__file__).stem],
+run = subprocess.run(["cargo", "test", "--release", "--locked", "--package=router", "--test=stories", "--", "--include-ignored", Path(__file__).stem],
                      cwd=Path(__file__).parents[3], capture_output=True, text=True)
 assert "running 1 test" in run.stdout, run.stderr
 expect(run.returncode, 0, what="the code of the routers' story")

@@ -6,7 +6,6 @@ Promise: D280, D51, and docs/sql/schema.md (Two changes at once: "A change waits
 Cause: as in access/a_revoke_takes_a_right_that_is_newer_than_its_snapshot.py. Only the difference from the snapshot's catalog is locked and written, and there is none.
 Seen every time. 0.4.0 has it too. It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 SCENE = """DROP TABLE IF EXISTS seats CASCADE; CREATE TABLE seats (id int NOT NULL);

@@ -42,7 +42,9 @@ impl Editor<'_> {
         let (actor, before) = self.actor();
         self.require(Privileges::NONE, oid)?;
         let object = before.get(oid).filter(|object| !self.drops_from_own(object.identity().1));
-        object.map_or(Ok(()), |object| before.require_ownership(actor, object))
+        object.map_or(Ok(()), |object| before.require_ownership(actor, object))?;
+        self.subjects.borrow_mut().push(oid);
+        Ok(())
     }
 
     /// Whether the statement is a DROP, and `schema` is the actor's.

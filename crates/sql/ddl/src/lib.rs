@@ -114,6 +114,9 @@ struct Editor<'a> {
     on_commit: Option<(Oid, OnCommit)>,
     /// The enum to which the statement has added a label, and that label's rank.
     new_label: Option<(Oid, i64)>,
+    /// What the statement has had to own.
+    subjects: std::cell::RefCell<Vec<Oid>>,
+    has_published: bool,
 }
 
 /// What a statement has still to do after its commit.
@@ -253,6 +256,7 @@ pub async fn run(
         other => return Err(unsupported(other).into()),
     };
     context.check_writable(tag)?;
+    Box::pin(editor.await_rivals()).await?;
     if !is_alone {
         Box::pin(editor.require_not_overtaken(statement)).await?;
     }
@@ -350,6 +354,8 @@ impl<'a> Editor<'a> {
             unchecked_routine: None,
             on_commit: None,
             new_label: None,
+            subjects: Default::default(),
+            has_published: false,
         }
     }
 
@@ -368,12 +374,13 @@ impl<'a> Editor<'a> {
     /// Writes the edits so far, makes them the transaction's catalog, and does their tasks.
     ///
     /// It may ask for the statement to be run again, after waiting for oids or for a rival change.
-    /// Rights are checked first, so a statement that is refused or changes nothing holds up nobody.
+    /// Rights are checked first, so a statement that is refused holds up nobody.
     async fn publish(&mut self) -> Outcome<()> {
         let before = self.context.catalog();
         if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
             return Ok(());
         }
+        self.has_published = true;
         self.authorize()?;
         for table in before.tables() {
             if !self.catalog.exists(table.oid) {

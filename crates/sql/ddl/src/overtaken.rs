@@ -2,14 +2,38 @@
 //!
 //! Only a difference is locked and written, so such work would meet no conflict, and be lost.
 
-use catalog::{Catalog, Object};
+use std::collections::BTreeSet;
+
+use catalog::{Catalog, Object, Oid};
 use context::failure::Outcome;
+use executor::catalog_change::difference::{key_of_name, turn_key};
 use parser::Syntax;
-use transaction::{Isolation, Transaction};
+use transaction::{Isolation, LockMode, Transaction};
 
 use super::Editor;
 
 impl Editor<'_> {
+    /// If the statement changes nothing, it still waits for open changes of what it was to change, and keeps later ones out.
+    pub(super) async fn await_rivals(&self) -> Outcome<()> {
+        let (context, transaction, catalog) = (self.context, self.transaction, &self.catalog);
+        if self.has_published
+            || context.state.borrow().staged.is_dry_run
+            || context.catalog().objects().ne(catalog.objects())
+        {
+            return Ok(());
+        }
+        let is_shared = |oid: &Oid| !context.state.borrow().staged.own_objects.contains(oid);
+        let names =
+            self.subjects.take().into_iter().filter(is_shared).filter_map(|oid| key_of_name(catalog, oid));
+        let turns = Vec::from_iter(BTreeSet::from_iter(names).iter().map(turn_key));
+        let held = transaction.locks_held();
+        transaction.hint(&turns, LockMode::Share, context.lock_wait()).await?;
+        if transaction.locks_held() > held {
+            transaction.catch_up_with_schema().await?;
+        }
+        Ok(())
+    }
+
     /// Due once `statement` has made its edits. If something that it names has changed since the snapshot, it is run
     /// again on the present catalog, or else fails.
     pub(super) async fn require_not_overtaken(&self, statement: &Syntax) -> Outcome<()> {

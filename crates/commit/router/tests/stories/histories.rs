@@ -75,7 +75,6 @@ fn a_new_router_tells_two_histories_of_one_timeline_apart() {
 }
 
 #[test]
-#[ignore = "tests/bugs/cluster/a_refilled_journal_is_noticed_after_all_routers_restart.py runs it"]
 fn a_refilled_journal_is_noticed_after_all_routers_restart() {
     let [mut cluster, image] = with_image();
     cluster.write(0, &[b"lost"]);
