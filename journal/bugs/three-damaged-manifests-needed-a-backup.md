@@ -11,7 +11,7 @@ Found by the developer who fixed [the manifest's lost end](a-manifests-lost-end-
 RocksDB's own repair was no choice, so we did not try it. Our files are ingested, and only the manifest has their order. A repair could bring old versions back.
 
 **What is left.** A store is still set aside if its spare is damaged too, if it has lost a compaction's record since its last flush, or if a table file cannot be opened. If that happens to all replicas at once, their files are kept, and it takes a backup.
-`tests/bugs/storage/three_stores_that_each_cannot_open_another_file_repair_each_other.py` shows the last case, and is expected to fail. No fix has been tried: it would have to open a store without that file, and give up all the keys that the file spans.
+The last case has since been [mended for most files](a-file-that-could-not-be-opened-cost-its-store.md).
 
 **Tests.** `a_damaged_manifest_is_mended_from_its_spare`. `tests/bugs/storage/a_manifest_with_a_zeroed_end_costs_no_table_file.py` now finds all its rows.
 

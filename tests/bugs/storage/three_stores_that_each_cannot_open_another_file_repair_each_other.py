@@ -4,7 +4,6 @@ Nothing is deleted, but nothing is served either, until a backup is restored.
 Promise: D17. Cause: RocksDB refuses to open a store that has such a file, and `Rocks::open` (crates/commit/storage/src/engine/rocks.rs) then starts afresh.
 With CONTROL=1 only two stores are damaged.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _stores import *

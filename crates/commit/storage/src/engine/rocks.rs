@@ -14,6 +14,7 @@ mod pool;
 mod saved;
 mod scratch;
 mod unlisted;
+mod unopened;
 mod waits;
 
 use super::{
@@ -102,6 +103,7 @@ pub struct Rocks {
     files_begun: u64,
     /// Compaction is off while the store has a file that is known to be damaged.
     has_damaged_file: bool,
+    unopened_file: Option<Complaint>,
     has_set_aside: bool,
     has_unlisted_files: bool,
     /// It could not be opened as it was.
@@ -171,6 +173,7 @@ impl Rocks {
             scanners: None,
             files_begun: 0,
             has_damaged_file: false,
+            unopened_file: None,
             has_set_aside: false,
             has_unlisted_files: false,
             was_damaged: false,
@@ -197,7 +200,7 @@ impl Rocks {
     /// RocksDB writes and syncs a new manifest whenever it opens a store. So nothing rests on an earlier one, whose
     /// last sync may have failed. A table file whose sync fails is never named in a manifest.
     fn open_database(&mut self) -> Result<()> {
-        self.open_with(&self.options.clone())?;
+        self.open_around_damage(self.options.clone())?;
         // RocksDB syncs the store's own directory, but not the entry that leads to it.
         Ok(std::fs::File::open(self.parent_directory())?.sync_all()?)
     }
@@ -207,7 +210,7 @@ impl Rocks {
         self.compaction.deleted.load(&self.directory);
         self.was_damaged |= manifest::mend(&self.directory)?;
         manifest::check(&self.directory)?;
-        self.rescue_unlisted_files()?;
+        self.rescue_unlisted_files(options)?;
         let families = self.stored_families(options);
         self.database = Some(Arc::new(DB::open_cf_with_opts(options, &self.directory, families)?));
         manifest::note_end(&self.directory)
@@ -255,6 +258,7 @@ impl Rocks {
 
     /// RocksDB tells of a failed flush or compaction only by refusing a write.
     fn check_background(&self) -> Result<()> {
+        self.check_all_opened()?;
         if self.property(properties::BACKGROUND_ERRORS)? > 0 {
             self.database().write_opt(WriteBatch::new(), &self.unlogged)?;
         }

@@ -24,7 +24,7 @@ impl Rocks {
         self.close();
         let mut options = self.options.clone();
         options.set_disable_auto_compactions(true);
-        self.open_with(&options)?;
+        self.open_around_damage(options)?;
         self.has_damaged_file = true;
 
         // RocksDB will not delete a file of level 0 by itself, so that costs the whole store, as an unknown one does.
@@ -58,6 +58,10 @@ impl Rocks {
         let compacting = [("disable_auto_compactions", "false")];
         self.families().try_for_each(|family| database.set_options_cf(&family, &compacting))?;
         self.has_damaged_file = false;
+        if self.unopened_file.is_some() {
+            self.close();
+            self.open_database()?;
+        }
         Ok(())
     }
 

@@ -133,6 +133,7 @@ impl Drop for Saved {
 fn open_fork(path: &Path, options: &Options) -> Result<Rocks> {
     let mut fork = Rocks::closed(path.to_owned(), options.clone(), 0);
     fork.open_database()?;
+    fork.check_all_opened()?;
     Ok(fork)
 }
 

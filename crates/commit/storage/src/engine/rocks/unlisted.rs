@@ -24,7 +24,7 @@ impl Rocks {
         self.directory.with_extension("unlisted")
     }
 
-    pub(super) fn rescue_unlisted_files(&mut self) -> Result<()> {
+    pub(super) fn rescue_unlisted_files(&mut self, options: &Options) -> Result<()> {
         let mut files = Vec::from_iter(table_files(&self.directory));
         let stored_bytes = files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
         let is_disk_full = has_less_free(&self.directory, reserve_bytes(stored_bytes));
@@ -32,7 +32,7 @@ impl Rocks {
         if files.is_empty() || is_disk_full && manifest::is_known_whole(&self.directory) {
             return Ok(());
         }
-        let mut options = self.options.clone();
+        let mut options = options.clone();
         options.set_max_open_files(OPEN_FILES);
         let listed = self.listed_files(&options)?;
         files.retain(|file| !listed.contains(&file.path()));
