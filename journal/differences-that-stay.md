@@ -18,5 +18,3 @@ Where a new definition could not be restored there, [several are now rejected](b
 
 - `a_key_is_checked_before_a_later_rows_cascade`, `a_cascade_fails_where_postgresqls_does` and `the_rarest_statements_that_postgresql_rejects_are_rejected`: their docstrings and pages tell of checks that also failed statements which PostgreSQL runs.
 - `malformed_parameters_…`, `rare_calls_and_spellings_…`, `an_outer_joins_column_of_using_…`, and what is left of `odd_keys_and_types_…`, `odd_rows_in_routines_…` and `the_rarest_whole_rows_…`: the answers are right, and a fix would only fail programs that work in 0.4.0.
-
-Four further cases, of which two give another answer, were met beside the fixes of routines and domains, and not tried: `rare_returns_and_drops_go_as_in_postgresql`.

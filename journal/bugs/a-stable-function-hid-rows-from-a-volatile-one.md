@@ -22,7 +22,8 @@ Cost: such writes lose their deltas, as with a direct call.
 ## What the fix broke
 
 A tester of the fixes, a model, found that the refusal also hit a stable default, and a `COPY` under a stable trigger. A default's calls were not searched, and a `COPY` kept no past. Both are mended: `queries/a_stable_default_may_call_a_volatile_reader_of_its_table.py`.
-A `COPY` into a plain table without triggers stays a load even with such a default, so that it keeps a load's limits. Its function still sees none of its rows.
+A tester, a model, also found that such a default saw no earlier row of an `INSERT … SELECT`. It had the same cause, and the same commit mended it: `queries/a_volatile_function_behind_a_stable_default_sees_earlier_rows.py`.
+A `COPY` into a plain table [was mended later](a-load-hid-its-rows-from-a-default.md).
 
 ## Tests
 

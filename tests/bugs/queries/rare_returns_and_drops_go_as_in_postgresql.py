@@ -5,7 +5,6 @@ Causes: a write checks its keys after it has made all its rows, so it cannot tel
 crates/sql/planner/src/bind/routine.rs tests the result of every inlined call. `require_idle` in crates/sql/ddl/src/lib.rs knows loops, and no cursors.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

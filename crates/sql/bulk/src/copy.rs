@@ -173,6 +173,10 @@ async fn copy_in(
         || binder.calls_volatile();
     // A row may refer to a later one.
     let writes_in_batches = !is_watched
+        && table
+            .foreign_keys
+            .iter()
+            .all(|key| key.parent != table.oid && !table.ancestors.contains(&key.parent))
         && layout
             .family
             .iter()
@@ -186,10 +190,12 @@ async fn copy_in(
     let leaves = layout.family.iter().flat_map(|family| &family.leaves);
     let mut triggers = table.triggers.iter().chain(leaves.flat_map(|it| &it.layout.table.triggers));
     if triggers.any(|trigger| catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile()))
-        || (is_watched || layout.family.is_some()) && binder.may_reach_volatile()
+        || binder.may_reach_volatile()
+            && (is_watched || layout.family.is_some() || binder.may_reach_table(table))
     {
         (defaults.nesting.is_interleaved, defaults.nesting.calls_stable) = (true, true);
     }
+    let is_interleaved = defaults.nesting.is_interleaved;
     let mut defaults = Execution::new(context, transaction, &defaults, &[]);
     defaults.can_start_again = false;
     let operation = defaults.begin_operation(&layout, catalog::Event::Insert, Vec::new).await?;
@@ -201,7 +207,7 @@ async fn copy_in(
     let _shown = context.show_progress(table.oid, Work::CopyFrom);
     let family = layout.family.as_ref().filter(|_| context.locks_keys());
     let mut locked_leaves = protocol::HashSet::default();
-    let may_wait_for_locks = family.is_some() || is_watched;
+    let may_wait_for_locks = family.is_some() || is_interleaved;
     input.begin(client, places.len(), format.is_binary(), may_wait_for_locks);
     loop {
         let data = load.alongside(async { Ok(input.next(client).await?) }).await?;

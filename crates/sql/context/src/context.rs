@@ -84,6 +84,8 @@ pub struct Context {
     pub has_savepoint: Cell<bool>,
     /// The tables that the loops of running routines are reading.
     pub looped_tables: RefCell<Vec<Oid>>,
+    /// The tables of the cursors that this transaction has declared, and not closed.
+    pub cursors_tables: RefCell<Vec<Oid>>,
     /// A query is making rows that may never be fetched.
     is_ahead_of_client: Cell<bool>,
     /// Counts the queries of volatile routines. Unlike any other, those see all writes up to the moment that they run.
@@ -240,6 +242,7 @@ impl Context {
         Ok(Context {
             locks: Locks::new(services.host.random()),
             looped_tables: RefCell::default(),
+            cursors_tables: RefCell::default(),
             has_savepoint: Cell::default(),
             services,
             process_id,

@@ -551,10 +551,11 @@ impl<'a> Editor<'a> {
         self.require_own(table.oid).map(|()| table)
     }
 
-    /// Keeps a `command` from changing a table under a loop that reads it, or under a check that has been put off.
-    /// That check knows rows only by the values that they had, and would miss them.
+    /// Keeps a `command` from changing a table under a loop or a cursor that reads it, or under a check that has been
+    /// put off. That check knows rows only by the values that they had, and would miss them.
     fn require_idle(&self, table: &Table, command: &str) -> Result<()> {
-        let why = if self.context.looped_tables.borrow().contains(&table.oid) {
+        let read = [&self.context.looped_tables, &self.context.cursors_tables];
+        let why = if read.iter().any(|tables| tables.borrow().contains(&table.oid)) {
             "it is being used by active queries in this session"
         } else if self.context.pending::<_, BTreeSet<_>>(|it| it.busy_table).contains(&table.oid) {
             "it has pending trigger events"

@@ -110,6 +110,8 @@ impl Editor<'_> {
 pub async fn prepare_commit(context: &Context, transaction: &Transaction) -> Outcome<()> {
     let listed = context.state.borrow().temporary.as_ref().map(|it| it.on_commit.clone()).unwrap_or_default();
     let mut editor = Editor::new(context, transaction);
+    // The transaction's cursors read no more.
+    context.cursors_tables.take();
     let mut is_any_filled = false;
     for &(oid, action) in &listed {
         let Some(Object::Table(table)) = editor.catalog.get(oid) else { continue };

@@ -11,6 +11,7 @@ pub(crate) mod foreign;
 mod lost_entries;
 mod merge;
 pub(crate) mod mirror;
+pub(crate) mod returned;
 pub(crate) mod routing;
 pub(crate) mod row_order;
 pub(crate) mod unsteady;
@@ -95,6 +96,7 @@ impl Execution<'_> {
             return self.gather_in_leaves(family, operation.map_or(&[], |it| &it.assigned), change);
         }
         self.agenda.note(Step::Row(layout.table.oid));
+        self.returned().inspect(|returned| returned.note_change(layout.table.oid));
         let mut all = self.changes.borrow_mut();
         let has_several = all.len() > 1;
         if let Some(changes) = all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {

@@ -133,6 +133,7 @@ impl Context {
             own_positions: _,
             has_many_changes: _,
             has_cursors: _,
+            cursors_tables: _,
         } = self;
         Mark {
             state: state.borrow().clone(),

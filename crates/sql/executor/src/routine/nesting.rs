@@ -6,7 +6,7 @@
 //! - Before an inner statement touches a table, the changes that its callers have gathered for it are written.
 //! - An outer statement, and each stable function that it calls, reads that buffer as it was when the statement began.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 
 use catalog::{Oid, Table};
@@ -19,6 +19,7 @@ use types::{Error, Result, Value, code};
 use crate::write::apply::{self, Changes};
 use crate::write::change_list;
 use crate::write::exclusion::Broken;
+use crate::write::returned::Returned;
 use crate::{Cursor, Execution};
 
 /// The statement on whose behalf another runs.
@@ -40,12 +41,18 @@ pub(crate) struct Interference {
     /// another of its parts must know them.
     pub unchecked: RefCell<Vec<Changes>>,
     pub broken: Broken,
+    /// Present if its rows are kept even if it fails.
+    pub returned: OnceCell<Box<Returned>>,
 }
 
 impl<'a> Execution<'a> {
     /// This statement and those that it runs for, innermost first.
     pub(super) fn lineage(&self) -> impl Iterator<Item = &Execution<'a>> {
         governor::paced(std::iter::successors(Some(self), |inner| Some(inner.caller?.execution)))
+    }
+
+    pub(crate) fn returned(&self) -> Option<&Returned> {
+        self.interference.returned.get().map(Box::as_ref)
     }
 
     /// The statement that the client sent.
@@ -118,7 +125,16 @@ impl<'a> Execution<'a> {
             for changes in due {
                 let wait = Some(self.context.lock_wait());
                 let broken = Some(&execution.interference.broken);
-                apply::write_part(self.context, self.transaction, &changes, wait, steps, broken).await?;
+                apply::write_part(
+                    self.context,
+                    self.transaction,
+                    &changes,
+                    wait,
+                    steps,
+                    broken,
+                    execution.returned(),
+                )
+                .await?;
                 execution.end_crossings_to(&changes.layout);
                 execution.note_written(&changes.layout);
                 let mut unchecked = execution.interference.unchecked.borrow_mut();

@@ -105,7 +105,11 @@ fn may_wait_after_effects(program: &Program) -> bool {
 /// PostgreSQL computes the outputs of all rows before it sorts them, so it gives none if one fails.
 fn sorts(plan: &Plan) -> bool {
     governor::work(1);
-    matches!(plan.node, Node::Sort { .. }) || plan.inputs.iter().any(sorts)
+    match plan.node {
+        Node::Sort { .. } => true,
+        Node::Write(_) => false,
+        _ => plan.inputs.iter().any(sorts),
+    }
 }
 
 impl<'a> Activation<'a> {
@@ -481,6 +485,8 @@ impl<'a> Activation<'a> {
         if let (Wanted::First(rows), "SELECT") = (wanted, program.tag) {
             execution.expect_at_most(&program.plan, rows);
         }
+        let returned = (wanted == Wanted::EvenIfItFails && program.changes_rows)
+            .then(|| execution.interference.returned.get_or_init(Box::default));
         let (mut cursor, mut memory) = (execution.start(), execution.reservation());
         let (mut rows, mut count) = (Vec::new(), 0);
         let made: Outcome<()> = async {
@@ -488,6 +494,7 @@ impl<'a> Activation<'a> {
                 let mut row = Vec::new();
                 execution.output(&mut row).await?;
                 count += 1;
+                returned.inspect(|returned| returned.note_row());
                 if wanted.keeps(count) {
                     memory.add_row(&row)?;
                     rows.push(row);
@@ -497,14 +504,18 @@ impl<'a> Activation<'a> {
         }
         .await;
         drop(cursor);
+        let has_made_all = made.is_ok();
+        let done = if has_made_all { execution.finish().await } else { made };
         if wanted == Wanted::EvenIfItFails {
-            let is_kept = made.is_err() && !program.changes_rows && !sorts(&program.plan);
+            let is_kept = done.is_err() && (has_made_all || !sorts(&program.plan));
+            if let Some(returned) = returned.filter(|_| is_kept) {
+                rows.truncate(returned.before_failure(has_made_all));
+            }
             let so_far =
                 || Answer { columns: program.columns.clone(), rows: std::mem::take(&mut rows), count: None };
             self.made_before_failure.set(is_kept.then(so_far).map(Box::new));
         }
-        made?;
-        execution.finish().await?;
+        done?;
         execution.transaction.end_inner_statement();
         let count = program.counts_rows().then_some(count as u64);
         Ok(Answer { columns: program.columns.clone(), rows, count })

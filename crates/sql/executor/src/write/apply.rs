@@ -3,6 +3,7 @@
 //! Invariant: every write of a row goes through here, with all of its index entries. Old keys are
 //! removed before new ones are probed, so uniqueness is judged at the end of a write.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use super::exclusion::{Broken, Excluder};
 use super::foreign;
 use super::lost_entries::LostEntries;
 use super::mirror::mirror;
+use super::returned::Returned;
 use super::unsteady;
 use super::update::Delta;
 use crate::Execution;
@@ -205,7 +207,9 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
     for mut changes in changes {
         match statement.has_borders() {
             true => rarely(|| statement.write_in_order(&mut changes, &related, wait, steps)).await?,
-            false => write_part(context, transaction, &changes, wait, steps, None).await?,
+            false => {
+                write_part(context, transaction, &changes, wait, steps, None, statement.returned()).await?
+            }
         }
         statement.end_crossings_to(&changes.layout);
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
@@ -302,7 +306,7 @@ pub fn write(
     changes: &Changes,
     wait: Option<Wait>,
 ) -> impl Future<Output = Outcome<()>> {
-    write_part(context, transaction, changes, wait, Noted::NotYet, None)
+    write_part(context, transaction, changes, wait, Noted::NotYet, None, None)
 }
 
 /// As [`write`], for one of several tables, whose `steps` may have been [noted together](change_list::note_in_order).
@@ -314,7 +318,9 @@ pub(crate) async fn write_part(
     wait: Option<Wait>,
     steps: Noted,
     broken: Option<&Broken>,
+    returned: Option<&Returned>,
 ) -> Outcome<()> {
+    let blame = |place| _ = returned.inspect(|it| it.note_failure(changes.layout.table.oid, place));
     let settled = match adds_unsettled_key(changes) {
         true => Some(rarely(|| unsteady::settle_keys(context, transaction, &changes.layout)).await?),
         false => None,
@@ -366,7 +372,7 @@ pub(crate) async fn write_part(
                 }
                 Err(error) => lost.add(layout, index, old, error).map(|()| None)?,
             };
-            let after = if is_same { before.clone() } else { entry(new)? };
+            let after = if is_same { before.clone() } else { entry(new).inspect_err(|_| blame(place))? };
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
                 if let [Some(old), new] = &row_keys
@@ -445,11 +451,15 @@ pub(crate) async fn write_part(
             (0..probed.len()).find(|&place| is_taken(place)).map(|place| &probes[place])
             && let Change::Row { new: Some(row), .. } = &changes.rows[*change]
         {
+            blame(*change);
             return Err(unique_violation(layout, *index, row, context).into());
         }
     }
     if let Some(wait) = wait {
         rarely(|| transaction.hint(&chosen, LockMode::Write, wait)).await?;
+    }
+    if let Some(returned) = returned {
+        rarely(|| note_fate(context, transaction, changes, &claims, returned)).await?;
     }
     // A large write takes the most memory from here on.
     drop((probes, probed, vacated));
@@ -468,6 +478,25 @@ pub(crate) async fn write_part(
         Some(successor) => rarely(|| mirror(context, transaction, changes, successor)).await,
         None => Ok(()),
     }
+}
+
+/// Tells `returned` how far `changes` get whose unique keys have passed.
+async fn note_fate(
+    context: &Context,
+    transaction: &Transaction,
+    Changes { layout, rows }: &Changes,
+    claims: &[Probe],
+    returned: &Returned,
+) -> Outcome<()> {
+    for index in BTreeSet::from_iter(governor::paced(claims).map(|claim| claim.index)) {
+        if let Some(excluder) = Excluder::new(context, transaction, layout, index)
+            && let Some(place) = excluder.first_excluded(rows).await?
+        {
+            returned.note_failure(layout.table.oid, place);
+        }
+    }
+    returned.note_written(layout.table.oid, rows.len());
+    Ok(())
 }
 
 async fn enforce_exclusions(

@@ -29,7 +29,7 @@ use transaction::{Clashes, LockMode, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
 use self::entries::{Claim, Entries};
-use super::apply::{duplicate_in_new_index, duplicate_key, key_names};
+use super::apply::{Change, duplicate_in_new_index, duplicate_key, key_names};
 use crate::locking::lock_rows;
 
 /// The searches for so many rows share a round trip.
@@ -288,6 +288,25 @@ impl<'a> Excluder<'a> {
             self.take_turn(std::slice::from_ref(&claim.group), Some(self.context.lock_wait())).await?;
         }
         Ok(self.search(&[claim], Some(unwritten), Columns::NONE.into()).await?.is_some())
+    }
+
+    /// The place of the first of these unwritten `changes` that would fail at once, if they were made one by one.
+    pub(super) async fn first_excluded(self, changes: &[Change]) -> Outcome<Option<usize>> {
+        if self.rule.deferral != Deferral::NotDeferrable {
+            return Ok(None);
+        }
+        let mut earlier = Claims::default();
+        for (place, change) in governor::paced(changes).enumerate() {
+            let Change::Row { old, new } = change else { continue };
+            self.note([old.as_deref(), None], &mut earlier)?;
+            if let Some(new) = new
+                && self.excludes(new, &earlier).await?
+            {
+                return Ok(Some(place));
+            }
+            self.note([None, new.as_deref()], &mut earlier)?;
+        }
+        Ok(None)
     }
 
     /// Of rows that are given as they were and as they become: each pair of places at which the first's new form clashes

@@ -141,7 +141,8 @@ impl Execution<'_> {
             None => None,
         };
         // A routine must see each row's outcome before the next row is made. Otherwise all are looked up at once.
-        let batch = if self.program.nesting.is_interleaved { 1 } else { usize::MAX };
+        let batch =
+            if self.program.nesting.is_interleaved || self.returned().is_some() { 1 } else { usize::MAX };
         let mut all_unwritten = BTreeMap::new();
         loop {
             let mut proposals = Vec::new();

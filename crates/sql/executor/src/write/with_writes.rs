@@ -113,7 +113,7 @@ impl Execution<'_> {
             let later = rest.split_off(end - changes.rows.len());
             let part = Changes { layout: layout.clone(), rows: std::mem::replace(&mut rest, later) };
             let broken = (!rest.is_empty()).then_some(&self.interference.broken);
-            write_part(self.context, self.transaction, &part, wait, steps, broken).await?;
+            write_part(self.context, self.transaction, &part, wait, steps, broken, self.returned()).await?;
             changes.rows.extend(part.rows);
         }
         Ok(())

@@ -48,22 +48,24 @@ impl Binder<'_> {
                 self.body_under(self.context, self.path_for_body(routine)?, routine, collation).or(Ok(None))
             }
         };
-        let body = match body {
+        Ok(match body {
             Err(error) if error.code == code::INSUFFICIENT_PRIVILEGE => return Err(error),
             Err(error) if !MISSING.iter().any(|&code| error.code == code) => None,
             // As in PostgreSQL, that is no reason to refuse a change of schema. Writes fail until the name is back.
-            Err(error) if self.is_checking => Some(Expr::new(Op::Broken(error), Vec::new(), routine.result)),
+            Err(error) if self.is_checking => {
+                let body = Expr::new(Op::Broken(error), Vec::new(), routine.result);
+                Some(Inline { routine: routine.clone(), body, is_in_domain: false })
+            }
             body => body?,
-        };
-        Ok(body.map(|body| Inline { routine: routine.clone(), body }))
+        })
     }
 
     fn body_for_table(
         &self,
         conditions: &Conditions,
-        routine: &Routine,
+        routine: &Rc<Routine>,
         collation: Option<Collation>,
-    ) -> Result<Option<Expr>> {
+    ) -> Result<Option<Inline>> {
         let settings = &match &conditions.settings {
             Some(author) => PinnedSettings::of(author)?,
             None => PinnedSettings::of_session(self.context),
@@ -76,7 +78,7 @@ impl Binder<'_> {
         // A dump is restored with an empty search path, which the author of the body did not reckon with.
         let public = self.catalog.schema_oid("public").unwrap_or(routine.schema);
         match along(&[]) {
-            Ok(Some(body)) if !is_broken(&body) => Ok(Some(body)),
+            Ok(Some(inline)) if !is_broken(&inline.body) => Ok(Some(inline)),
             _ => along(&[routine.schema, public]),
         }
     }
@@ -86,15 +88,19 @@ impl Binder<'_> {
         &self,
         context: &dyn BindContext,
         search_path: Rc<[String]>,
-        routine: &Routine,
+        routine: &Rc<Routine>,
         collation: Option<Collation>,
-    ) -> Result<Option<Expr>> {
+    ) -> Result<Option<Inline>> {
         let [select @ Syntax::SelectStmt(_)] = &parse(&super::source_of(routine))?[..] else {
             return Ok(None);
         };
         let variables: Vec<_> = routine
             .inputs()
             .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })
+            .collect();
+        // The body is bound without the domains, since an index must go on computing the keys that it has stored.
+        let declared: Vec<_> = (variables.iter().zip(routine.inputs()))
+            .map(|(variable, parameter)| Variable { domain: parameter.domain, ..variable.clone() })
             .collect();
         let mut binder = Binder {
             context,
@@ -113,6 +119,8 @@ impl Binder<'_> {
         if body.waits() || body.is_volatile() {
             return Ok(None);
         }
+        binder.scope = Some(Scope::of_body(routine, &declared));
+        let is_in_domain = binder.domain_of(&body) == routine.result_domain;
         body.rewrite(&mut |part| {
             if let Op::Parameter(place) = part.op {
                 part.op = Op::Slot(binder.references[place].variable);
@@ -120,7 +128,7 @@ impl Binder<'_> {
         });
         self.callees.borrow_mut().append(&mut binder.callees.take());
         self.homes.borrow_mut().append(&mut binder.homes.take());
-        Ok(Some(body))
+        Ok(Some(Inline { routine: routine.clone(), body, is_in_domain }))
     }
 }
 

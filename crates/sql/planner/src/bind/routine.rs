@@ -136,8 +136,8 @@ impl Binder<'_> {
         let call = self.invoke(Rc::clone(routine), arguments)?;
         // Other calls name the columns that they give in FROM. The routine itself tests what it returns.
         let is_plain = !routine.returns_set && named_results(&call).is_empty();
-        Ok(Some(match call.op {
-            Op::Inline(_) => self.enter_domain(call, routine.result_domain)?,
+        Ok(Some(match &call.op {
+            Op::Inline(inline) if !inline.is_in_domain => self.enter_domain(call, routine.result_domain)?,
             _ => self.stay_in_domain(call, routine.result_domain.filter(|_| is_plain))?,
         }))
     }
@@ -298,16 +298,33 @@ impl Binder<'_> {
 
     /// Whether the routines that are called may in turn call a volatile one, to judge by the words in their bodies.
     pub fn may_reach_volatile(&self) -> bool {
+        self.may_reach(|routine, _| routine.is_volatile())
+    }
+
+    /// Likewise, whether they may read `table`.
+    pub fn may_reach_table(&self, table: &catalog::Table) -> bool {
+        let guarded =
+            self.catalog.tables().filter(|it| !it.row_security.policies.is_empty()).map(|it| &it.name);
+        let ways = self.catalog.views().map(|view| &view.name).chain(guarded).chain([&table.name]);
+        let ways = Vec::from_iter(governor::paced(ways).map(|name| name.to_lowercase()));
+        self.may_reach(|routine, words| {
+            // A standard body follows a renaming, which its text does not.
+            routine.standard_body.is_some()
+                || words.contains("execute")
+                || governor::paced(&ways).any(|name| words_of(name).all(|word| words.contains(word)))
+        })
+    }
+
+    /// `is_wanted` is given each routine with the words of its body.
+    fn may_reach(&self, is_wanted: impl Fn(&Routine, &BTreeSet<&str>) -> bool) -> bool {
         let mut reached = self.callees.borrow().clone();
         let mut next = 0;
         while let Some(routine) = reached.get(next) {
-            if routine.is_volatile() {
+            let body = routine.source().to_lowercase();
+            let words = BTreeSet::from_iter(words_of(&body));
+            if is_wanted(routine, &words) {
                 return true;
             }
-            let body = routine.source().to_lowercase();
-            let words = BTreeSet::from_iter(governor::paced(
-                body.split(|it: char| !it.is_alphanumeric() && it != '_'),
-            ));
             let called =
                 Vec::from_iter(routine.stored_statements().into_iter().flat_map(|sql| sql.routines()));
             for other in governor::paced(self.catalog.routines()) {
@@ -354,6 +371,10 @@ impl<'a> Candidate<'a> {
         };
         self.places.iter().filter_map(ty).collect()
     }
+}
+
+fn words_of(text: &str) -> impl Iterator<Item = &str> {
+    governor::paced(text.split(|it: char| !it.is_alphanumeric() && it != '_'))
 }
 
 pub fn language_named(name: &str) -> Result<Language> {

@@ -106,6 +106,8 @@ pub struct Inline {
     pub routine: Rc<catalog::Routine>,
     /// Slot `n` is argument `n`.
     pub body: Expr,
+    /// The body's value has the domain of the routine's result already.
+    pub is_in_domain: bool,
 }
 
 /// The constraints of a domain, with those of the domains that it is based on.

@@ -30,6 +30,8 @@ pub struct Portal {
     pub committed: bool,
     /// It is a cursor whose query reads a temporary table.
     pub reads_temporary: bool,
+    /// All the tables of a cursor's query.
+    pub tables: Vec<catalog::Oid>,
     /// How many savepoints are older. Going back to one of those closes it.
     pub savepoints: usize,
 }
@@ -100,6 +102,7 @@ impl HeldCursors {
                 _ => Progress::Spent,
             },
             overtaken: None,
+            tables: Vec::new(),
             ..*portal
         };
         HeldCursors(portals.iter().filter(|portal| portal.committed).map(copy).collect())
@@ -150,8 +153,15 @@ impl Session {
             held,
             committed: false,
             reads_temporary: false,
+            tables: Vec::new(),
             savepoints,
         });
+    }
+
+    /// A cursor of an earlier transaction has all its rows, and needs no table.
+    pub(super) fn cursors_tables(&self) -> impl Iterator<Item = catalog::Oid> {
+        let is_open = |portal: &&Portal| !portal.committed && !matches!(portal.progress, Progress::Spent);
+        self.portals.iter().filter(is_open).flat_map(|portal| portal.tables.iter().copied())
     }
 
     pub fn close_portal(&mut self, name: &str) {

@@ -93,6 +93,7 @@ impl Session {
             self.show_advisory_locks();
         }
         self.context.has_cursors.set(self.portals.iter().any(Portal::minds_writes));
+        self.context.cursors_tables.replace(self.cursors_tables().collect());
         let done = async {
             if let Some(spill) = self.spill_due(false)
                 && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))

@@ -435,6 +435,13 @@ impl Session {
         let (catalog, cursor) = (self.context.catalog(), self.portals.last_mut().expect("it has been added"));
         cursor.reads_temporary =
             program.nesting.tables.iter().any(|it| catalog.is_temporary(it.table.schema));
+        // In PostgreSQL, a partitioned table can gain and lose partitions under a cursor.
+        let tables = || program.nesting.tables.iter();
+        let parents = Vec::from_iter(tables().filter(|it| it.router.is_some()).map(|it| it.table.oid));
+        cursor.tables = tables()
+            .filter(|it| !it.table.ancestors.iter().chain([&it.table.oid]).any(|oid| parents.contains(oid)))
+            .map(|it| it.table.oid)
+            .collect();
         Ok("DECLARE CURSOR")
     }
 
