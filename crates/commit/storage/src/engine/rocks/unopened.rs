@@ -5,9 +5,10 @@
 //!
 //! Invariant: RocksDB's strict checks are off only until the file is deleted, and nothing is compacted meanwhile.
 
-use super::Rocks;
+use super::{Rocks, manifest};
 use crate::engine::{Complaint, Error, FailedRead, Result};
-use rocksdb::{LiveFile, Options};
+use rocksdb::Options;
+use std::fs::File;
 
 impl Rocks {
     pub(super) fn open_around_damage(&mut self, mut options: Options) -> Result<()> {
@@ -16,16 +17,21 @@ impl Rocks {
             Err(Error::Corrupt(complaint)) if complaint.reason.contains(".sst") => complaint,
             opened => return opened,
         };
+        let is_manifest_whole = manifest::is_known_whole(&self.directory);
         options.set_paranoid_checks(false);
         options.set_disable_auto_compactions(true);
         self.open_with(&options)?;
         let files = self.database().live_files()?;
+        let paths = files.iter().map(|file| self.directory.join(file.name.trim_start_matches('/')));
+        let missing = Vec::from_iter(paths.filter(|path| !path.exists()));
         // A file may be missing because the manifest has lost its end, and then the others are no whole store.
-        let exists = |file: &LiveFile| self.directory.join(file.name.trim_start_matches('/')).exists();
+        let is_whole = is_manifest_whole || missing.is_empty();
         // Every scan needs every file of level 0.
         let damaged = files.iter().find(|file| complaint.reason.contains(&file.name) && file.level > 0);
-        match damaged.and_then(|file| file.start_key.as_deref()).filter(|_| files.iter().all(exists)) {
+        match damaged.and_then(|file| file.start_key.as_deref()).filter(|_| is_whole) {
             Some(first) => {
+                // To RocksDB an empty file is damaged, while a missing one is a failure of the disk.
+                missing.iter().try_for_each(|path| File::create_new(path).map(drop))?;
                 let read = Some(Box::new(FailedRead::Key(first.into())));
                 self.unopened_file = Some(Complaint { read, ..complaint });
                 Ok(())
@@ -70,7 +76,8 @@ mod tests {
 
     #[test]
     fn a_file_that_cannot_be_opened_costs_only_its_own_rows() {
-        let harms: [fn(&Path); 2] = [
+        let harms: [fn(&Path); 3] = [
+            |path| fs::remove_file(path).unwrap(),
             |path| fs::write(path, b"").unwrap(),
             |path| fs::write(path, vec![0; fs::read(path).unwrap().len()]).unwrap(),
         ];
@@ -87,7 +94,10 @@ mod tests {
     }
 
     #[test]
-    fn a_store_that_misses_a_file_is_set_aside() {
-        assert!(open_after(|path| fs::remove_file(path).unwrap()).0.has_set_aside());
+    fn a_store_that_misses_a_file_is_set_aside_if_its_manifest_is_in_doubt() {
+        let harm = |path: &Path| {
+            [path, &path.with_file_name("SYNCED")].into_iter().try_for_each(fs::remove_file).unwrap()
+        };
+        assert!(open_after(harm).0.has_set_aside());
     }
 }
