@@ -12,7 +12,9 @@ Only a statement's difference was locked.
 
 ## Fix
 
-Such a statement takes a shared turn on each object that it had to own, and then catches up with the schema. So only an owner can hold anybody up.
+Such a statement takes the turn of each object that it had to own, and of its partitions, and then catches up with the schema. So only an owner can hold anybody up.
+
+The first form took a shared turn, and its tester showed that two copies of one migration then deadlock. It also missed partitions, an open `OWNER TO`, and a default that proved to be the same only once it was resolved.
 
 Matching the names in its text was considered. A tenant would then have waited for a namesake in every other schema.
 
@@ -22,4 +24,4 @@ Two round trips for such a statement. In a block, it keeps other changes of that
 
 ## Test
 
-`schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py`.
+`schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py`, `…_meets_a_rival_on_a_partition_or_an_owner.py`, and `schema/two_migrations_that_begin_with_a_change_that_does_nothing_do_not_deadlock.py`.

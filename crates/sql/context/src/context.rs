@@ -154,6 +154,8 @@ pub struct Staged {
     pub former_storage: BTreeSet<(Oid, Oid)>,
     /// The objects that it has created.
     pub own_objects: BTreeSet<Oid>,
+    /// The roles in whose names it has changed the schema.
+    pub authors: BTreeSet<Oid>,
     /// The labels that it has added, each by its enum and its rank.
     pub new_labels: Vec<(Oid, i64)>,
     /// On the part of its own storage whose rows have been committed ahead of the transaction.
@@ -177,6 +179,7 @@ impl Vacant for Staged {
         former_storage: BTreeSet::new(),
         own_incarnations: BTreeSet::new(),
         own_objects: BTreeSet::new(),
+        authors: BTreeSet::new(),
         new_labels: Vec::new(),
         leases: Vec::new(),
         replaced: Vec::new(),

@@ -19,7 +19,7 @@ use super::{EDIT_COST, Editor, wrong_kind};
 
 /// Due for each change of schema, and again at its commit.
 pub fn require_no_lost_right(context: &context::Context) -> Result<()> {
-    if context.rights.are_reduced_for(context.role()) {
+    if context.state.borrow().staged.authors.iter().any(|&role| context.rights.are_reduced_for(role)) {
         let message = "privileges were revoked during the transaction";
         return Err(Error::new(code::SERIALIZATION_FAILURE, message));
     }
@@ -82,6 +82,8 @@ impl Editor<'_> {
     /// Checks the edits so far, and gives each new object an owner. Roles and databases are checked as they are made.
     pub(super) fn authorize(&mut self) -> Result<()> {
         let (actor, before) = self.actor();
+        let author = self.context.role();
+        self.context.state.borrow_mut().staged.authors.insert(author);
         // The checks below, and those of each statement, go by the roles at the snapshot.
         require_no_lost_right(self.context)?;
         self.context.require_standing()?;

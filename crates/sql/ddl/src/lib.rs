@@ -256,6 +256,7 @@ pub async fn run(
         other => return Err(unsupported(other).into()),
     };
     context.check_writable(tag)?;
+    editor.note_former_members(statement)?;
     Box::pin(editor.await_rivals()).await?;
     if !is_alone {
         Box::pin(editor.require_not_overtaken(statement)).await?;
@@ -380,7 +381,6 @@ impl<'a> Editor<'a> {
         if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
             return Ok(());
         }
-        self.has_published = true;
         self.authorize()?;
         for table in before.tables() {
             if !self.catalog.exists(table.oid) {
@@ -397,6 +397,9 @@ impl<'a> Editor<'a> {
         self.keep_doubtful_bodies(&before)?;
         self.check_families(&before)?;
         self.keep_temporary_objects_apart(&before)?;
+        // A draft may have turned out to be what was there.
+        Box::pin(self.await_rivals()).await?;
+        self.has_published = true;
         if let Some(needed) = self.catalog.oids.shortage() {
             self.context.services.reserve_oids(needed, self.catalog.wraparound).await?;
             // To start the whole of a routine again would use the new oids up before it came back to here.

@@ -2,9 +2,11 @@
 //!
 //! Only a difference is locked and written, so such work would meet no conflict, and be lost.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use catalog::{Catalog, Object, Oid};
+use context::catalog_store::{object_key, rights_key};
 use context::failure::Outcome;
 use executor::catalog_change::difference::{key_of_name, turn_key};
 use parser::Syntax;
@@ -22,14 +24,54 @@ impl Editor<'_> {
         {
             return Ok(());
         }
-        let is_shared = |oid: &Oid| !context.state.borrow().staged.own_objects.contains(oid);
-        let names =
-            self.subjects.take().into_iter().filter(is_shared).filter_map(|oid| key_of_name(catalog, oid));
-        let turns = Vec::from_iter(BTreeSet::from_iter(names).iter().map(turn_key));
+        let (mut exclusive, mut shared) = (BTreeSet::new(), BTreeSet::new());
+        for oid in self.all_subjects() {
+            let turn = key_of_name(catalog, oid).map(|name| turn_key(&name));
+            match catalog.get(oid) {
+                // A later statement may well change it, and two holders of a shared turn would then deadlock.
+                Some(
+                    Object::Table(_)
+                    | Object::View(_)
+                    | Object::Sequence(_)
+                    | Object::Type(_)
+                    | Object::Routine(_),
+                ) => exclusive.extend(turn.into_iter().chain([rights_key(oid)])),
+                Some(Object::Role(_)) => {
+                    exclusive.extend(catalog.is_superuser(context.role()).then(|| object_key(oid)))
+                }
+                _ => shared.extend(turn),
+            }
+        }
         let held = transaction.locks_held();
-        transaction.hint(&turns, LockMode::Share, context.lock_wait()).await?;
+        transaction.hint(&Vec::from_iter(exclusive), LockMode::Write, context.lock_wait()).await?;
+        transaction.hint(&Vec::from_iter(shared), LockMode::Share, context.lock_wait()).await?;
         if transaction.locks_held() > held {
             transaction.catch_up_with_schema().await?;
+            // The snapshot may have been unable to follow.
+            let subjects = self.all_subjects();
+            self.require_unchanged(|object| subjects.contains(&object.oid())).await?;
+        }
+        Ok(())
+    }
+
+    /// With their partitions, and without what nobody else knows of.
+    fn all_subjects(&self) -> BTreeSet<Oid> {
+        let mut all = BTreeSet::from_iter(self.subjects.borrow().iter().copied());
+        for oid in
+            all.clone().into_iter().filter(|&oid| matches!(self.catalog.get(oid), Some(Object::Table(_))))
+        {
+            all.extend(self.catalog.family(oid).iter().map(|member| member.oid));
+        }
+        &all - &self.context.state.borrow().staged.own_objects
+    }
+
+    /// To end a membership takes no ownership.
+    pub(super) fn note_former_members(&self, statement: &Syntax) -> types::Result<()> {
+        if let Syntax::GrantRoleStmt(grant) = statement
+            && !grant.is_grant
+        {
+            let members = self.role_oids(&grant.grantee_roles)?;
+            self.subjects.borrow_mut().extend(members);
         }
         Ok(())
     }
@@ -37,24 +79,27 @@ impl Editor<'_> {
     /// Due once `statement` has made its edits. If something that it names has changed since the snapshot, it is run
     /// again on the present catalog, or else fails.
     pub(super) async fn require_not_overtaken(&self, statement: &Syntax) -> Outcome<()> {
+        if !may_be_partly_done(statement) && self.context.catalog().objects().ne(self.catalog.objects()) {
+            return Ok(());
+        }
+        let text = LazyCell::new(|| parser::print(statement.clone()).ok().map(|text| text.to_lowercase()));
+        // Default privileges are kept with a role that need not be named.
+        let implied = matches!(statement, Syntax::AlterDefaultPrivilegesStmt(_)).then(|| self.context.role());
+        self.require_unchanged(|object| {
+            implied == Some(object.oid()) || text.as_ref().is_none_or(|text| is_named(object, text))
+        })
+        .await
+    }
+
+    async fn require_unchanged(&self, is_meant: impl Fn(&Object) -> bool) -> Outcome<()> {
         let (context, transaction) = (self.context, self.transaction);
-        let may_skip_work =
-            may_be_partly_done(statement) || context.catalog().objects().eq(self.catalog.objects());
-        if !may_skip_work
-            || transaction.isolation() == Isolation::ReadCommitted
-            || context.state.borrow().staged.is_dry_run
-        {
+        if transaction.isolation() == Isolation::ReadCommitted || context.state.borrow().staged.is_dry_run {
             return Ok(());
         }
         let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
         let now = transaction.delegate(context.services.database.begin_internal(), load).await?;
         let then = transaction.delegate(transaction.without_own_writes(), load).await?;
-        let changed = Vec::from_iter(differing(&then, &now).chain(differing(&now, &then)));
-        if changed.is_empty() {
-            return Ok(());
-        }
-        let text = parser::print(statement.clone()).ok().map(|text| text.to_lowercase());
-        if text.is_some_and(|text| !changed.iter().any(|object| is_named(object, &text))) {
+        if !differing(&then, &now).chain(differing(&now, &then)).any(is_meant) {
             return Ok(());
         }
         transaction.catch_up_with_schema().await?;

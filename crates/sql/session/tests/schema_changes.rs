@@ -395,3 +395,22 @@ fn two_changes_do_not_mend_an_index_between_them() {
     assert_eq!(world.ask(&mut second, &function("fee", "5")), "CREATE FUNCTION");
     assert_eq!(world.ask(&mut first, "SELECT n FROM t WHERE total(n) = 10"), "1");
 }
+
+#[test]
+fn a_change_that_finds_nothing_to_do_waits_for_its_rival() {
+    crate::support::story::tell(
+        "CREATE TABLE seats (id int NOT NULL, price int)",
+        "
+        a BEGIN; ALTER TABLE seats ALTER id DROP NOT NULL
+        b ALTER TABLE seats ALTER id SET NOT NULL        => …
+        a COMMIT
+        b …                                              => ALTER TABLE
+        a INSERT INTO seats VALUES (NULL)                => ERROR 23502
+        a BEGIN; ALTER TABLE seats ADD IF NOT EXISTS price int
+        b BEGIN
+        b ALTER TABLE seats ADD IF NOT EXISTS price int  => …
+        a ALTER TABLE seats ADD zone int; COMMIT
+        b …                                              => ALTER TABLE
+        b COMMIT",
+    );
+}

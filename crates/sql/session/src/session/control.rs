@@ -157,7 +157,11 @@ impl Session {
                     match rarely(|| self.interruptible(self.context.review_rights(&open.transaction))).await {
                         // To lose the role itself is a conflict like the loss of any right.
                         Err(Failure::Sql(error)) if error.code == types::code::INSUFFICIENT_PRIVILEGE => {
-                            return Err(transaction::Error::SchemaChanged.into());
+                            // The newest catalog only seems to deny a role that this transaction has made.
+                            let role = self.context.role();
+                            if !self.context.state.borrow().staged.own_objects.contains(&role) {
+                                return Err(transaction::Error::SchemaChanged.into());
+                            }
                         }
                         reviewed => reviewed?,
                     }
