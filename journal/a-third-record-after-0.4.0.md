@@ -132,3 +132,103 @@ Leads: a workload of triggers made 7 transactions a second by default, and 27 at
 | D401 | 12 requests at the balancer's port | Held. HAProxy not run |
 
 Leads: with one shard's routers paused, one update of twelve failed only after 11 s. A truncated list of revocations voids the valid one before it, with a warning. A statement with `password` only in a comment logs its parameters.
+
+## The promises that were left
+
+| id | what | outcome |
+|---|---|---|
+| B1 | Stopped the log writers of two of a journal's three replicas for 3 s, with and without the leader | Held: no acknowledgement until they went on. A missing sync cannot be seen here |
+| B13 | 1,382 two-row commits over six stores and two journals | Held by the metrics: 1,384 appends |
+| D61 | 400 readers, beside a transaction under way | Partly tried: 2,045 admission waits, none over 0.44 s, and the open one committed. No refusal was reached |
+| D100 | Owner, and a role with CREATEDB, set and reset the setting; looked at another database | Held |
+| D112 | `make` on a clean machine | not tried: I may build nothing. `ledgerline demo` alone passed |
+| D137 | Filled the disks of all three machines (logs and stores) under writers | Held for ENOSPC: 3,002 acknowledged rows there, 1,095 refused ones absent. No EIO or failed sync was made |
+| D140 | Loss of power as extra replicas go | not tried: no way to drop unflushed pages here |
+| D145 | Default class and two named classes, for 24 types | Held, as PG |
+| D148 | Undecodable catalog object | not tried: I know no user's interface that makes one |
+| D183 | A committed and an aborted id of the primary, on the promoted standby and after the way back | Held: NULL |
+| D186 | 58 statements of a CREATEROLE role | Held, as PG. RENAME and COMMENT of a role get 0A000 |
+| D189 | 2,500 random short statements, lowering on and off | Held |
+| D200 | Grew to 2 journals and 6 stores, and read the counters | Held for gateways, journals and stores. Checkers, routers and throughput not measured |
+| D201 | Counted appends of two journals | Both used (883, 501). "Least busy" not judged: K33 |
+| D202 | 3 TB, 1,000 machines | not tried: 6 GB and three cores |
+| D203 | Sequencer stopped 1.3 s and storage throughout, just after a change of schema | Held: 40001 at 1.95 s |
+| D205 | Rows of 0.3 to 4 MB over links of 1.5 to 8 Mbit/s with no drops | **Broken** at 2 Mbit/s: outcomes/a_read_outlasts_a_link_of_two_megabits_that_drops_nothing.py |
+| D206 | Seven commits with the sequencer stopped: SET, SET LOCAL, temporary table, held cursor and others | Held |
+| D210 | Paused the sequencer's leader, all its replicas, and a journal's leader, under inserts | Held for clients: no error, exact count. The metric of void attempts was not read |
+| D211 | Paused and killed two machines' switches | Held: no error, 0.32 s at most |
+| D212 | Paused checkers and routers | Held: 0.24 s and 0.03 s |
+| D213 | 30 kinds of statement at a gateway cut off by nft | Held: 40001, changes of schema after 20 to 22 s. Three that need no network succeeded |
+| D215 | As D137, for 25 s | Held: only 40001, healthy 30 s after room came, `verify` clean |
+| D216 | 400 writers of one row, then 400 readers, beside a login, a read and a write | Held. No crowd of logins |
+| D217 | Left a result of 20 MB unread for 131 s | Held |
+| D219 | SET, SHOW, PREPARE, LOCK, EXPLAIN and others first, at two levels and as two roles | Held |
+| D220 | Conflicts' details, and NOWAIT afterwards | Held. The delay in a storm was not reached |
+| D221 | Six raw pipelines with Flush and a savepoint, beside a rival | Held. Lead: after one early Flush of `SELECT 1`, it gets 40001 and no retry |
+| D222 | Ten pipelines with cursors, PREPARE, setval, a dropped slot and a signal | Held |
+| D225 | Races for a unique value and a primary key | Held |
+| D227 | 13 forms of update, EXPLAIN and a rival's NOWAIT | Held. `m + 1.5` on a bare numeric 9 shows `Deltas:` but locks |
+| D228 | Contested read and write, then NOWAIT, SKIP LOCKED and waits | Held: 0.6 s, 0.26 s. No predicted write |
+| D229 | FOR SHARE and UPDATE of 2.2 million rows | Held: 54000; sampled rows all locked |
+| D230 | 25 changes beside ACCESS SHARE, at both levels, as PG | **Broken** for partitions and views: locks/access_share_holds_up_a_change_of_a_partition_and_of_a_views_table.py |
+| D231 | A writer that sat through 800,000 changed keys | Held. Ranges and moved keys not tried |
+| D232 | Eight transactions through 2.2 million changes, seven with a real rival | Held: one commit, seven 40001 |
+| D233 | 16 sequences of locks, errors and rollbacks, and a 40001 | Held, as PG |
+| D234 | Paused the holders' gateway until the locks passed | Held: 55000. A commit that was open got 40001, and the next 55000 |
+| D237 | Imported in the same and another database, and after the exporter's end | Held. The last gives 22023, and 42704 in PG 18 |
+| D238 | Eight ways to set it for a role or session | Held |
+| D239 | An old session's keys, parent and table beside a new one; also after turning it off | Held |
+| D241 | 16 ways to write beside SHARE mode, both orders | Held, as PG |
+| D242 | Eight clients drained a counter, in blocks and alone | Held: exactly 300, no 40001 |
+| D243 | 15,000 writes, open through 2.2 million changes | Held |
+| D244 | 18 missing features | Held |
+| D255 | Unknown names, and all of PG 18's planner settings | **Broken**, mildly: queries/every_setting_of_the_planner_is_accepted.py. 42602 held |
+| D256 | Prepared on an empty table, then 40,000 skewed rows | Held, by time and one plan. Not in a routine |
+| D262 | EXPLAIN ANALYZE as JSON | Held |
+| D270 | Six types, four constraints, two levels | Held, as PG |
+| D271 | The same with equal keys spelt differently | Held, as PG |
+| D272 | Added both kinds beside a rival, in four orders, at both levels | Held |
+| D275 | Six uses by six changes | Held. Nearby, D280 is **broken**: schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py |
+| D276 | Six lone changes of 60,000 rows beside three writers | Held: no error, index equals scan. "Obey at once" not probed |
+| D277 | Killed the builder's gateway in a unique index and a check | Held: 40001 until removed after 25 s, then a whole index |
+| D281 | DROP DATABASE with and without FORCE | Held: 5.11 s, 0.02 s |
+| D289 | ON ONLY, two builds and attaches, beside writers | Held |
+| D305 | Loads of 180, 50 and 50 MB into one table at once | Held |
+| D309 | Reads straight after commits of 19 and 280 MB | Held, indirectly: 0.28 s at most |
+| D315 | REVOKE inside six kinds of routine or query, and under an imported snapshot | Held. Nearby, D82 is **broken**: access/a_revoke_takes_a_right_that_is_newer_than_its_snapshot.py |
+| D316 | REVOKE with a paused gateway | Held: 0.51 s |
+| D317 | 14 changes before the loss, 10 after it, and SET ROLE | **Broken as worded** if the loss comes before COMMIT: access/a_change_of_schema_does_not_commit_after_its_role_has_lost_a_right.py. The rest held |
+| D318 | NOREPLICATION, NOSUPERUSER and DROP ROLE under a stream | Held: no later row |
+| D319 | Five views; an extension in an own and another's schema | Held. It also needs CREATE on the database |
+| D322 | pg_dump and COPY FROM under a policy | Held |
+| D339 | Three full backups to one directory, two to a mock bucket, two followers, one paused | Held. The full ones all succeed with one snapshot; one of two followers ends |
+| D343 | Restored into five stores with other credentials, with and without ALTER ROLE | Held |
+| D344 | Times before, after, and in gaps by kill and by pause; epochs in a gap | Held |
+| D345 | Parts killed and run again, a changed number of parts, a late part | Held: same checksum |
+| D350 | Regions 70 ms apart | not tried: a known issue (K28), and its times cannot be judged on three cores |
+| D354 | pg_dumpall of primary and promoted standby | Held after `demote`; sequences only skip ahead. No abrupt loss of the primary |
+| D358 | A drill beside writers and the real standby | Held |
+| D359 | Emptied the old primary and switched back under writers | Held |
+| D364 | 77 MB with `--slot-disk 8` | `lost` and 55000 held. Lead: `storage_row_log_bytes` was still 58 MB just then. 24 hours not tried |
+| D365 | Four kinds of earlier change | Held: only the swap stopped it |
+| D366 | 280 MB into a table with rows, with an update and deletes, by test_decoding | Held: exactly 28,004 changes |
+| D367 | Import beside a writer, killed and run again | It finished, and its own comparison agreed. My own check failed on an unfilled materialized view, so no independent verdict |
+| D372 | Five definer or closed routines, during and after the import | Held |
+| D376 | 25 statements of a superuser on the closed source, and after opening | Held for rows and sequences. REFRESH MATERIALIZED VIEW passes, and CREATE TABLE with `session_replication_role = replica` |
+| D380 | One of three machines of format 7 on the new binary, and back | Held: only the lock file's time changed |
+| D382 | scripts/upgrade-drill from 0.4.0 | Held: no failed request. The warning of `status` was not looked at |
+| D383 | The same | Held. No silent process |
+| D392 | Two old snapshots through growing and shrinking | Held |
+| D394 | A replica of the sequencer with syncs of a second | Held: moved after 30.3 s. No starved machine |
+| D395 | A hot bucket | not tried: it needs 10,000 requests a second |
+| D402 | Unit, image and chart | not tried: no helm, I may build nothing, and the machine's services are not mine |
+
+Leads: one early Flush seems to cost a pipeline its retry. The row log had 58 MB under `--slot-disk 8`, just after its slot was lost. An import's closed source allows `REFRESH MATERIALIZED VIEW`, and `CREATE TABLE` under `session_replication_role = replica`.
+
+## Leads of those who tried to break the fixes
+
+- With several clusters on two cores, a rewrite beside slow commits got 40001 in 6 of 14 runs, and on 0.4.0 in none of 10. Not traced.
+- Creating 3,000 temporary functions took 16.6 s on 637ade83, and 12.4 s on 0.4.0, in one run each. Both grow with the square. A new test's case with 12,000 never finished, and was dropped, so small constants in very many routines have no test.
+- A scan of 66 MB now gets 40001 after two stalls of 1.4 s, where 0.4.0 answered late.
+- A change of schema that does nothing moves a snapshot at which nothing has been read.
+- To lock a view of `ONLY` a partitioned table keeps its partitions from being truncated.

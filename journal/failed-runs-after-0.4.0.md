@@ -78,3 +78,11 @@ Both sets were run four at a time on two cores, beside builds, at a load of abou
 - `a_huge_load_is_sent_to_test_decoding_through_kills` got 40001 for its count of the table.
 
 None got wrong rows. One at a time, on the same cores and a build of half an hour later, all seven held. That points to the load, but the six were not traced further.
+
+## A part of the slow set, on 58451607
+
+I stopped it after 222 of the 309 tests that judge no time and take no gigabytes. 217 held.
+
+- Three tests were of fixes that the binary lacked: I had taken the tests from a later commit.
+- The large cluster's console was asked within the two seconds that it is allowed. That test was wrong, and a second reader has checked its replacement.
+- `checkouts/a_crowd_does_not_cost_a_slow_checker_its_keys.py` ran no test, since it asked only for ignored ones and its own no longer was.

@@ -34,10 +34,10 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K24 | not reproduced | Only the scans. A probe, once: 150 clients scanned 100,000 rows for 20 s. 646 answers and 107 of 40001, and every client had an answer. The four other ways: not tried |
 | K25 | shown | `backup/an_upgrade_that_fails_shuts_no_machine_out.py` (marked) (0.4.0 is its old binary). Five rolling upgrades from 0.4.0 under writes lost none of 2,624 commits (a probe) |
 | K26 | fixed | [Reads waited beside huge commits](bugs/reads-waited-beside-huge-commits.md) |
-| K27 | shown | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` ([fixed for stalls of a second](bugs/a-few-long-rows-made-a-read-long.md)) |
+| K27 | partly fixed | `outcomes/one_scan_of_a_few_long_rows_ends_within_two_seconds.py` ([fixed for stalls of a second](bugs/a-few-long-rows-made-a-read-long.md)) |
 | K28 | shown | `cluster/a_lost_region_gives_no_gap_of_a_second.py` (marked). The stores: [A store in another region caught up too slowly](bugs/a-distant-store-caught-up-too-slowly.md) |
 | K29 | not reproduced | No gap of a second after one fault in [two](a-record-after-the-first-fixes.md) [records](a-second-record-after-0.4.0.md) with 244 faults, on at most nine machines |
-| K30 | shown | `locks/many_row_locks_outlast_a_scale.py` ([fixed since](bugs/many-long-keys-are-lost-in-a-hand-over.md)): 50,000 locks, with the cluster on one core. On three idle cores 20,000 and 100,000 locks outlasted 18 of 18 changes |
+| K30 | fixed | `locks/many_row_locks_outlast_a_scale.py` ([fixed since](bugs/many-long-keys-are-lost-in-a-hand-over.md)): 50,000 locks, with the cluster on one core. On three idle cores 20,000 and 100,000 locks outlasted 18 of 18 changes |
 | K31 | fixed | `locks/a_slow_lone_serializable_transaction_outlasts_a_scale.py` (holds now). Four kinds of slow writer at the default level, and 3,000 and 9,000 writes at READ COMMITTED, outlasted 4 of 4 changes (a probe) |
 | K32 | partly fixed | [A router held each large commit twice](bugs/a-router-held-large-commits-twice.md). One commit of 245 MB is still marked |
 | K33 | a stated miss | It is speed work |
@@ -59,7 +59,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K49 | not reproduced | End of a probe: 510 rounds of five `current_schema()` calls around `pg_temp`, three clients at once. No NULL. With `pg_temp` first and no temporary table the answer is 0A000. `temp.sql` itself was not run |
 | K50 | not reproduced | 24 recorded directories were opened and checked, eight at once on two cores that builds shared. All gave their answers at the first try |
 | K51 | seen, no test | Again on a4888201, at a load average of 470: see [the failed runs](failed-runs-after-0.4.0.md) |
-| K52 | seen, no test | `scale` took 115 s and about 140 s among faults, draining a store, as in L18 |
+| K52 | seen, no test | `scale` took 115 s and about 140 s among faults, draining a store, as in L18. [Two later cases](a-third-record-after-0.4.0.md#leads) were the 60 s for which a store outlives a long snapshot. Others were not traced |
 | K53 | not reproduced | `import/an_import_under_faults_ends_equal_or_refuses.py` (holds now), once on busy cores: 4 of 4 imports cut over. Run 160 itself was not repeated |
 | K54 | not reproduced | `locks/a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py` (holds now) held, in 384 s on busy cores. It runs `scale` 150 times, so six minutes need be no hang. TPC-C and the arrays: not tried |
 | K55 | not reproduced | A probe: 60 starts in empty directories, five at once. All became ready |
@@ -97,8 +97,8 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | T1 | undone | `upgrades.rs` no longer begins again for any answer |
 | T2 | undone in a test of its own | See K15 |
 | T3 | partly undone | The recorder allows a second at any distance, and 2 s for a read. The simulator holds 30 ms to a second, and still allows 1.7 s at 70 ms (K28) |
-| T4 | not tried |  |
-| T7 | not tried |  |
+| T4 | confirmed | A second reader found the same assertions, and saw a gap of 0.59 s. It stays in the slow set, since `make test` judges no time, and so is run less often |
+| T7 | confirmed | A second reader found both as strict. The first held. The rewrite took over 40 s at a load of 149, and held on 637ade83 with eight cores to itself |
 | T12 | undone | `outcomes/stopped_clocks_and_stalls_spare_a_default_sequence.py` (holds now) runs all six with the default cache. The default's stall is now 9.5 s, and was 5 |
 | C1 | shown | Three faults: `cluster/three_faults_that_leave_no_witness_lose_no_commit.py` (marked) |
 | C2 | partly fixed | `force-rejoin` no longer [takes a damaged log](bugs/force-rejoin-took-a-damaged-log.md) or [an image](bugs/force-rejoin-trusted-an-image.md) unasked. Several damaged logs are K5 |
