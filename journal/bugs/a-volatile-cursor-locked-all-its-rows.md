@@ -22,7 +22,7 @@ Such a cursor keeps what its outputs are made of, and computes them once the row
 
 At that level, a transaction's first `nextval` of each sequence takes one more round trip. A statement that runs alone is spared that, and so is not waited for.
 
-**Still open:** a cursor locks all its rows at once if a condition or its order is volatile, or if a volatile output stands beside a subquery or a routine. To make the first kind again would give other rows, and the second would read at the wrong snapshot.
+**Still open:** a cursor locks all its rows at once if a condition or its order is volatile, or if a volatile output stands beside a subquery or a routine. To make the first kind again would give other rows, and the second would read at the wrong snapshot. A locking cursor that calls `nextval` is refused with 0A000.
 
 ## Test
 

@@ -108,6 +108,10 @@ impl Failure {
         matches!(self, Failure::Transaction(error) if **error == transaction::Error::SnapshotTooOld)
     }
 
+    pub fn is_behind_told_position(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if **error == transaction::Error::BehindToldPosition)
+    }
+
     pub fn is_lost_lock(&self) -> bool {
         matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::LockLost(_)))
     }

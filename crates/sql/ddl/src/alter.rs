@@ -493,10 +493,10 @@ impl Editor<'_> {
         }
         alteration.values.insert(place, value);
         domain.into_iter().try_for_each(|domain| self.binder().require_routines_of_domain(domain))?;
+        (table.columns[place].domain, table.columns[place].collation) = (domain, collation);
         if old.is_identity() {
             self.retype_sequences(table, place)?;
         }
-        (table.columns[place].domain, table.columns[place].collation) = (domain, collation);
         if domain != old.domain {
             // The column may hold a NULL that only its old domain excuses, so even the same constraint is validated again.
             table.checks.retain(|check| check.from_domain.is_none_or(|it| it.column != place));

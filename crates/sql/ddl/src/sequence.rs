@@ -34,6 +34,16 @@ fn retype(sequence: &mut Sequence, ty: Type) -> Result<()> {
     Ok(())
 }
 
+/// That of the sequence which numbers `column`.
+fn type_of_numbers(column: &catalog::Column) -> Result<Type> {
+    let message = "identity column type must be smallint, integer, or bigint";
+    column
+        .domain
+        .is_none()
+        .then_some(column.ty)
+        .ok_or_else(|| Error::new(code::INVALID_PARAMETER_VALUE, message))
+}
+
 impl Editor<'_> {
     pub(super) fn create_sequence(&mut self, create: &ast::CreateSeqStmt) -> Result<&'static str> {
         let relation = required(&create.sequence)?;
@@ -229,7 +239,8 @@ impl Editor<'_> {
         options: &[ast::Node],
     ) -> Result<()> {
         let name = self.invent_name(table, &[&table.columns[place].name], "seq");
-        let mut sequence = self.new_sequence(table.schema, name, table.columns[place].ty, options)?;
+        let mut sequence =
+            self.new_sequence(table.schema, name, type_of_numbers(&table.columns[place])?, options)?;
         sequence.options.is_unlogged = table.options.is_unlogged;
         self.is_free(table.schema, &sequence.name, false)?;
         let column = &mut table.columns[place];
@@ -268,7 +279,7 @@ impl Editor<'_> {
     pub(super) fn retype_sequences(&mut self, table: &Table, place: usize) -> Result<()> {
         let sequence = self.identity_sequence(table, place)?;
         let mut retyped = Sequence::clone(&sequence);
-        retype(&mut retyped, table.columns[place].ty)?;
+        retype(&mut retyped, type_of_numbers(&table.columns[place])?)?;
         // Wider limits take no number back, and writers must not wait for the whole of a rewrite.
         // But a later statement of the transaction may set the sequence, which a rollback must undo.
         let is_alone = self.context.is_alone.get() && !self.context.routines_may_change_schema.get();

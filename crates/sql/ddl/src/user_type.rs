@@ -218,6 +218,8 @@ impl Editor<'_> {
             }
             places.iter().try_for_each(|&place| self.copy_checks(&mut table, place, false))?;
             if !places.is_empty() {
+                // Its writers spare old values by the domain's word, so they must notice even if the table stays as it is.
+                self.elsewhere.redefined.extend(validates.then_some(table.oid));
                 self.cascade_to(table);
             }
         }

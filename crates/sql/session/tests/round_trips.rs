@@ -370,6 +370,21 @@ fn no_statement_misses_a_commit_before_a_told_position() {
 }
 
 #[test]
+fn a_domains_validation_stops_an_open_copy_of_an_old_value() {
+    let mut world = World::new();
+    let mut owner = world.set_up(
+        "CREATE DOMAIN small AS int; CREATE TABLE orders (n small); INSERT INTO orders VALUES (500);
+         ALTER DOMAIN small ADD CONSTRAINT low CHECK (VALUE < 100) NOT VALID; CREATE TABLE archive (n small)",
+    );
+    let mut archiver = world.connect();
+    world.ask(&mut archiver, "BEGIN");
+    assert_eq!(world.ask(&mut archiver, "INSERT INTO archive TABLE orders"), "INSERT 0 1");
+    world.ask(&mut owner, "DELETE FROM orders");
+    assert_eq!(world.ask(&mut owner, "ALTER DOMAIN small VALIDATE CONSTRAINT low"), "ALTER DOMAIN");
+    assert_eq!(world.ask(&mut archiver, "COMMIT"), "ERROR 40001");
+}
+
+#[test]
 fn renamed_parts_of_a_type_stop_an_open_transactions_view() {
     let mut world = World::new();
     let mut owner = world.set_up(

@@ -256,6 +256,8 @@ impl<'a> Activation<'a> {
         columns: &Rc<[OutputColumn]>,
         row: Vec<Value>,
     ) -> Result<()> {
+        // No column has given the NULL of a missing row, so it is in no domain yet.
+        let sources = if row.is_empty() { &[] } else { &columns[..] };
         let mut values = row.into_iter().chain(std::iter::repeat(Value::Null));
         for (place, target) in targets.iter().enumerate() {
             let reference = self.find(target)?;
@@ -273,7 +275,7 @@ impl<'a> Activation<'a> {
                 self.adopt_fields(reference, columns);
                 Typed { value: record(columns, values.by_ref()), ty: Type::RECORD }
             } else {
-                origin = columns.get(place).map(|column| self.origin_of(column)).unwrap_or_default();
+                origin = sources.get(place).map(|column| self.origin_of(column)).unwrap_or_default();
                 let ty = columns.get(place).map_or(Type::UNKNOWN, |column| column.ty);
                 Typed { value: values.next().unwrap_or_default(), ty }
             };

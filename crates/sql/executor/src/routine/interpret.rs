@@ -89,13 +89,15 @@ impl<'a> Activation<'a> {
             }
             Declaration::Variable { name, ty, not_null, default } => {
                 let initial = match default {
-                    Some(default) => Some(self.evaluate(default).await?),
+                    Some(default) => {
+                        Some((self.evaluate(default).await?, self.origin_of_expression(default)?))
+                    }
                     None => None,
                 };
                 self.push(self.variable_of_type(name, ty)?, Value::Null).not_null = *not_null;
                 let reference = Reference { variable: self.variables.len() - 1, field: None };
                 match (initial, self.variables[reference.variable].domain) {
-                    (Some(initial), _) => self.assign(reference, initial)?,
+                    (Some((given, origin)), _) => self.assign_evaluated(reference, given, &origin)?,
                     (None, Some(domain)) => {
                         types::Environment::check_domain(self.caller.context, domain, &Value::Null)?
                     }
@@ -104,6 +106,13 @@ impl<'a> Activation<'a> {
             }
         }
         Ok(())
+    }
+
+    fn assign_evaluated(&mut self, target: Reference, given: Typed, origin: &Origin) -> Result<()> {
+        if let (Value::Record(_), Type::RECORD, Some(fields)) = (&given.value, given.ty, &origin.fields) {
+            self.adopt_fields(target, fields);
+        }
+        self.assign_from(target, given, origin)
     }
 
     pub fn statements<'s>(
@@ -157,13 +166,7 @@ impl<'a> Activation<'a> {
             Action::ReturnQuery(query) => rarely(|| self.return_query(query)).await?,
             Action::Assign { target, subscript: None, value } => {
                 let (given, target) = (self.evaluate(value).await?, self.find(target)?);
-                let origin = self.origin_of_expression(value)?;
-                if let (Value::Record(_), Type::RECORD, Some(fields)) =
-                    (&given.value, given.ty, &origin.fields)
-                {
-                    self.adopt_fields(target, fields);
-                }
-                self.assign_from(target, given, &origin)?;
+                self.assign_evaluated(target, given, &self.origin_of_expression(value)?)?;
             }
             Action::Assign { target, subscript: Some(subscript), value } => {
                 self.check_subscripted(target)?;

@@ -297,7 +297,9 @@ impl<'a> Activation<'a> {
             let column = |it: &types::Field| OutputColumn::new(it.name.clone(), it.ty, NO_MODIFIER);
             let fields = (matches!(value, Value::Record(_)) && ty.subtype().is_none())
                 .then(|| value.record().iter().map(column).collect());
-            variables.push(Variable { fields, ..Variable::new("", "", ty) });
+            // A NULL may never have been tested.
+            let domain = self.origin_of_expression(argument)?.domain.filter(|_| !value.is_null());
+            variables.push(Variable { fields, domain, ..Variable::new("", "", ty) });
             values.push(value);
         }
         for (table, rows) in self.variables.iter().zip(&self.values).filter(|it| it.0.table_name.is_some()) {

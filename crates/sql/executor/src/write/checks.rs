@@ -24,7 +24,8 @@ impl Execution<'_> {
         let unwatched = Operation { layout: write.layout.clone(), event, assigned: write.assigned() };
         let change = match &write.layout.family {
             Some(family) => {
-                self.routed_change(write, &operation.unwrap_or(&unwatched).assigned, family, old, new).await?
+                let assigned = &operation.unwrap_or(&unwatched).assigned;
+                self.routed_change(write, assigned, family, old, new, is_in_domain).await?
             }
             None => {
                 self.before_row(operation.unwrap_or(&unwatched), old, Some(new), is_in_domain, Some(write))

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{Event, ForeignKey, IndexKind, Oid, ReferentialAction};
+use catalog::{Column, Event, ForeignKey, IndexKind, Oid, ReferentialAction};
 use context::failure::Outcome;
 use planner::plan::{Action, Family, Layout, Leaf, Write};
 use protocol::{Key, Seldom, TableId};
@@ -50,7 +50,16 @@ impl Execution<'_> {
         family: &Family,
         old: Option<Vec<Value>>,
         mut new: Vec<Value>,
+        is_in_domain: &dyn Fn(usize) -> bool,
     ) -> Outcome<Option<Change>> {
+        let may_be_old = |&(place, column): &(usize, &Column)| {
+            column.domain.is_some()
+                && self.context.catalog().unvalidated_checks(column.domain).next().is_some()
+                && !new[place].is_null()
+                && is_in_domain(place)
+        };
+        let old_values = write.layout.table.visible().filter(may_be_old);
+        let old_values = Vec::from_iter(old_values.map(|(place, _)| (place, new[place].clone())));
         let pass_triggers = async |leaf, event, old: Option<&[Value]>, new: Vec<Value>| -> Outcome<_> {
             let (operation, old) = (operation(leaf, event, assigned), old.map(|old| leaf.own_row(old)));
             Ok(match self.before_row(&operation, old, Some(new), &|_| false, Some(write)).await? {
@@ -103,7 +112,14 @@ impl Execution<'_> {
         let kept = old.as_ref().filter(|_| has_domains).map_or(Vec::new(), |old| {
             operation(leaf, Event::Update, assigned).kept_in_domains(Some(&leaf.own_row(old)), &own)
         });
-        complete_update(&leaf.layout, &mut own, self.context, |_| false, |it| kept.contains(&it))?;
+        // A trigger may pass on a value that is older than a check, but cannot make one.
+        let copied = Vec::from_iter(old_values.iter().filter_map(|(shared, value)| {
+            leaf.own_place(*shared).filter(|place| !kept.contains(place) && own[*place].is_identical(value))
+        }));
+        let is_copied = |place| copied.contains(&place);
+        complete_update(&leaf.layout, &mut own, self.context, is_copied, |it| {
+            is_copied(it) || kept.contains(&it)
+        })?;
         self.assert_of(write, &new, &checks.in_views).await?;
         Ok(Some(Change::Row { old, new: Some(new) }))
     }

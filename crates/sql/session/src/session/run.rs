@@ -434,7 +434,10 @@ impl Session {
         let has_new_checkers = || self.context.services.database.generation() != self.first_generation;
         let has_old_rights = self.context.rights.are_reduced()
             && matches!(failure, Failure::Sql(error) if error.code == code::SERIALIZATION_FAILURE);
+        // No lock keeps writers away from a reader, so on a busy table its tries may all be in vain.
+        const MOST_TRIES_FOR_POSITION: u32 = 16;
         failure.is_conflict()
+            || failure.is_behind_told_position() && attempt < MOST_TRIES_FOR_POSITION
             || (failure.is_too_old() || has_old_rights) && attempt < MOST_TRIES && is_young()
             || failure.is_too_old() && attempt < MOST_TRIES && has_new_checkers()
     }

@@ -62,3 +62,10 @@ DELETE FROM newer;
 --> DELETE 2
 ALTER DOMAIN small VALIDATE CONSTRAINT low;
 --> ALTER DOMAIN
+-- The NULL of a missing row is in no domain yet.
+CREATE DOMAIN cents AS int NOT NULL;
+--> CREATE DOMAIN
+CREATE TABLE seats (price cents);
+--> CREATE TABLE
+DO $$DECLARE x seats.price%TYPE := 1; BEGIN SELECT price INTO x FROM seats; END$$;
+--> ERROR 23502
