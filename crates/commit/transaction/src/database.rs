@@ -574,6 +574,18 @@ impl Database {
         self.request(|parts, sender| parts.attempts.submit(attempt, sender))
     }
 
+    /// Waits until a journal has kept the cut of `epoch`, or a later one.
+    pub(crate) async fn keep_cut(&self, epoch: Epoch) -> Result<()> {
+        if self.parts().stream.newest_cut().epoch < epoch {
+            self.reach(epoch).await?;
+        }
+        let timeout = self.config().read_timeout;
+        match self.request(|parts, sender| parts.attempts.acknowledge(epoch, timeout, sender)).await {
+            Fate::Committed(_) => Ok(()),
+            _ => Err(Error::Unavailable("a journal")),
+        }
+    }
+
     /// Only a new cluster has unassigned partitions.
     pub(crate) async fn assigned_topology(&self) -> Result<Arc<Topology>> {
         let mut waited = Duration::ZERO;

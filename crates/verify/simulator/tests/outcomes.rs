@@ -96,3 +96,27 @@ fn an_id_of_release_0_3_is_aborted_only_if_its_block_has_a_commit() {
         assert_eq!(database.outcome(foreign + 1).await, Ok(None));
     });
 }
+
+#[test]
+fn no_outcome_is_told_until_a_journal_has_its_cut() {
+    let mut cluster = Cluster::start();
+    let (database, asker) = (cluster.add_gateway(), cluster.add_gateway());
+    let id = cluster.block_on(async {
+        let transaction = database.begin(Isolation::Snapshot);
+        let id = transaction.public_id().await.unwrap();
+        transaction.put(Key::new(0, TableId::FIRST_FOR_SQL, b"a"), Default::default()).unwrap();
+        transaction.commit().await.unwrap();
+        assert_eq!(database.outcome(id + 1).await, Ok(Some(Outcome::Aborted)));
+        id
+    });
+    cluster.pause(Role::Journal);
+    for id in [id, id + 1] {
+        assert_eq!(cluster.block_on(asker.outcome(id)), Err(Error::Unavailable("a journal")));
+    }
+    cluster.resume(Role::Journal);
+    for idle_seconds in [0, 30] {
+        cluster.block_on(cluster.clock().sleep(Duration::from_secs(idle_seconds)));
+        assert_eq!(cluster.block_on(asker.outcome(id)), Ok(Some(Outcome::Committed)));
+        assert_eq!(cluster.block_on(asker.outcome(id + 1)), Ok(Some(Outcome::Aborted)));
+    }
+}

@@ -257,6 +257,11 @@ impl Attempts {
         }
     }
 
+    /// Has `epoch` acknowledged as if an attempt of ours had committed in it.
+    pub fn acknowledge(&mut self, epoch: Epoch, timeout: Duration, sender: Sender<Fate>) {
+        self.unacknowledged.add(epoch, self.time_awake + timeout, sender, Trace::default());
+    }
+
     /// Adds to the trace of an attempt that is still under way.
     pub fn trace(&self, id: AttemptId, what: std::fmt::Arguments<'_>) {
         self.live.get(&id).into_iter().for_each(|live| live.trace.note(what));

@@ -2,6 +2,7 @@
 //!
 //! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
 //! "aborted". The two conflict like any two writes, so the answer is final either way.
+//! The answer stands for an acknowledgement, so one that is only read also [waits for a journal](super::unacknowledged).
 //! Anybody may ask about an id that is reserved but has not been handed out. It is then "aborted" too, and is never used.
 //! A sealed cluster can write nothing. Its "aborted" is final because no earlier id commits once the seal is undone.
 //!
@@ -164,11 +165,11 @@ impl Database {
             transaction.read_ahead(key_of_block(block_of(id)));
             let found = transaction.get(&key, Columns::ALL).await?.remove(0);
             if found == Some(record(true)) {
-                return Ok(Some(Outcome::Committed));
+                return self.keep_cut(snapshot).await.map(|()| Some(Outcome::Committed));
             } else if !transaction.is_reserved(id).await? {
                 return Ok(None);
             } else if found.is_some() {
-                return Ok(Some(Outcome::Aborted));
+                return self.keep_cut(snapshot).await.map(|()| Some(Outcome::Aborted));
             }
             // Without the lock grant, the commit would queue behind the transaction, which may be the one that is asking.
             match transaction.acquire_grant(&key, LockMode::Write, Wait::No).await {
