@@ -48,5 +48,5 @@ If every holder of the log is destroyed instead, it still waits, until an operat
 
 A load fails again and again if renewals of its lease wait for room in a full journal for longer than the lease (`loads` 2,694,717,501, with a lease of 200 ms).
 
-A replica that is slower than even the live stream falls behind again after each skip. Journals keep 10 s for everyone, so one that hovers within that is
-neither trimmed nor ready. Both need a replica that cannot do its share of the work, and `status` shows it.
+A replica that is slower than even the live stream falls behind again after each skip. It cannot do its share of the work, and `status` shows it.
+One that hovers a few seconds behind is now [told to skip](bugs/a-laggard-hovered-for-good.md).

@@ -14,6 +14,7 @@ use crate::roll_call::{self, RollCall};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
+use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
 use protocol::message::stream::Progress;
 use protocol::message::tail::{BatchDigest, Trim};
@@ -355,6 +356,13 @@ impl Leader {
         // What was once durable stays trimmable, even if a replica has since lost its disk.
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
         self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
+        if topology.cluster_version >= ClusterVersion::V9 && self.next_topology.is_none() {
+            for (node, epoch) in
+                self.retention.take_stragglers(topology, self.verdict.unneeded, &self.config, cut.epoch)
+            {
+                context.send(node, Admin::SkipIfBefore(epoch));
+            }
+        }
         if self.watermark.streamed(topology, now).is_none() {
             self.assignment.excuse_the_healthy(&self.config, now);
         }

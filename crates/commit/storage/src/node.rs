@@ -60,6 +60,8 @@ pub struct Storage<E: Engine> {
     subscription: Option<(SubscriptionId, KeySet)>,
     /// The journals no longer have the epochs after the applied one, so the subscription is to the present.
     is_skipping: bool,
+    /// The sequencer's [`Admin::SkipIfBefore`], until the epoch that is being applied has ended.
+    skip_if_before: Option<Epoch>,
     /// What has been taken from the stream, and waits its turn: the rest of a batch, or all that the store has looked ahead at.
     backlog: VecDeque<Pending>,
     long_rows: LongRows,
@@ -102,6 +104,7 @@ impl<E: Engine> Storage<E> {
             subscriber: Subscriber::new(seed, config.subscriber.clone()),
             subscription: None,
             is_skipping: false,
+            skip_if_before: None,
             backlog: VecDeque::new(),
             long_rows: LongRows::default(),
             space: None,
@@ -310,6 +313,9 @@ impl<E: Engine> Storage<E> {
         let Config { apply_bytes_per_turn: mut budget, large_epoch_bytes, retention, .. } = self.config;
         let slice_bytes = LEAST_BYTES_OF_A_TURN.max(large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
         while budget > 0 {
+            if let Some(epoch) = self.skip_if_before.take_if(|_| !self.store.is_amid_epoch()) {
+                self.drop_backlog_before(epoch)?;
+            }
             if !self.prepare_next_epoch()? {
                 return Ok(Time::NEVER);
             }
@@ -372,17 +378,36 @@ impl<E: Engine> Storage<E> {
         match self.long_rows.fetch(next.epoch, keys, &mut self.subscriber) {
             Fetched::NotYet => return Ok(false),
             Fetched::Whole(changes) => next.complete(changes),
-            Fetched::Trimmed => {
-                self.reader.abandon_jobs();
-                self.store.forget_foreseen()?;
-                self.start_over();
-                self.open()?;
-            }
+            Fetched::Trimmed => self.drop_backlog()?,
         }
         if !self.backlog.iter().any(|it| matches!(it, Pending::Epoch(it) if it.omitted_bytes > 0)) {
             self.long_rows.close(&mut self.subscriber);
         }
         Ok(true)
+    }
+
+    fn drop_backlog(&mut self) -> Result<()> {
+        self.reader.abandon_jobs();
+        self.store.forget_foreseen()?;
+        self.start_over();
+        self.open()
+    }
+
+    fn drop_backlog_before(&mut self, epoch: Epoch) -> Result<()> {
+        let has_rows = self.store.has_begun() && self.store.applied() > Epoch(0);
+        if has_rows && !self.is_skipping && self.counted_epoch() < epoch {
+            tracing::warn!(applied = %self.store.applied(), "not gaining on the writes, so catching up from peers");
+            self.drop_backlog()?;
+            self.start_skipping();
+        }
+        Ok(())
+    }
+
+    fn start_skipping(&mut self) {
+        self.overtaken_by_trimming += 1;
+        self.is_skipping = true;
+        self.unsubscribe();
+        self.subscribe();
     }
 
     fn take_batch(&mut self, epochs: Vec<(Epoch, Changes)>, through: Epoch) {
@@ -459,10 +484,7 @@ impl<E: Engine> Storage<E> {
             }
             Event::Trimmed { .. } => {
                 tracing::warn!(applied = %self.store.applied(), "behind the journals' start, so catching up from peers");
-                self.overtaken_by_trimming += 1;
-                self.is_skipping = true;
-                self.unsubscribe();
-                self.subscribe();
+                self.start_skipping();
             }
             Event::Snapshot { ticket, snapshot } => self.quarantine.note_snapshot(ticket, snapshot.epoch),
         }
@@ -593,13 +615,19 @@ impl<E: Engine> Storage<E> {
         }
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
         assert!(durable <= applied, "{durable} is durable, and only {applied} applied");
-        // Or one large epoch would have the writes of all its ranges throttled. Looking ahead has a bound of its own.
-        let applied = self.store.ahead.as_ref().map_or(applied, |ahead| ahead.counts_through.max(applied));
+        let applied = self.counted_epoch();
         let lost = self.safe_ranges().find(|keys| !self.store.held().covers(keys));
         assert!(lost.is_none(), "{lost:?} would be reported as safe, and is not held");
         let reports = self.safe_ranges().map(|keys| RangeReport { keys: keys.clone(), applied, durable });
         self.subscriber.report_ranges(reports.collect());
         self.next_report = now + self.config.subscriber.storage_report_interval / 2;
+    }
+
+    /// What the sequencer is to take for applied. It includes some of what has been looked ahead at, or one large epoch
+    /// would have the writes of all its ranges throttled.
+    fn counted_epoch(&self) -> Epoch {
+        let applied = self.store.applied();
+        self.store.ahead.as_ref().map_or(applied, |ahead| ahead.counts_through.max(applied))
     }
 
     /// The ranges that a crash would not take from this node.
@@ -676,6 +704,7 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, ToSequencer::Seen([self.store.history, self.subscriber.seen().cut()]))
             }
             Message::Admin(Admin::Flush) => self.flusher.hurry(context.now),
+            Message::Admin(Admin::SkipIfBefore(epoch)) => self.skip_if_before = Some(epoch),
             Message::Admin(Admin::SaveSnapshots(through)) => {
                 let unsaved = self.store.holds.save_all_through(through, context.now);
                 context.send(from, Admin::UnsavedSnapshots(unsaved as u64))

@@ -182,3 +182,41 @@ fn a_commit_waits_for_a_full_journal_until_the_next_flush_ends() {
         );
     }
 }
+
+/// The routers still have all that it lacks, so no trimming overtakes it.
+#[test]
+fn a_replica_that_does_not_gain_on_the_writes_catches_up_from_its_peers() {
+    let mut cluster = Cluster::start_adjusted(|settings| {
+        settings.sequencer.most_retention = Duration::from_secs(10);
+        settings.storage.write_buffer_bytes = 1_000;
+    });
+    let database = cluster.add_gateway();
+    let [slow, peers @ ..] = &replicas(&database, FIRST)[..] else { unreachable!() };
+    let long_row = |number: u8| row::from_cells((0..600).map(|_| Cell::integer(number.into())));
+    let sell = |cluster: &mut Cluster, number: u8| {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.put(key(number), long_row(number)).unwrap();
+        cluster.block_on(transaction.commit()).unwrap();
+        pass_millis(cluster, 80);
+    };
+    (0..10).for_each(|number| sell(&mut cluster, number));
+    cluster.rows_of(*slow).slow_writers(200);
+    cluster.world.pause(*slow, true);
+    (10..60).for_each(|number| sell(&mut cluster, number));
+    cluster.world.pause(*slow, false);
+    let lags = (60..210).map(|number| {
+        sell(&mut cluster, number);
+        let epoch = |node| cluster.world.report(node).unwrap().epoch.unwrap();
+        epoch(peers[0]).since(epoch(*slow))
+    });
+    let least = lags.min().unwrap();
+    assert!(least < Duration::from_secs(1), "it was always {least:?} behind");
+
+    cluster.rows_of(*slow).slow_writers(0);
+    pass_millis(&mut cluster, 5_000);
+    assert!(cluster.world.report(*slow).unwrap().ready);
+    peers.iter().for_each(|node| cluster.world.pause(*node, true));
+    let keys = Vec::from_iter((0..210).map(key));
+    let rows = cluster.block_on(database.begin(Isolation::Snapshot).get(&keys, Columns::ALL));
+    assert_eq!(rows, Ok(Vec::from_iter((0..210).map(|number| Some(long_row(number))))));
+}

@@ -55,6 +55,9 @@ pub enum Admin {
     /// with how many are left. From version 9 on.
     SaveSnapshots(Epoch),
     UnsavedSnapshots(u64),
+    /// From the sequencer's leader, to a storage node that does not gain on the writes. If it is still before this epoch,
+    /// which two other replicas of every range have made durable, it is to catch up from them. From version 9 on.
+    SkipIfBefore(Epoch),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].
