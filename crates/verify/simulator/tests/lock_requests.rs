@@ -303,3 +303,21 @@ fn a_newcomer_is_not_starved_by_those_who_pass_the_window() {
     };
     cluster.block_on(join(join_all((1..100).map(pass)), wait));
 }
+
+#[test]
+fn a_pick_that_dies_with_its_checker_is_put_to_the_next_process() {
+    let mut cluster = Cluster::start();
+    let (database, clock, key) = (cluster.add_gateway(), cluster.clock(), key(1));
+    let transaction = database.begin(Isolation::Snapshot);
+    cluster.block_on(transaction.snapshot()).unwrap();
+    let topology = database.topology();
+    let owner = topology.checkers.get(&key).1.unwrap().node;
+    // So the question stays unread, and no standby takes the partition.
+    cluster.pause(Role::Checker);
+    let mut pick = pin!(transaction.hint_if_free(&key));
+    cluster.block_on(select(pick.as_mut(), pin!(clock.sleep(Duration::from_millis(20)))));
+    cluster.restart_node(owner);
+    let restarted_at = clock.now();
+    assert_eq!(cluster.block_on(pick), Ok(true));
+    assert!(clock.now() - restarted_at < Duration::from_secs(1));
+}

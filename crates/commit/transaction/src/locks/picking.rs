@@ -4,7 +4,6 @@
 //! rows are found and the snapshot cannot move to where the row is as it now stands.
 
 use crate::locks::queue_entries::{MOST_KEYS_AT_ONCE, Standing};
-use crate::locks::request::PendingRequest;
 use crate::state::buffer::Target;
 use crate::{Error, Isolation, LockMode, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
@@ -204,14 +203,11 @@ impl Transaction {
             let [eligible, want] = [eligible, want].map(|count| count.try_into().unwrap_or(u32::MAX));
             let question = Question::Pick { request, eligible, want };
             // Asked twice, it could take twice as many.
-            let mut pending = PendingRequest::default();
-            pending.ask(&self.database, checker, question);
-            let (picks, lease_id) =
-                match pending.reply_within(&self.database, self.database.config().read_timeout).await {
-                    Some(Reply::Picked(picks, lease_id)) if picks.len() == indexes.len() => (picks, lease_id),
-                    Some(Reply::Moved) => return Ok(indexes.iter().copied().zip(vec![None; indexes.len()])),
-                    _ => return Err(Error::Unavailable("a checker")),
-                };
+            let (picks, lease_id) = match self.database.ask_checker_once(checker, question).await {
+                Some(Reply::Picked(picks, lease_id)) if picks.len() == indexes.len() => (picks, lease_id),
+                Some(Reply::Moved) => return Ok(indexes.iter().copied().zip(vec![None; indexes.len()])),
+                _ => return Err(Error::Unavailable("a checker")),
+            };
             let state = &mut *self.state();
             for (&index, _) in indexes.iter().zip(&picks).filter(|(_, pick)| **pick == Pick::Taken) {
                 state.queue_entries.queue(candidates[index], checker, mode);

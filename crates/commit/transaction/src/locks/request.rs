@@ -156,6 +156,26 @@ impl Database {
         Ok(())
     }
 
+    /// For a question that no process may hear twice. `None` if the checker stays silent. If it has been restarted, the
+    /// question has died with it, which counts as [`Reply::Moved`].
+    pub(crate) async fn ask_checker_once(&self, checker: NodeId, question: Question) -> Option<Reply> {
+        let process = || self.topology().checkers.values().flatten().copied().find(|it| it.node == checker);
+        let (config, asked, mut pending) = (self.config(), process(), PendingRequest::default());
+        pending.ask(self, checker, question);
+        let mut waited = Duration::ZERO;
+        while waited < config.read_timeout && process() == asked {
+            if let Some(reply) = pending.reply_within(self, config.ask_again_after).await {
+                return Some(reply);
+            }
+            waited += config.ask_again_after;
+        }
+        if process() == asked {
+            return None;
+        }
+        // The new process may have been the one to get it.
+        Some(pending.reply_within(self, config.ask_again_after).await.unwrap_or(Reply::Moved))
+    }
+
     /// For a question that does no harm if it is heard twice. `None` if the checker stays silent, or
     /// may have lost its partition.
     pub(crate) async fn ask_checker(&self, checker: NodeId, question: Question) -> Option<Reply> {
