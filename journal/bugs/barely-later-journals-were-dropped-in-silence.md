@@ -40,7 +40,7 @@ And nothing is noticed if the journal that kept the cut goes back with all the o
 | A lone `UPDATE` on real processes, at the median, in two runs | 5.5 and 3.8 ms | 4.3 and 4.4 ms |
 | Commits in 10 s of `bench peak` with 256 clients, in the same runs | 13,367 and 22,173 | 13,156 and 14,606 |
 
-The real runs had lightly optimized builds, a few commits apart, on four cores that builds shared, at a load of 90. They are too noisy to give a figure. **The peak has not been measured on an idle machine.**
+The real runs had lightly optimized builds, a few commits apart, on four cores that builds shared, at a load of 90. They are too noisy to give a figure. [On an idle machine](../what-the-fixes-after-0.4.0-cost.md), all fixes together cost 6.0% of the peak with this one, and had cost 3.9% some time before it.
 
 ## What failed on the way
 
