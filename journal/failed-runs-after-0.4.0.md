@@ -86,3 +86,14 @@ I stopped it after 222 of the 309 tests that judge no time and take no gigabytes
 - Three tests were of fixes that the binary lacked: I had taken the tests from a later commit.
 - The large cluster's console was asked within the two seconds that it is allowed. That test was wrong, and a second reader has checked its replacement.
 - `checkouts/a_crowd_does_not_cost_a_slow_checker_its_keys.py` ran no test, since it asked only for ignored ones and its own no longer was.
+
+## 637ade83 and a1e830b7
+
+On the first, 73 of 74 parts passed. A fresh seed found [a store that never caught up](bugs/a-laggard-hovered-for-good.md). The second passed all 74, with other fresh seeds and before that fix.
+
+## More of the slow set, on 988d7a0a
+
+- `backup/no_request_for_a_transaction_id_fails_during_a_rolling_upgrade.py` was of a fix that the binary lacked. It held with that.
+- `cluster/the_simulators_cluster_recovers_in_time.py` fails by seed 243 of `loads`, one of K18's. It is marked again.
+- `cluster/stores_catch_up_while_long_rows_outrun_their_replay.py` failed too, and is marked again. Of 500 such seeds 2 fail, 75 and 182, where an older build fails 24 of 221. Neither was traced.
+- `make mutants` did not build. Some mutants now need the tests of real clusters, which include files of `deploy`, and its copy lacked those.

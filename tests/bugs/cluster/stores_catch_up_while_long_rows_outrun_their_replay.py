@@ -1,7 +1,8 @@
-"""S5: If long rows keep coming faster than the routers can replay them, stores that have fallen behind stay behind, and the cluster is not healthy until the load eases. No commit is lost.
+"""S5: If long rows keep coming faster than the routers can replay them, stores that have fallen behind may, rarely, stay behind, and the cluster is not healthy until the load eases. No commit is lost.
 
 It breaks D9. It was seen only in the simulator, with routers whose memory holds two such epochs. journal/bugs/long-rows-outran-their-replay.md says what was tried.
 """
+# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

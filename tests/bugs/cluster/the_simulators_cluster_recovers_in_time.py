@@ -1,9 +1,10 @@
-"""S5: in about one simulated storm of faults in 7,000, and one in 120 with bulk loads, the cluster does not recover in time. Once a dead replica of the sequencer is not replaced, and otherwise stores have slow flushes and tiny buffers. No commit is lost.
+"""S5: In a simulated storm of faults with bulk loads and slow flushes, the loads are not done in time (K18, seed 243). No commit is lost.
 
 Seen on b42cfd46. It breaks D9. journal/earlier-checks.md has the likely cause of each seed.
 
 A seed goes down another path after any change. So once the code has changed, passing here proves nothing.
 """
+# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

@@ -96,7 +96,8 @@ fn build(mutants: &[Mutant], scratch: &Path) -> Result<Vec<Suite>> {
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
     std::fs::create_dir_all(scratch)?;
     _ = std::fs::remove_dir_all(&crates);
-    let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks"].map(|name| workspace.join(name));
+    let sources =
+        ["Cargo.toml", "Cargo.lock", "crates", "benchmarks", "deploy"].map(|name| workspace.join(name));
     run(Command::new("cp").arg("-R").args(sources).arg(scratch))?;
     for (file, source) in Mutant::plant(mutants, &crates).map_err(|error| anyhow!(error))? {
         std::fs::write(crates.join(file), source)?;
