@@ -10,7 +10,7 @@ Found by the developer who fixed routines and domains, a model.
 
 To write each row at once was rejected: an update that passes keys on would then fail by the order of its rows, and each row would take a round trip.
 
-**What is left.** If several rows would fail, the rows that are kept fit the error that we report, which need not be PostgreSQL's. Writes in `WITH` were not compared.
+**What is left.** If several rows would fail, the rows that are kept fit the error that we report, which need not be PostgreSQL's. Writes in `WITH` were not compared. [A later fix](a-caught-write-returned-unchecked-rows.md) took up both.
 
 **Cost.** Only under a handler: an upsert looks up its rows one by one, and an exclusion constraint is searched twice.
 

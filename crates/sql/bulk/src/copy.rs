@@ -139,6 +139,10 @@ async fn copy_out(
     Ok(count)
 }
 
+/// PostgreSQL stores the rows of a `COPY` once it has so many, or their lines have so many bytes.
+const HELD_ROWS: usize = 1000;
+const HELD_BYTES: usize = 65_535;
+
 async fn copy_in(
     context: &Context,
     transaction: &Transaction,
@@ -189,6 +193,14 @@ async fn copy_in(
     // A stable routine may have a volatile one look at the rows so far, and needs a past in which it does not see them.
     let leaves = layout.family.iter().flat_map(|family| &family.leaves);
     let mut triggers = table.triggers.iter().chain(leaves.flat_map(|it| &it.layout.table.triggers));
+    let precedes_rows = |it: &catalog::Trigger| {
+        it.for_each_row && it.timing == catalog::Timing::Before && it.events.contains(&catalog::Event::Insert)
+    };
+    // What a default's routine sees of the table then grows by whole buffers.
+    let holds_rows = !binder.calls_volatile()
+        && binder.may_reach_volatile()
+        && binder.may_reach_table(table)
+        && !triggers.clone().any(precedes_rows);
     if triggers.any(|trigger| catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile()))
         || binder.may_reach_volatile()
             && (is_watched || layout.family.is_some() || binder.may_reach_table(table))
@@ -204,17 +216,34 @@ async fn copy_in(
     let mut decoder =
         Decoder::new(format, &table.name, places.iter().map(|&place| &table.columns[place]).collect());
     let (mut fields, mut count) = (Vec::new(), 0);
+    let (mut held, mut held_bytes, mut held_memory) = (Vec::new(), 0, defaults.reservation());
     let _shown = context.show_progress(table.oid, Work::CopyFrom);
     let family = layout.family.as_ref().filter(|_| context.locks_keys());
     let mut locked_leaves = protocol::HashSet::default();
     let may_wait_for_locks = family.is_some() || is_interleaved;
+    let mut store = async |operation, rows: &mut Vec<Vec<Value>>, count: &mut u64| -> Outcome<()> {
+        for row in rows.drain(..) {
+            pace(1);
+            memory.add_row(&row)?;
+            *count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);
+            if writes_in_batches && count.is_multiple_of(BATCH_ROWS as u64) {
+                Box::pin(transaction.at_own_snapshot(defaults.finish())).await?;
+                memory.clear();
+            }
+        }
+        Ok(())
+    };
     input.begin(client, places.len(), format.is_binary(), may_wait_for_locks);
     loop {
         let data = load.alongside(async { Ok(input.next(client).await?) }).await?;
         context.rights.note_news();
         decoder.feed(data.as_deref())?;
         context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
-        while decoder.next_row(&mut fields, context)? {
+        let decoded = loop {
+            match decoder.next_row(&mut fields, context) {
+                Ok(true) => {}
+                ended => break ended,
+            }
             pace(1);
             let mut row = Vec::with_capacity(layout.width());
             if places.len() < layout.width() {
@@ -230,11 +259,15 @@ async fn copy_in(
                     .await?;
             }
             if let Some(operation) = &operation {
-                memory.add_row(&row)?;
-                count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);
-                if writes_in_batches && count % BATCH_ROWS as u64 == 0 {
-                    Box::pin(transaction.at_own_snapshot(defaults.finish())).await?;
-                    memory.clear();
+                if holds_rows {
+                    held_memory.add_row(&row)?;
+                }
+                held.push(row);
+                held_bytes += decoder.line_bytes;
+                if !holds_rows || held.len() >= HELD_ROWS || held_bytes >= HELD_BYTES {
+                    store(operation, &mut held, &mut count).await?;
+                    held_memory.clear();
+                    held_bytes = 0;
                 }
                 context.count_progress(1, 0);
                 continue;
@@ -244,7 +277,12 @@ async fn copy_in(
             load.push(row).await?;
             context.count_progress(1, 0);
             count += 1;
+        };
+        // An error in a row that is held comes before that of a later line.
+        if let Some(operation) = operation.as_ref().filter(|_| data.is_none() || decoded.is_err()) {
+            store(operation, &mut held, &mut count).await?;
         }
+        decoded?;
         if data.is_none() {
             if transaction.isolation() == Isolation::ReadCommitted {
                 // The rows that are left are judged by all that was committed before they were sent.

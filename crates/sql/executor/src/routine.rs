@@ -7,7 +7,7 @@ mod activation;
 mod check_schema;
 mod code;
 mod dry_run;
-mod exception;
+pub(crate) mod exception;
 mod fetch;
 mod interpret;
 mod lowered;

@@ -11,6 +11,7 @@ pub(crate) mod implication;
 mod inverted;
 mod layout;
 pub mod lowered;
+mod opened;
 mod parts;
 mod pinned;
 mod rivals;

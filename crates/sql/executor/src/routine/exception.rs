@@ -159,7 +159,7 @@ impl<'a> Activation<'a> {
     }
 }
 
-fn may_be_caught(error: &Error) -> bool {
+pub(crate) fn may_be_caught(error: &Error) -> bool {
     error.is_raised || !error.is_refusal() && error.code != code::SERIALIZATION_FAILURE
 }
 

@@ -507,7 +507,11 @@ impl<'a> Activation<'a> {
         .await;
         drop(cursor);
         let has_made_all = made.is_ok();
-        let done = if has_made_all { execution.finish().await } else { made };
+        let done = match made {
+            Ok(()) => execution.finish().await,
+            Err(failure) if returned.is_some() => Err(Box::pin(execution.earliest_failure(failure)).await),
+            failed => failed,
+        };
         if wanted == Wanted::EvenIfItFails {
             let is_kept = done.is_err() && (has_made_all || !sorts(&program.plan));
             if let Some(returned) = returned.filter(|_| is_kept) {

@@ -7,6 +7,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 
 use catalog::Oid;
+use context::failure::Failure;
+use types::code;
+
+use super::apply::{Change, write_part};
+use super::change_list::Noted;
+use crate::Execution;
+use crate::routine::exception::may_be_caught;
 
 #[derive(Default)]
 pub(crate) struct Returned {
@@ -44,5 +51,42 @@ impl Returned {
         let unwritten = self.unwritten.borrow();
         let first_left = governor::paced(unwritten.values()).filter_map(|it| it.front().copied()).min();
         self.failed.get().or(first_left.filter(|_| had_made_all)).unwrap_or(self.rows.get())
+    }
+}
+
+impl Execution<'_> {
+    /// Checks the keys of the rows that were made before `failure`, by writing them. They are undone with the statement.
+    pub(crate) async fn earliest_failure(&self, failure: Failure) -> Failure {
+        if !matches!(&failure, Failure::Sql(error) if may_be_caught(error) && error.code != code::QUERY_CANCELED)
+        {
+            return failure;
+        }
+        let (wait, returned, mut earliest) = (Some(self.context.lock_wait()), self.returned(), failure);
+        let blamed = || returned.and_then(|it| it.failed.get());
+        for changes in self.changes.take() {
+            let known = blamed();
+            match write_part(
+                self.context,
+                self.transaction,
+                &changes,
+                wait,
+                Noted::NotYet,
+                Some(&self.interference.broken),
+                returned,
+            )
+            .await
+            {
+                Ok(()) => {}
+                Err(Failure::Sql(error)) if may_be_caught(&error) && error.code != code::QUERY_CANCELED => {
+                    // A row that an update did not reach might have freed the key.
+                    let mut rows = governor::paced(&changes.rows);
+                    if blamed() != known && rows.all(|it| matches!(it, Change::Row { old: None, .. })) {
+                        earliest = error.into();
+                    }
+                }
+                Err(failure) => return failure,
+            }
+        }
+        earliest
     }
 }

@@ -47,10 +47,13 @@ impl Execution<'_> {
         let (program, nesting) = (self.program, &self.program.nesting);
         let mut writes = program.ctes.iter().filter(|cte| cte.writes);
         // A routine may want only the first row of a query.
-        let runs_to_its_end = program.tag != "SELECT" || self.caller.is_none();
+        let runs_to_its_end = program.tag != "SELECT" || self.caller.is_none() || self.returned().is_some();
         program.ctes[cte].writes
             && program.ctes[cte].references == 1
-            && (nesting.has_effects || nesting.is_interleaved || self.agenda.has_steps())
+            && (nesting.has_effects
+                || nesting.is_interleaved
+                || self.agenda.has_steps()
+                || self.returned().is_some())
             && (runs_to_its_end && drains(&program.plan, scan) || writes.any(|it| drains(&it.plan, scan)))
     }
 

@@ -30,7 +30,7 @@ pub struct Portal {
     pub committed: bool,
     /// It is a cursor whose query reads a temporary table.
     pub reads_temporary: bool,
-    /// All the tables of a cursor's query.
+    /// The tables that a cursor's query opens.
     pub tables: Vec<catalog::Oid>,
     /// How many savepoints are older. Going back to one of those closes it.
     pub savepoints: usize,

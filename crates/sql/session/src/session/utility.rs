@@ -438,7 +438,9 @@ impl Session {
         // In PostgreSQL, a partitioned table can gain and lose partitions under a cursor.
         let tables = || program.nesting.tables.iter();
         let parents = Vec::from_iter(tables().filter(|it| it.router.is_some()).map(|it| it.table.oid));
+        let opened = program.opened_tables();
         cursor.tables = tables()
+            .filter(|it| opened.contains(&it.table.oid))
             .filter(|it| !it.table.ancestors.iter().chain([&it.table.oid]).any(|oid| parents.contains(oid)))
             .map(|it| it.table.oid)
             .collect();

@@ -17,6 +17,8 @@ pub struct Decoder<'a> {
     table: &'a str,
     /// How many lines of the data have been used, or in binary how many rows.
     lines: u64,
+    /// The length of the latest row's line, without its ending. A binary row has no line.
+    pub line_bytes: usize,
     columns: Vec<&'a Column>,
     buffer: Vec<u8>,
     /// How much of the buffer has been used.
@@ -36,6 +38,7 @@ impl<'a> Decoder<'a> {
             format,
             table,
             lines: 0,
+            line_bytes: 0,
             columns,
             buffer: Vec::new(),
             used: 0,
@@ -124,13 +127,14 @@ impl<'a> Decoder<'a> {
                     Ok(false)
                 };
             }
+            let taken = &self.buffer[self.used..self.buffer.len() - input.len()];
+            if !self.format.is_binary() {
+                self.line_bytes = taken.len().saturating_sub(1 + usize::from(taken.ends_with(b"\r\n")));
+            }
             self.lines += match self.format.style {
                 Style::Binary if self.expects_header => 0,
                 // A field in quotes may span lines.
-                Style::Csv => {
-                    let taken = &self.buffer[self.used..self.buffer.len() - input.len()];
-                    taken.iter().filter(|&&byte| byte == b'\n').count().max(1) as u64
-                }
+                Style::Csv => taken.iter().filter(|&&byte| byte == b'\n').count().max(1) as u64,
                 _ => 1,
             };
             (self.used, self.awaited) = (self.buffer.len() - input.len(), 0);

@@ -1,0 +1,15 @@
+# A caught write returned unchecked rows
+
+Found by a tester of the fixes, a model. The extra rows came with [an earlier fix](a-caught-write-returned-no-rows.md).
+
+**How it showed.** A caught `RETURN QUERY INSERT` returned a duplicate and the rows after it, if a later row broke NOT NULL. A write in `WITH` returned no row.
+
+**Cause.** The statement failed before any key was checked. A write in `WITH` ran whole before its first row was returned.
+
+**Fix.** After such a failure, the rows so far are written, which checks their keys, and are undone with the block. An earlier inserted row's error is the one reported. Under a handler, a write in `WITH` takes turns with its reader.
+
+**What is left.** An update keeps the later row's error. A write in `WITH` whose reader joins or limits its rows still runs whole.
+
+**Cost.** A write that has failed under a handler may wait for its earlier rows' keys.
+
+**Tests.** `queries/a_caught_write_returns_no_row_from_its_duplicate_on.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`.
