@@ -12,4 +12,4 @@ Found by a tester of the fixes, a model. The extra rows came with [an earlier fi
 
 **Cost.** A write that has failed under a handler may wait for its earlier rows' keys.
 
-**Tests.** `queries/a_caught_write_returns_no_row_from_its_duplicate_on.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`.
+**Tests.** `queries/a_caught_write_returns_no_row_from_its_duplicate_on.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. What is left is in `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py`.
