@@ -340,6 +340,7 @@ impl Engine for Memory {
         let (first, last) = bounds.ok_or_else(|| Error::Corrupt(complaint.clone()))?;
         let unreadable = platter.corrupt.iter().filter(|(_, deleted)| deleted.is_none());
         Ok(Some(Damage {
+            seams: Default::default(),
             file: platter
                 .damaged_file
                 .clone()

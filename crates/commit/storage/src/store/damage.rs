@@ -8,7 +8,8 @@ use super::Store;
 use super::salvage::Salvage;
 use crate::engine::{Complaint, Engine, Error, Result};
 use crate::record::Record;
-use protocol::{Epoch, KeyRange, KeySet};
+use protocol::{Epoch, Key, KeyRange, KeySet};
+use std::collections::BTreeSet;
 
 impl<E: Engine> Store<E> {
     /// Stops holding the keys that `complaint` shows to be unreadable. Returns the keys of the damaged file, unless that
@@ -21,7 +22,7 @@ impl<E: Engine> Store<E> {
             if !self.load()? {
                 return Err(Error::corrupt("its bookkeeping is missing"));
             }
-            damage.fences.iter().try_for_each(|keys| self.put_up_fence(keys))?;
+            damage.fences.iter().try_for_each(|keys| self.put_up_fence(keys, &damage.seams))?;
             self.unload().salvage(self.engine.batch_writer())?;
         }
         self.engine.flush_and_wait()?;
@@ -70,8 +71,8 @@ impl<E: Engine> Store<E> {
     }
 
     /// Deletes `keys`, so that reads pass over the damage among them, and writes again all that could be read there.
-    fn put_up_fence(&mut self, keys: &KeyRange) -> Result<()> {
-        let Salvage { rows, unreadable } = Salvage::of(&self.index.newest(), keys)?;
+    fn put_up_fence(&mut self, keys: &KeyRange, seams: &BTreeSet<Key>) -> Result<()> {
+        let Salvage { rows, unreadable } = Salvage::of(&self.index.newest(), keys, seams)?;
         if unreadable.iter().any(Self::is_lost_with) {
             return Err(Error::corrupt("its bookkeeping is unreadable"));
         }

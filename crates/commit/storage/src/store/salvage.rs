@@ -3,6 +3,7 @@
 use crate::bisect::{boundary, nearest};
 use crate::engine::{Error, Result, Snapshot, Walk};
 use protocol::{Key, KeyRange};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
 #[derive(Default)]
@@ -13,7 +14,7 @@ pub struct Salvage {
 }
 
 impl Salvage {
-    pub fn of(store: &impl Snapshot, keys: &KeyRange) -> Result<Salvage> {
+    pub fn of(store: &impl Snapshot, keys: &KeyRange, seams: &BTreeSet<Key>) -> Result<Salvage> {
         let (mut salvage, mut rest) = (Salvage::default(), keys.clone());
         while !rest.is_empty() {
             match salvage.read(store, &mut rest.start, &rest.end) {
@@ -29,7 +30,8 @@ impl Salvage {
             }
             let is_readable =
                 |key: &[u8]| store.scan(&KeyRange::only(key.into()), Walk::CHECK, |_, _| Break(())).is_ok();
-            rest.start = nearest(&end, &rest.end, is_readable);
+            let limit = seams.range(end.successor()..).next().map_or(&rest.end, |seam| seam.min(&rest.end));
+            rest.start = nearest(&end, limit, is_readable);
             salvage.unreadable.push(KeyRange { start: end, end: rest.start.clone() });
         }
         Ok(salvage)

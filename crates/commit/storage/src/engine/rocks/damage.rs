@@ -35,7 +35,12 @@ impl Rocks {
         let fence = extensions::past_the_cache(|| {
             Some(fence_around(&rows, point_of_failure(&rows, complaint.read.as_deref()?)?))
         });
-        Ok(Damage { file: file.and_then(keys_of).unwrap_or_else(every_key), fences: Vec::from_iter(fence) })
+        let seams = files.iter().filter_map(keys_of).map(|keys| keys.start).collect();
+        Ok(Damage {
+            file: file.and_then(keys_of).unwrap_or_else(every_key),
+            fences: Vec::from_iter(fence),
+            seams,
+        })
     }
 
     pub(super) fn delete_files(&mut self, files: &[KeyRange]) -> Result<()> {
