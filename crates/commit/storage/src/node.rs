@@ -52,6 +52,17 @@ enum Pending {
     Event(Event),
 }
 
+impl Pending {
+    /// The next subscription brings the stream again. Everything else is said only once.
+    fn outlives_subscription(&self) -> bool {
+        match self {
+            Pending::Event(Event::Topology(_) | Event::Snapshot { .. }) => true,
+            Pending::Event(Event::Batch { .. } | Event::Trimmed { .. }) => false,
+            Pending::Epoch(_) | Pending::Through(_) => false,
+        }
+    }
+}
+
 pub struct Storage<E: Engine> {
     config: Config,
     me: NodeId,
@@ -280,8 +291,7 @@ impl<E: Engine> Storage<E> {
 
     fn start_over(&mut self) {
         self.is_skipping = false;
-        // The subscription ends here, and what it has said with it.
-        self.backlog.retain(|pending| matches!(pending, Pending::Event(Event::Topology(_))));
+        self.backlog.retain(Pending::outlives_subscription);
         self.flusher.start_from(&self.store);
         self.copier.start_over();
         self.log_copier.start_over();

@@ -142,3 +142,34 @@ fn a_crash_amid_a_large_epoch_keeps_none_of_it() {
     world.starved.clear();
     assert_eq!(all_rows(&mut world), Vec::from_iter(world.rows.clone()));
 }
+
+/// The repair asks twice for the present epoch. The stream stalls at each turn of it, so each answer is held up in one of them.
+#[test]
+fn a_repair_goes_on_after_the_store_has_dropped_its_backlog() {
+    for turns in 0..80 {
+        let (mut world, disks) = (World::new(&[(0, &[0, 1, 2], &[])]), <[Disk; 3]>::default());
+        world.config.write_buffer_bytes = 8 << 10;
+        (0..).zip(&disks).for_each(|(number, disk)| world.start(number, disk.open()));
+        world.commit([(1, Put(7))]);
+        world.run_until_flushed(0);
+        assert!(disks[0].corrupt_key(key(1), KeyRange::only(key(1))));
+        disks[0].compact();
+        let is_found = |_| {
+            world.run_millis(5);
+            world.metric(0, "storage_keeps_damaged_files") == 1
+        };
+        assert!((0..1000).any(is_found));
+        world.run_millis(5 * turns);
+
+        disks[0].slow_writers(u32::MAX);
+        (0..10).for_each(|value| _ = world.commit_to_table((1..100).map(|number| (number, Put(value)))));
+        world.run_millis(50);
+        world.send(0, protocol::message::admin::Admin::SkipIfBefore(Epoch(u64::MAX)));
+        world.run_millis(5);
+        disks[0].slow_writers(0);
+        world.run_millis(5000);
+        assert_eq!(world.metric(0, "storage_overtaken_by_trimming_total"), 1, "after {turns} turns");
+        assert!(!disks[0].is_corrupt() && world.is_ready(0), "a stall after {turns} turns ends the repair");
+        assert_eq!(world.get(0, world.epoch, 1), "7");
+    }
+}
