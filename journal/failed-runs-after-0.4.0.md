@@ -97,3 +97,11 @@ On the first, 73 of 74 parts passed. A fresh seed found [a store that never caug
 - `cluster/the_simulators_cluster_recovers_in_time.py` fails by seed 243 of `loads`, one of K18's. It is marked again.
 - `cluster/stores_catch_up_while_long_rows_outrun_their_replay.py` failed too, and is marked again. Of 500 such seeds 2 fail, 75 and 182, where an older build fails 24 of 221. Neither was traced.
 - `make mutants` did not build. Some mutants now need the tests of real clusters, which include files of `deploy`, and its copy lacked those.
+
+The other 96 of those 99 held. So did 55 tests that judge a time, on 637ade83 with eight cores of their own. Most of those that take gigabytes were not run.
+
+## Seeds, mutants and the drill, on ac24c49c
+
+- 2,000 fresh seeds from 3100315421 passed. One of another 1,100 failed, `storm` 2042126506, which 5340a6d1 fixes.
+- Of 501 mutants, 416 were caught before I stopped the run for lack of time. **Two survived their tests:** "a filling does not require the entries that it loads" and "a journal does not compare a tail's digest". Neither was traced. The rest have no verdict.
+- `scripts/upgrade-drill` passed from 0.4.0, with a build of 988d7a0a.
