@@ -20,7 +20,7 @@ Matching the names in its text was considered. A tenant would then have waited f
 
 ## Cost
 
-Two round trips for such a statement. In a block, it keeps other changes of that object waiting, as in PostgreSQL.
+Two round trips for such a statement. In a block, it keeps other changes of that object waiting, [with exceptions](two-idle-migrations-deadlock.md).
 
 ## Test
 

@@ -4,7 +4,6 @@ It needs a snapshot that cannot move: the block has written, and has read a tabl
 Promise: D50. 0.4.0 has it too, without the wait. A variant that 10fe3477 misses (crates/sql/ddl/src/overtaken.rs). The cause is not known.
 Seen every time. Control: it holds with ON_POSTGRES=1. 40001 would do as well.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

@@ -4,7 +4,6 @@ Promise: D50. A regression: both commit on 0.4.0, and on PostgreSQL, where this 
 Cause: since 10fe3477 `await_rivals` (crates/sql/ddl/src/overtaken.rs) takes a table's turn exclusively, whatever the statement.
 Seen every time. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 T, U = "CREATE INDEX IF NOT EXISTS ti ON t (n)", "CREATE INDEX IF NOT EXISTS ui ON u (n)"

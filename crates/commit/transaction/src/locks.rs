@@ -169,6 +169,17 @@ impl Transaction {
         Ok(())
     }
 
+    /// Gives back the [hints](Self::hint) that `work` takes, once it has succeeded. It must write nothing.
+    pub async fn with_brief_hints<E>(
+        &self,
+        work: impl Future<Output = std::result::Result<(), E>>,
+    ) -> std::result::Result<(), E> {
+        let before = self.state().queue_entries.savepoint();
+        work.await?;
+        self.leave_queues_since(&mut self.state(), before);
+        Ok(())
+    }
+
     /// Returns once all the keys are held, at least provisionally.
     async fn await_keys(&self, keys: &[Key], mode: QueueMode, is_write: bool, wait: Wait) -> Result<()> {
         // To give up on a row is an answer, which a tentative snapshot may not give.

@@ -116,8 +116,10 @@ impl Editor<'_> {
         }
         self.only = (!relation.inh).then_some(table.oid);
         self.change_table(table.oid, alter, commands, is_alone && table.partitioning.is_none())?;
-        let partitions = self.catalog.family(table.oid).into_iter().skip(1).filter(|_| !inherited.is_empty());
-        for partition in Vec::from_iter(partitions.cloned()) {
+        if inherited.is_empty() {
+            return Ok(());
+        }
+        for partition in self.partitions_to_change(table.oid) {
             self.require_idle(&partition, "ALTER TABLE")?;
             self.change_table(partition.oid, alter, &Vec::from_iter(&inherited), false)?;
         }

@@ -116,6 +116,7 @@ struct Editor<'a> {
     new_label: Option<(Oid, i64)>,
     /// What the statement has had to own.
     subjects: std::cell::RefCell<Vec<Oid>>,
+    idle_turn: overtaken::IdleTurn,
     has_published: bool,
 }
 
@@ -257,6 +258,7 @@ pub async fn run(
     };
     context.check_writable(tag)?;
     editor.note_former_members(statement)?;
+    editor.idle_turn = editor.idle_turn_of(statement)?;
     Box::pin(editor.await_rivals()).await?;
     if !is_alone {
         Box::pin(editor.require_not_overtaken(statement)).await?;
@@ -356,6 +358,7 @@ impl<'a> Editor<'a> {
             on_commit: None,
             new_label: None,
             subjects: Default::default(),
+            idle_turn: overtaken::IdleTurn::Kept,
             has_published: false,
         }
     }

@@ -4,18 +4,56 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid};
-use context::catalog_store::{object_key, rights_key};
+use catalog::{Catalog, Object, Oid, Table};
+use context::catalog_store::{name_key, object_key, rights_key};
 use context::failure::Outcome;
 use executor::catalog_change::difference::{key_of_name, turn_key};
-use parser::Syntax;
+use parser::{Name, Syntax, required};
+use protocol::Key;
 use transaction::{Isolation, LockMode, Transaction};
 
 use super::Editor;
 
+/// What a statement locks if it changes nothing. To keep more than PostgreSQL does would deadlock migrations that pass there.
+pub(super) enum IdleTurn {
+    /// Its subjects, until the transaction ends.
+    Kept,
+    /// Its subjects, until their open changes have ended.
+    Brief,
+    /// Only the name that it has found taken, shared, if that is the actor's.
+    Namesake(Option<Key>),
+}
+
 impl Editor<'_> {
-    /// If the statement changes nothing, it still waits for open changes of what it was to change, and keeps later ones out.
+    /// The partitions below `table`, for a command that recurses. The commit requires all of the family to be as the
+    /// command found it, since the catalogs will not show which members it had nothing to do for.
+    pub(super) fn partitions_to_change(&mut self, table: Oid) -> Vec<Rc<Table>> {
+        self.elsewhere.rely_on_family(&self.catalog, table);
+        self.catalog.family(table).into_iter().skip(1).cloned().collect()
+    }
+
+    pub(super) fn idle_turn_of(&self, statement: &Syntax) -> types::Result<IdleTurn> {
+        use Syntax::*;
+        Ok(match statement {
+            IndexStmt(create) => {
+                let (actor, before) = self.actor();
+                let table = self.find(Name::of(required(&create.relation)?));
+                let schema = table.map(|it| it.identity().1).filter(|&schema| {
+                    let namesake = before.named(schema, &create.idxname);
+                    namesake.is_some_and(|it| before.require_ownership(actor, it).is_ok())
+                });
+                IdleTurn::Namesake(schema.map(|schema| name_key(schema, &create.idxname)))
+            }
+            DropStmt(_) | AlterDomainStmt(_) | AlterOwnerStmt(_) | CommentStmt(_) | GrantRoleStmt(_) => {
+                IdleTurn::Brief
+            }
+            _ => IdleTurn::Kept,
+        })
+    }
+
+    /// If the statement changes nothing, it still waits for open changes of what it was to change.
     pub(super) async fn await_rivals(&self) -> Outcome<()> {
         let (context, transaction, catalog) = (self.context, self.transaction, &self.catalog);
         if self.has_published
@@ -24,8 +62,24 @@ impl Editor<'_> {
         {
             return Ok(());
         }
+        match &self.idle_turn {
+            IdleTurn::Kept => self.lock_subjects().await,
+            IdleTurn::Brief => transaction.with_brief_hints(self.lock_subjects()).await,
+            // A table that is the transaction's own may be in a schema that gets another oid in each run.
+            IdleTurn::Namesake(Some(name)) if !self.all_subjects().is_empty() => {
+                self.take_turns(&[], &[turn_key(name)]).await
+            }
+            IdleTurn::Namesake(_) => Ok(()),
+        }
+    }
+
+    async fn lock_subjects(&self) -> Outcome<()> {
+        let (context, catalog, subjects) = (self.context, &self.catalog, self.all_subjects());
+        if subjects.is_empty() {
+            return Ok(());
+        }
         let (mut exclusive, mut shared) = (BTreeSet::new(), BTreeSet::new());
-        for oid in self.all_subjects() {
+        for &oid in &subjects {
             let turn = key_of_name(catalog, oid).map(|name| turn_key(&name));
             match catalog.get(oid) {
                 // A later statement may well change it, and two holders of a shared turn would then deadlock.
@@ -42,14 +96,18 @@ impl Editor<'_> {
                 _ => shared.extend(turn),
             }
         }
+        self.take_turns(&Vec::from_iter(exclusive), &Vec::from_iter(shared)).await?;
+        // An earlier run may have taken the turns, and its snapshot have been unable to follow.
+        self.require_unchanged(|object| subjects.contains(&object.oid())).await
+    }
+
+    async fn take_turns(&self, exclusive: &[Key], shared: &[Key]) -> Outcome<()> {
+        let (transaction, wait) = (self.transaction, self.context.lock_wait());
         let held = transaction.locks_held();
-        transaction.hint(&Vec::from_iter(exclusive), LockMode::Write, context.lock_wait()).await?;
-        transaction.hint(&Vec::from_iter(shared), LockMode::Share, context.lock_wait()).await?;
+        transaction.hint(exclusive, LockMode::Write, wait).await?;
+        transaction.hint(shared, LockMode::Share, wait).await?;
         if transaction.locks_held() > held {
             transaction.catch_up_with_schema().await?;
-            // The snapshot may have been unable to follow.
-            let subjects = self.all_subjects();
-            self.require_unchanged(|object| subjects.contains(&object.oid())).await?;
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ impl Editor<'_> {
 
     /// Makes way for the copies of a trigger that replaces those of its `name`.
     fn drop_namesakes_in_partitions(&mut self, table: Oid, name: &str) -> Result<()> {
-        for partition in Vec::from_iter(self.catalog.family(table).into_iter().skip(1).cloned()) {
+        for partition in self.partitions_to_change(table) {
             let is_replaced = |it: &Trigger| {
                 it.name == name && it.constraint.is_none() && !partition.inherited.contains_key(&it.oid)
             };
@@ -217,7 +217,7 @@ impl Editor<'_> {
 
     /// Enables or disables the copies that the partitions of `table` have of its `trigger`.
     fn switch_copies(&mut self, table: Oid, trigger: Oid, enabled: bool) {
-        for partition in Vec::from_iter(self.catalog.family(table).into_iter().skip(1).cloned()) {
+        for partition in self.partitions_to_change(table) {
             let copy = self.catalog.copy_in(&partition, table, trigger);
             if let Some(place) = partition.triggers.iter().position(|it| Some(it.oid) == copy) {
                 let mut partition = Table::clone(&partition);

@@ -189,6 +189,26 @@ fn a_slow_writer_leaves_no_stale_entry_in_a_unique_index() {
     }
 }
 
+/// The first change fails a batch, which is then made again without requiring its rows. The second meets that one.
+#[test]
+fn a_batch_that_has_lost_once_leaves_no_stale_entry() {
+    const RENUMBER: &str = "UPDATE seats SET code = code + 100";
+    for milliseconds in 0..12 {
+        let meanwhile = async |[first, second]: &mut [Connection; 2]| {
+            first.ask(RENUMBER).await;
+            second.ask(&format!("BEGIN; {RENUMBER}")).await;
+        };
+        let later = async |[_, second]: &mut [Connection; 2]| {
+            second.wait(milliseconds).await;
+            second.ask("COMMIT").await;
+        };
+        // It asks for the old codes and the new at once, so testing the row again hides no entry.
+        let entries = "SELECT count(*) FROM seats WHERE code IN (2, 102, 202, 39, 139, 239)";
+        let found = race("", "CREATE INDEX ON seats (code)", meanwhile, later, entries);
+        assert_eq!(Vec::from_iter(found), ["2"], "when it commits after {milliseconds} ms");
+    }
+}
+
 const ADD_COMPUTED_INDEXES: &str = "UPDATE seats SET code = id;
     CREATE UNIQUE INDEX doubled ON seats ((code * 2)); CREATE INDEX negated ON seats ((-code))";
 

@@ -414,3 +414,23 @@ fn a_change_that_finds_nothing_to_do_waits_for_its_rival() {
         b COMMIT",
     );
 }
+
+#[test]
+fn a_change_that_recurses_meets_the_rival_of_a_partition_that_it_leaves_alone() {
+    for other_partition in ["", "ALTER TABLE rest ALTER price SET DEFAULT 9"] {
+        crate::support::story::tell_at(
+            "REPEATABLE READ",
+            &format!(
+                "CREATE TABLE log (id int); CREATE TABLE seats (id int, price int) PARTITION BY LIST (id);
+                CREATE TABLE front PARTITION OF seats FOR VALUES IN (1);
+                CREATE TABLE rest PARTITION OF seats DEFAULT; {other_partition}"
+            ),
+            "
+            b BEGIN; INSERT INTO log VALUES (1); TABLE log
+            a BEGIN; INSERT INTO log VALUES (2); ALTER TABLE front ALTER price SET DEFAULT 4
+            b ALTER TABLE seats ALTER price DROP DEFAULT; COMMIT  => …
+            a COMMIT
+            b …                                                   => ERROR 40001",
+        );
+    }
+}

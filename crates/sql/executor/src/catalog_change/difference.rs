@@ -165,12 +165,16 @@ impl Difference {
             relatives.extend(default.flat_map(|it| after.family(it.0)).map(|it| it.oid));
         }
         if !table.asks_same_of_partitions(old) {
-            // One that complies already, and so is left as it is, must not cease to meanwhile.
-            self.relied_on.extend(after.family(table.oid).iter().filter_map(|it| key_of_name(after, it.oid)));
+            self.rely_on_family(after, table.oid);
         }
         relatives.retain(|&oid| before.get(oid).is_some());
         self.altered.extend(relatives.iter().filter_map(|&oid| key_of_name(after, oid)));
         self.redefined.extend(relatives);
+    }
+
+    /// For a change of `table` and its partitions. One that complies already, and so is left as it is, must not cease to meanwhile.
+    pub fn rely_on_family(&mut self, catalog: &Catalog, table: Oid) {
+        self.relied_on.extend(catalog.family(table).iter().filter_map(|it| key_of_name(catalog, it.oid)));
     }
 
     /// Notes what an object that is new or has changed is built on.
