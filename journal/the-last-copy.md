@@ -31,7 +31,7 @@ Two damaged replicas could each rely on the other. So one with a file in quarant
 ## Logs
 
 A log's segments beyond a damaged record stay until the replica has caught up. If its log is then as recent as they were, they go. Otherwise they are renamed, and left to an operator.
-Nothing joins the sound parts of two damaged logs.
+Nothing joined the sound parts of two damaged logs, [until later](bugs/damaged-logs-were-not-joined.md).
 
 ## What it costs, and what is left
 

@@ -12,7 +12,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | K2 | fixed | [Commits on later images of the journals were dropped in silence](bugs/later-journals-were-dropped-in-silence.md), and [so was the last second](bugs/barely-later-journals-were-dropped-in-silence.md) |
 | K3 | fixed | [A journal filled its lost positions again, and nobody noticed](bugs/a-journal-filled-its-lost-positions-again.md), [A new router streamed a second history to a store of the first](bugs/a-new-router-mixed-two-histories.md), [A refilled journal went unnoticed once all routers had restarted](bugs/a-refilled-journal-outlasted-its-witnesses.md) |
 | K4 | fixed | [`force-rejoin` trusted disks that nobody could judge](bugs/force-rejoin-trusted-an-image.md) |
-| K5 | partly fixed | [A fence took sound rows whose keys were long](bugs/a-fence-took-sound-rows-with-long-keys.md), [Three damaged manifests needed a backup](bugs/three-damaged-manifests-needed-a-backup.md). Nothing joins two damaged logs, and that has no test |
+| K5 | partly fixed | [A fence took sound rows whose keys were long](bugs/a-fence-took-sound-rows-with-long-keys.md), [Three damaged manifests needed a backup](bugs/three-damaged-manifests-needed-a-backup.md). [Damaged logs were not joined](bugs/damaged-logs-were-not-joined.md), of which one case is still marked |
 | K6 | fixed | [A manifest's lost end passed for a torn one](bugs/a-manifests-lost-end-passed-for-a-torn-one.md), [Opening a store deleted the files that its manifest did not list](bugs/opening-a-store-deleted-unlisted-files.md) |
 | K7 | fixed | `backup/a_continuous_backup_does_not_join_two_histories.py` (holds now) (S1). The spreading topology: not tried |
 | K8 | shown | `backup/a_primary_that_is_cut_off_from_its_backup_takes_no_commit_after_a_promotion.py` (marked). [Why it stays](fencing-an-old-primary.md) |

@@ -5,6 +5,7 @@
 
 mod index;
 mod record;
+mod remnants;
 mod segments;
 
 pub use record::{Ballot, Incarnations};
@@ -174,6 +175,16 @@ impl Log {
 
     pub fn end_before_damage(&self) -> Option<Position> {
         self.segments.end_before_damage().filter(|end| recency(*end) > recency(self.last()))
+    }
+
+    /// Whether sound entries lie beyond damage, and are more recent than the log.
+    pub fn has_remnants(&self) -> bool {
+        recency(self.segments.remnants.end) > recency(self.last())
+    }
+
+    /// Those of them that continue the log as it now is. Each is given only once.
+    pub fn take_remnants(&mut self, limit_bytes: u64) -> Vec<LogEntry> {
+        self.segments.remnants.take_after(self.index.last(), limit_bytes, &*self.disk)
     }
 
     fn has_unsynced_incarnations(&self) -> bool {

@@ -13,6 +13,9 @@
 //!
 //! Only the disk with a voter's latest incarnation speaks for it. So a disk that is empty, or that has had a
 //! successor, first hears from the others and copies, and claims an incarnation only then.
+//!
+//! A damaged log may go further than any peer's. Once a peer has filled the hole, its replica appends what lies beyond,
+//! and the others copy that. So one that still has such remnants does not rejoin until the peers' logs have stopped growing.
 
 use super::Group;
 use super::library::to_message;
@@ -29,6 +32,8 @@ const SOURCE_TIMEOUT: u64 = 4;
 /// For this many rounds of probes, a disk that has had a successor listens for word that this one still runs. A round
 /// counts only if all the voters answer, since the successor may be with one that does not.
 const SUCCESSOR_TIMEOUT: u32 = 8;
+/// A replica gives up its remnants after this many rounds of probes in which no peer's log has changed.
+const REMNANTS_TIMEOUT: u64 = 20;
 
 #[derive(Default)]
 pub struct Recovery {
@@ -44,6 +49,8 @@ pub struct Recovery {
     /// The end of each peer's log in its latest answer, and the round of probes in which that came.
     latest: BTreeMap<NodeId, (Position, u64)>,
     round: u64,
+    /// The last round in which a peer's log was seen to change.
+    changed_in_round: u64,
     /// For how long the answers have been too few, or from too few sound disks.
     pub awaited: Duration,
     source: Option<NodeId>,
@@ -144,6 +151,7 @@ impl Group {
     pub(super) fn take_status(&mut self, from: NodeId, status: Status, copy: Option<Transfer>) {
         let (own, has_forgotten, is_earlier) =
             (status_of(self.log()), self.has_forgotten(), self.is_earlier_disk());
+        let has_remnants = self.log().has_remnants();
         let Some(recovery) = &mut self.recovery else { return };
         recovery.highest_term = recovery.highest_term.max(status.term);
         recovery.is_replaced |= status.is_taken && is_earlier && recovery.claim.is_none();
@@ -151,13 +159,19 @@ impl Group {
             return;
         }
         let is_ahead = recency(status.last) > recency(own.last);
-        recovery.latest.insert(from, (status.last, recovery.round));
+        let before = recovery.latest.insert(from, (status.last, recovery.round));
+        if before.is_none_or(|(last, _)| last != status.last) {
+            recovery.changed_in_round = recovery.round;
+        }
 
         // Any answer from this process will do. Once there are enough, keep each peer's lowest, so
         // as not to chase a log that grows, nor wait for entries that a peer lost in a crash.
         let had_enough = recovery.has_heard_enough(self.config.me, &own, has_forgotten);
         let known = recovery.answers.get(&from);
-        if !had_enough || known.is_none_or(|known| recency(status.last) <= recency(known.last)) {
+        if !had_enough
+            || has_remnants
+            || known.is_none_or(|known| recency(status.last) <= recency(known.last))
+        {
             recovery.answers.insert(from, status);
         }
         recovery.wants_piece |= !had_enough;
@@ -198,6 +212,16 @@ impl Group {
         self.counters.pieces_copied += 1;
     }
 
+    /// Appends the next of the entries that lie beyond the log's damage, if they fit. Returns whether it did.
+    fn append_remnants(&mut self) -> bool {
+        let (after, commit) = (self.last(), self.committed());
+        let entries = self.raft.mut_store().take_remnants(self.config.message_bytes);
+        let (Some(recovery), Some(last)) = (&mut self.recovery, entries.last()) else { return false };
+        recovery.highest_term = recovery.highest_term.max(last.term);
+        self.copy(self.config.me, Transfer::Entries { after, entries, commit });
+        true
+    }
+
     /// Whether this disk has stood for the replica, and another has since. An empty one is meant to take over.
     fn is_earlier_disk(&self) -> bool {
         self.is_superseded() && self.own_incarnation() > Incarnation::default()
@@ -227,7 +251,14 @@ impl Group {
         if has_heard_enough && recovery.claim.is_none() && (has_caught_up || !has_forgotten) {
             self.claim(context);
             return self.recover(context);
-        } else if has_heard_enough && has_caught_up {
+        }
+        if has_heard_enough && has_caught_up && self.append_remnants() {
+            return self.recover(context);
+        }
+        let has_remnants = self.log().has_remnants();
+        let Some(recovery) = &mut self.recovery else { return };
+        let awaits_more = has_remnants && recovery.round < recovery.changed_in_round + REMNANTS_TIMEOUT;
+        if has_heard_enough && has_caught_up && !awaits_more {
             let mut term = recovery.highest_term.max(own.term);
             let voters = best.electorates.iter().filter(|voters| voters.contains(&me)).flatten();
             let is_silent = |voter: &NodeId| *voter != me && !recovery.answers.contains_key(voter);
@@ -282,7 +313,7 @@ impl Group {
         let claim = self.successor.max(self.incarnation_of(self.config.me)).next(context.random.random());
         self.raft.mut_store().raise_incarnation(self.config.me, claim);
         let Some(recovery) = &mut self.recovery else { return };
-        recovery.claim = Some(claim);
+        (recovery.claim, recovery.changed_in_round) = (Some(claim), recovery.round);
         // An earlier process may have helped to commit more since these were given.
         if !recovery.overridden {
             recovery.answers.clear();

@@ -13,12 +13,13 @@
 
 use super::index::{Index, Location};
 use super::record::{HEADER_BYTES, Header, Record, Salt, Versioned};
+use super::remnants::{Remnants, Trail};
 use crate::group::recency;
 use crate::{Config, Disk, FileId, Operation};
 use protocol::codec;
 use protocol::format::LAYOUT_VERSION;
 use protocol::{Fatal, NodeId, Position};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Trimmed files that are kept for reuse. Any more are removed.
 const SPARE_FILES: usize = 4;
@@ -35,7 +36,8 @@ struct File {
 struct Segment {
     file: File,
     header: Header,
-    /// Where its records end.
+    /// Where its records begin and end.
+    start: u64,
     end: u64,
 }
 
@@ -52,6 +54,7 @@ pub struct Segments {
     stranded: Vec<(FileId, Option<Position>)>,
     /// How far the log seems to have gone, by the sound records that follow a bad one in the same file.
     beyond_damage: Vec<Position>,
+    pub remnants: Remnants,
     /// Above every sequence number and file id on the disk.
     next_number: u64,
     batch: Vec<Operation>,
@@ -68,6 +71,7 @@ impl Segments {
             spare: VecDeque::new(),
             stranded: Vec::new(),
             beyond_damage: Vec::new(),
+            remnants: Remnants::default(),
             next_number: 1,
             batch: Vec::new(),
         }
@@ -113,10 +117,14 @@ impl Segments {
         }
         let newest_whole = runs.iter().rposition(|(_, index)| index.is_whole());
         let (chain, index) = newest_whole.map(|run| runs.remove(run)).unwrap_or_default();
-        for (run, run_index) in runs {
+        for (run, run_index) in &runs {
             segments.stranded.extend(run.iter().map(|segment| (segment.file.id, Some(run_index.last()))));
         }
         segments.remove_stranded_through(index.last());
+        if segments.end_before_damage().is_some_and(|end| recency(end) > recency(index.last())) {
+            let all = chain.iter().chain(runs.iter().flat_map(|(run, _)| run));
+            segments.remnants = find_remnants(all.collect(), index.last(), disk)?;
+        }
         segments.chain = chain;
         Ok((segments, index))
     }
@@ -176,7 +184,7 @@ impl Segments {
                 header.node, header.cluster, self.me, self.cluster
             )));
         }
-        Ok(Some(Segment { file, header, end: end as u64 }))
+        Ok(Some(Segment { file, header, start: end as u64, end: end as u64 }))
     }
 
     /// Adds a record to the next batch, and to `index`.
@@ -210,8 +218,8 @@ impl Segments {
         };
         let versioned: Versioned = (LAYOUT_VERSION, codec::encode(&header).into());
         let file = self.spare.pop_front().unwrap_or(File { id: FileId(self.next_number), length: 0 });
-        let mut segment = Segment { file, header, end: 0 };
-        segment.write(&mut self.batch, Salt::HEADER, &versioned);
+        let mut segment = Segment { file, header, start: 0, end: 0 };
+        segment.start = segment.write(&mut self.batch, Salt::HEADER, &versioned).into();
         if !index.incarnations.latest.is_empty() {
             segment.write(&mut self.batch, segment.salt(), &Record::Incarnations(index.incarnations.clone()));
         }
@@ -282,6 +290,19 @@ impl Segments {
     pub fn disk_bytes(&self) -> u64 {
         self.chain.iter().map(|segment| &segment.file).chain(&self.spare).map(|file| file.length).sum()
     }
+}
+
+fn find_remnants(mut segments: Vec<&Segment>, last: Position, disk: &dyn Disk) -> Result<Remnants, Fatal> {
+    segments.sort_by_key(|segment| segment.header.sequence);
+    let (mut remnants, mut last_entries) = (Remnants::default(), BTreeMap::new());
+    for segment in segments {
+        let Segment { file, header, start, .. } = segment;
+        let bytes = disk.read_durable(file.id, file.length as usize)?;
+        let trail = Trail { offset: *start as usize, entry: last_entries.get(&header.previous).copied() };
+        let trail = remnants.search(file.id, segment.salt(), &bytes, trail, last);
+        last_entries.extend(trail.entry.map(|entry| ((header.sequence, trail.offset as u64), entry)));
+    }
+    Ok(remnants)
 }
 
 fn too_new(FileId(file): FileId, offset: u64) -> Fatal {

@@ -3,6 +3,8 @@
 use crate::running;
 use crate::world::{CLUSTER, World, tiny};
 use consensus::{Bit, Disk, FileId, Group, MemoryDisk, Operation};
+use protocol::Position;
+use rand::seq::index::sample;
 
 /// Where the records of a file end, and its padding begins.
 fn end_of_records(contents: &[u8]) -> usize {
@@ -101,6 +103,65 @@ fn a_log_that_is_damaged_before_its_end_says_so_through_restarts() {
     world.run_until(|world| world.is_ready(0));
     world.run(50);
     assert_eq!(open(&world.disks[0]).end_before_damage(), None);
+}
+
+/// Flips a bit in the record that has `text`.
+fn damage(disk: &MemoryDisk, text: &str) {
+    let mut files = disk.files().unwrap().into_iter().zip(contents(disk));
+    let bit = files.find_map(|((file, _), bytes)| {
+        let offset = bytes.windows(text.len()).position(|window| window == text.as_bytes())?;
+        Some(Bit { file, offset, mask: 1 })
+    });
+    disk.flip(bit.unwrap());
+}
+
+#[test]
+fn logs_that_are_damaged_in_different_places_repair_each_other() {
+    let text = |number: usize| format!("entry {number:40}.");
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        let mut last = Position::default();
+        for number in 0..40 {
+            last = world.commit(&text(number));
+            if number % 15 == 14 {
+                let leader = world.leader().unwrap();
+                world.isolate(leader);
+                world.run(1000);
+                world.cut.clear();
+            }
+        }
+        world.run(1000);
+        (0..3).for_each(|node| world.crash(node));
+        for (turn, number) in sample(&mut world.random, 40, 6).into_iter().enumerate() {
+            damage(&world.disks[turn % 3], &text(number));
+        }
+        (0..3).for_each(|node| world.start(node));
+        world.commit("later");
+        world.run(1000);
+        for node in 0..3 {
+            assert_eq!(world.group(node).term_at(last.index), Some(last.term), "seed {seed}, replica {node}");
+        }
+    }
+}
+
+#[test]
+fn entries_beyond_damage_do_not_continue_another_leaders_log() {
+    let mut world = running();
+    let fork = world.commit("shared").index;
+    world.run(50);
+    world.isolate(0);
+    (0..10).for_each(|number| _ = world.group(0).propose(format!("void {number}").into()).unwrap());
+    world.run(50);
+    world.crash(0);
+    world.commit("chosen");
+    damage(&world.disks[0], "void 0");
+    world.cut.clear();
+    world.start(0);
+    world.run_until(|world| {
+        let entries = world.group(0).read(fork + 1, u64::MAX).unwrap();
+        assert!(!entries.iter().any(|(_, data)| data.starts_with(b"void")), "{entries:?}");
+        world.is_ready(0)
+    });
 }
 
 #[test]
