@@ -8,16 +8,23 @@ It returns at once, and the membership is there once the other has committed.
 
 ## Cause
 
-[Only a superuser locks a role's row](two-more-revokes-missed-a-grant.md).
+[Only a superuser locks a role's row](two-more-revokes-missed-a-grant.md). Even her `REVOKE` waited only if it changed nothing at all, and her `ALTER GROUP … DROP USER` never did.
 
 ## Fix
 
-None has been tried yet.
+An admin's `GRANT` that changes a membership locks a key for that group and member. A `REVOKE` waits for the key of each membership that it does not find, and is then run again. A superuser waits for the member's row instead.
+
+| option | verdict |
+|---|---|
+| Let admins lock the member's row | An open transaction could keep a superuser from locking its author out |
+| Lock the group | An admin could hold up her own removal, and grants to different members would begin to queue |
+
+A superuser and an admin still do not wait for each other here, so between those two the `REVOKE` counts as the earlier.
 
 ## Cost
 
-None so far.
+A lock and a look at the newest schema for an admin's `GRANT` of a role, and for a `REVOKE` that misses a membership.
 
 ## Test
 
-`access/an_admins_revoke_meets_an_open_membership.py`, which is marked.
+`access/an_admins_revoke_meets_an_open_membership.py` and `access/each_way_to_end_a_membership_meets_an_open_grant.py`.

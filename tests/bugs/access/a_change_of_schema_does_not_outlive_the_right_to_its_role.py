@@ -6,7 +6,6 @@ Promise: docs/sql/roles.md ("A change of schema fails with 40001 if its role has
 Cause of the first, by reading: 10fe3477 remembers each author, but not the right by which the session became it. The second's is not known.
 Seen every time. With CONTROL=1 the role is not reset, and it holds.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 from rig import Session, cluster, expect_all

@@ -3,7 +3,6 @@
 Promise: D50. 0.4.0 has it too. Cause, by reading: 10fe3477 excuses the transaction's own role only at COMMIT, and not in
 `require_standing` (crates/sql/context/src/context/rights.rs). Seen every time. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

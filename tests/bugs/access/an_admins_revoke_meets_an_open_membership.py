@@ -4,7 +4,6 @@ The outcome fits the order REVOKE, GRANT, so this is mild.
 Promise: D50. 0.4.0 has it too. Cause: `await_rivals` (crates/sql/ddl/src/overtaken.rs) locks the member only for a superuser.
 Seen every time. Control: it holds with ON_POSTGRES=1 on PostgreSQL 18.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use types::{Error, code};
 
-use crate::{Catalog, Definition, Meaning, Object, Oid, Privileges, Routine, Sql};
+use crate::{Catalog, Definition, Meaning, Object, Oid, Privileges, Role, Routine, Sql};
 
 /// For an open transaction, whose own catalog would go on showing what has since been hidden.
 pub fn security_has_changed(name: &str) -> Error {
@@ -29,9 +29,47 @@ impl Catalog {
 
     /// Whether `role` has lost a lasting right that it was granted.
     pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
+        self.role_loses_rights_on(role, later, |oid| self.is_lasting(oid))
+    }
+
+    /// The same, but for rights on what is dropped by then. Those are tidied away some time after the drop.
+    pub fn role_loses_usable_rights_in(&self, role: Oid, later: &Catalog) -> bool {
+        let is_dropped = |oid| self.exists(oid) && !later.exists(oid);
+        self.role_loses_rights_on(role, later, |oid| self.is_lasting(oid) && !is_dropped(oid))
+    }
+
+    fn role_loses_rights_on(&self, role: Oid, later: &Catalog, counts: impl Fn(Oid) -> bool) -> bool {
         let mut groups = self.memberships(role).into_iter().filter_map(|group| self.role(group));
-        !later.is_superuser(role)
-            && groups.any(|group| group.loses_rights_in(later, |oid| self.is_lasting(oid)))
+        !later.is_superuser(role) && groups.any(|group| group.loses_rights_in(later, &counts))
+    }
+
+    /// Whether anything but temporary objects differs in `later`.
+    pub fn has_lasting_change_in(&self, later: &Catalog) -> bool {
+        [(self, later), (later, self)].into_iter().any(|(one, other)| {
+            governor::paced(one.objects())
+                .any(|it| other.get(it.oid()) != Some(it) && one.is_lasting(it.oid()))
+        })
+    }
+
+    /// A copy that also has the roles and rights that are new between `before` and `after`. It serves only to judge rights.
+    pub fn with_rights_gained(&self, before: &Catalog, after: &Catalog) -> Catalog {
+        let (mut sum, nobody) = (self.clone(), Role::default());
+        for new in governor::paced(after.roles()).filter(|&new| before.role(new.oid) != Some(new)) {
+            let (old, mut role) = match (before.role(new.oid), sum.role(new.oid)) {
+                (None, _) => (&nobody, new.clone()),
+                (Some(old), Some(role)) => (old, role.clone()),
+                (Some(_), None) => continue,
+            };
+            role.gain(old, new);
+            for object in governor::paced(new.owns.difference(&old.owns)) {
+                if let Some(mut former) = sum.role(sum.owner(*object)).cloned() {
+                    former.owns.remove(object);
+                    sum.put(former);
+                }
+            }
+            sum.put(role);
+        }
+        sum
     }
 
     /// Whether `role` could gain by a view or a routine as it is here, and not as it is `later`. Whoever could undo
@@ -55,7 +93,7 @@ impl Catalog {
 
     fn may_hide_rows_in(&self, later: &Catalog) -> bool {
         // A new group may have a restrictive policy, also in a database that these catalogs do not show.
-        let has_joined = |old: &crate::Role| {
+        let has_joined = |old: &Role| {
             later.role(old.oid).is_some_and(|new| {
                 !new.member_of.is_subset(&old.member_of) || old.inherits_nothing && !new.inherits_nothing
             })

@@ -154,8 +154,7 @@ pub struct Staged {
     pub former_storage: BTreeSet<(Oid, Oid)>,
     /// The objects that it has created.
     pub own_objects: BTreeSet<Oid>,
-    /// The roles in whose names it has changed the schema.
-    pub authors: BTreeSet<Oid>,
+    pub(crate) authors: rights::Authors,
     /// The labels that it has added, each by its enum and its rank.
     pub new_labels: Vec<(Oid, i64)>,
     /// On the part of its own storage whose rows have been committed ahead of the transaction.
@@ -179,7 +178,7 @@ impl Vacant for Staged {
         former_storage: BTreeSet::new(),
         own_incarnations: BTreeSet::new(),
         own_objects: BTreeSet::new(),
-        authors: BTreeSet::new(),
+        authors: rights::Authors::NONE,
         new_labels: Vec::new(),
         leases: Vec::new(),
         replaced: Vec::new(),

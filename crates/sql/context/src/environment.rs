@@ -114,7 +114,7 @@ impl BindContext for Context {
     }
 
     fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
-        self.rights.reduction()
+        self.rights_then_and_now()
     }
 
     fn require_not_withdrawn(&self, object: Oid) -> Result<()> {

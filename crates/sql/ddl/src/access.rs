@@ -17,15 +17,6 @@ use super::drop::{kind_name, missing, object_name};
 use super::routine::{alter_tag, is_of_kind, is_routine_kind};
 use super::{EDIT_COST, Editor, wrong_kind};
 
-/// Due for each change of schema, and again at its commit.
-pub fn require_no_lost_right(context: &context::Context) -> Result<()> {
-    if context.state.borrow().staged.authors.iter().any(|&role| context.rights.are_reduced_for(role)) {
-        let message = "privileges were revoked during the transaction";
-        return Err(Error::new(code::SERIALIZATION_FAILURE, message));
-    }
-    Ok(())
-}
-
 impl Editor<'_> {
     /// The session's role, with the rights that it had when the statement began.
     pub(super) fn actor(&self) -> (Oid, std::rc::Rc<Catalog>) {
@@ -82,10 +73,8 @@ impl Editor<'_> {
     /// Checks the edits so far, and gives each new object an owner. Roles and databases are checked as they are made.
     pub(super) fn authorize(&mut self) -> Result<()> {
         let (actor, before) = self.actor();
-        let author = self.context.role();
-        self.context.state.borrow_mut().staged.authors.insert(author);
         // The checks below, and those of each statement, go by the roles at the snapshot.
-        require_no_lost_right(self.context)?;
+        self.context.admit_author(before.has_lasting_change_in(&self.catalog))?;
         self.context.require_standing()?;
         let is_ordinary = |object: &&Object| !object.is_shared();
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))

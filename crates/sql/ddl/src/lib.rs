@@ -69,7 +69,6 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
-pub use self::access::require_no_lost_right;
 pub use self::constraint::await_namesake;
 pub use self::share::commit_within_shares;
 pub use self::table::{create_materialized_view, create_table_as};
@@ -114,6 +113,10 @@ struct Editor<'a> {
     on_commit: Option<(Oid, OnCommit)>,
     /// The enum to which the statement has added a label, and that label's rank.
     new_label: Option<(Oid, i64)>,
+    /// By group and member: those that the statement gives, unless it is a superuser's.
+    given_memberships: Vec<(Oid, Oid)>,
+    /// Those that it was to end, but has not found.
+    missed_memberships: Vec<(Oid, Oid)>,
     /// What the statement has had to own.
     subjects: std::cell::RefCell<Vec<Oid>>,
     idle_turn: overtaken::IdleTurn,
@@ -257,8 +260,8 @@ pub async fn run(
         other => return Err(unsupported(other).into()),
     };
     context.check_writable(tag)?;
-    editor.note_former_members(statement)?;
     editor.idle_turn = editor.idle_turn_of(statement)?;
+    Box::pin(editor.await_rival_memberships()).await?;
     Box::pin(editor.await_rivals()).await?;
     if !is_alone {
         Box::pin(editor.require_not_overtaken(statement)).await?;
@@ -357,6 +360,8 @@ impl<'a> Editor<'a> {
             unchecked_routine: None,
             on_commit: None,
             new_label: None,
+            given_memberships: Vec::new(),
+            missed_memberships: Vec::new(),
             subjects: Default::default(),
             idle_turn: overtaken::IdleTurn::Kept,
             has_published: false,

@@ -123,13 +123,36 @@ impl Editor<'_> {
         &all - &self.context.state.borrow().staged.own_objects
     }
 
-    /// To end a membership takes no ownership.
-    pub(super) fn note_former_members(&self, statement: &Syntax) -> types::Result<()> {
-        if let Syntax::GrantRoleStmt(grant) = statement
-            && !grant.is_grant
-        {
-            let members = self.role_oids(&grant.grantee_roles)?;
-            self.subjects.borrow_mut().extend(members);
+    /// Has a REVOKE that finds no membership wait for an open GRANT of it. One that finds it writes the member's row, and
+    /// so conflicts with any rival.
+    ///
+    /// A superuser locks that row. Others queue for the one membership, and so hold up no superuser, and no REVOKE of
+    /// a membership that exists.
+    pub(super) async fn await_rival_memberships(&self) -> Outcome<()> {
+        if !self.missed_memberships.is_empty() {
+            // Two migrations that revoke the same in another order would deadlock if they kept these.
+            self.transaction.with_brief_hints(self.lock_memberships(&self.missed_memberships)).await?;
+        }
+        self.lock_memberships(&self.given_memberships).await
+    }
+
+    async fn lock_memberships(&self, memberships: &[(Oid, Oid)]) -> Outcome<()> {
+        let (context, transaction, (actor, before)) = (self.context, self.transaction, self.actor());
+        let is_known =
+            |role| before.exists(role) && !context.state.borrow().staged.own_objects.contains(&role);
+        let known = governor::paced(memberships.iter()).filter(|it| is_known(it.0) && is_known(it.1));
+        let keys = BTreeSet::from_iter(known.map(|&(group, member)| match before.is_superuser(actor) {
+            true => object_key(member),
+            // No object's name has a NUL.
+            false => turn_key(&name_key(member, &format!("\0member of {group}"))),
+        }));
+        if keys.is_empty() || context.state.borrow().staged.is_dry_run {
+            return Ok(());
+        }
+        let held = transaction.locks_held();
+        transaction.hint(&Vec::from_iter(keys), LockMode::Write, context.lock_wait()).await?;
+        if transaction.locks_held() > held {
+            transaction.catch_up_with_schema().await?;
         }
         Ok(())
     }

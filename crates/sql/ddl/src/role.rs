@@ -224,6 +224,11 @@ impl Editor<'_> {
                         role.administers.remove(&group);
                         role.member_of.retain(|&own| own != group || admin.is_some());
                     });
+                    // To end a membership takes no ownership.
+                    self.subjects.borrow_mut().push(member);
+                    if !self.changes_membership(group, member) {
+                        self.missed_memberships.push((group, member));
+                    }
                 }
             }
         }
@@ -246,7 +251,16 @@ impl Editor<'_> {
                 None => {}
             }
         });
+        // A superuser's change locks the member's row anyway.
+        if self.changes_membership(group, member) && !self.actor_has(|_| false) {
+            self.given_memberships.push((group, member));
+        }
         Ok(())
+    }
+
+    fn changes_membership(&self, group: Oid, member: Oid) -> bool {
+        let standing = |role: &Role| [&role.member_of, &role.administers].map(|it| it.contains(&group));
+        self.context.catalog().role(member).map(standing) != self.catalog.role(member).map(standing)
     }
 
     /// The roles of `DROP OWNED` or `REASSIGN OWNED`, and what they own in this database.

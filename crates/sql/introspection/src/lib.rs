@@ -60,8 +60,7 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
             .any(|&it| context.rights.are_reduced_for(it))
     };
     let catalog = context
-        .rights
-        .reduction()
+        .rights_then_and_now()
         .filter(|_| tells_rights && has_lost_some())
         .map_or(catalog, |[_, newest]| newest);
     let catalog_view =

@@ -84,9 +84,9 @@ impl CatalogView<'_> {
     }
 
     /// Policies and views decide by these answers, so a change of rights since the snapshot counts.
-    /// The newest catalog knows nothing of the transaction's own changes.
+    /// The newest catalog lacks the transaction's own objects and its REVOKEs.
     pub(super) fn at_present<T: PartialEq>(&self, ask: impl Fn(&Catalog) -> T) -> T {
-        match self.context.rights.reduction().map(|catalogs| catalogs.map(|it| ask(&it))) {
+        match self.context.rights_then_and_now().map(|catalogs| catalogs.map(|it| ask(&it))) {
             Some([then, now]) if then != now => now,
             _ => ask(&self.catalog),
         }

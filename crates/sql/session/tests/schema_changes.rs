@@ -340,6 +340,63 @@ fn a_user_without_rights_holds_up_no_change() {
 }
 
 #[test]
+fn a_change_falls_with_the_right_to_a_role_that_was_left() {
+    tell(
+        "
+        a CREATE ROLE admin SUPERUSER ROLE alice
+        alice BEGIN; SET ROLE admin; CREATE USER heir SUPERUSER; RESET ROLE
+        a REVOKE admin FROM alice
+        alice COMMIT                                => ERROR 40001
+        b BEGIN; SET ROLE admin; CREATE USER heir SUPERUSER; RESET ROLE
+        a ALTER ROLE admin NOSUPERUSER
+        b COMMIT                                    => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_change_falls_with_its_right_although_its_snapshot_moves() {
+    tell(
+        "
+        a GRANT ALL ON t TO alice
+        a BEGIN; UPDATE t SET n = 11 WHERE id = 1
+        alice BEGIN; CREATE TABLE own ()
+        alice UPDATE t SET n = n * 2 WHERE id = 1   => …
+        b REVOKE CREATE ON SCHEMA public FROM alice
+        a COMMIT
+        alice …                                     => UPDATE 1
+        alice SELECT 1                              => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_transactions_own_role_counts_while_its_maker_keeps_her_rights() {
+    tell(
+        "
+        a ALTER ROLE alice SUPERUSER; GRANT SELECT ON other TO mallory
+        alice BEGIN; CREATE ROLE reader ROLE alice; GRANT SELECT ON t TO reader; SET ROLE reader
+        a REVOKE SELECT ON other FROM mallory
+        alice SELECT count(*) FROM t                => 2
+        alice ROLLBACK
+        alice BEGIN; GRANT SELECT ON t TO PUBLIC
+        a ALTER ROLE alice NOSUPERUSER
+        alice SELECT count(*) FROM t                => ERROR 42501",
+    );
+}
+
+#[test]
+fn an_admins_revoke_waits_for_an_open_grant() {
+    tell(
+        "
+        a CREATE ROLE staff ADMIN alice, mallory
+        mallory BEGIN; GRANT staff TO unused
+        alice REVOKE staff FROM unused              => …
+        mallory COMMIT
+        alice …                                     => REVOKE ROLE
+        a SELECT pg_has_role('unused', 'staff', 'member') => f",
+    );
+}
+
+#[test]
 fn a_statement_may_need_more_oids_than_a_block_has() {
     let columns: Vec<_> = (0..200).map(|column| format!("c{column} int UNIQUE")).collect();
     let mut world = crate::support::World::new();

@@ -208,6 +208,35 @@ impl Role {
             || self.owns.difference(&later.owns).any(is_loss)
             || !self.grants.iter().all(keeps)
     }
+
+    /// Adds the rights that `new` has and `old` lacks.
+    pub(crate) fn gain(&mut self, old: &Role, new: &Role) {
+        fn add<K: Copy + Ord>(
+            held: &mut BTreeMap<K, Privileges>,
+            old: Option<&BTreeMap<K, Privileges>>,
+            new: &BTreeMap<K, Privileges>,
+        ) {
+            for (key, given) in new {
+                let had = old.and_then(|old| old.get(key)).map_or(0, |it| it.0);
+                if given.0 & !had != 0 {
+                    held.entry(*key).or_default().0 |= given.0 & !had;
+                }
+            }
+        }
+        self.superuser |= new.superuser && !old.superuser;
+        self.creates_roles |= new.creates_roles && !old.creates_roles;
+        self.creates_databases |= new.creates_databases && !old.creates_databases;
+        self.replication |= new.replication && !old.replication;
+        self.bypasses_row_security |= new.bypasses_row_security && !old.bypasses_row_security;
+        self.inherits_nothing &= new.inherits_nothing || !old.inherits_nothing;
+        self.member_of.extend(new.member_of.difference(&old.member_of));
+        self.administers.extend(new.administers.difference(&old.administers));
+        self.owns.extend(new.owns.difference(&old.owns));
+        add(&mut self.grants, Some(&old.grants), &new.grants);
+        for (object, columns) in &new.column_grants {
+            add(self.column_grants.entry(*object).or_default(), old.column_grants.get(object), columns);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

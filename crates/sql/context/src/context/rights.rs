@@ -7,6 +7,8 @@
 //! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
 //! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
 
+mod authors;
+
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
@@ -15,6 +17,7 @@ use protocol::Epoch;
 use transaction::Transaction;
 use types::{Error, Result, code};
 
+pub(crate) use self::authors::Authors;
 use super::Context;
 use crate::failure::Outcome;
 use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set};
@@ -37,6 +40,8 @@ pub struct Rights {
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
     reduced: RefCell<Option<Reduction>>,
+    /// The last answer of [`Context::rights_then_and_now`].
+    amended: RefCell<Option<Amended>>,
 }
 
 struct Reduction {
@@ -44,12 +49,24 @@ struct Reduction {
     newest: Rc<Catalog>,
 }
 
+/// A [`Reduction`]'s two catalogs, with the rights that the transaction has given in its catalog `own`.
+struct Amended {
+    own: Rc<Catalog>,
+    catalogs: [Rc<Catalog>; 2],
+}
+
 impl Rights {
     /// Starts afresh, for a transaction whose snapshot has this schema version and this catalog.
     pub fn start_at(&self, version: Epoch, catalog: Rc<Catalog>) {
         self.known_until.set(version);
         self.at_snapshot.replace(Some(catalog));
-        self.reduced.take();
+        self.set_reduction(None);
+    }
+
+    fn set_reduction(&self, reduction: Option<Reduction>) {
+        if self.reduced.replace(reduction).is_some() {
+            self.amended.take();
+        }
     }
 
     /// Notes whether the next statement may have been sent after the rights were last looked at.
@@ -91,7 +108,7 @@ impl Rights {
         self.set_behind(false);
         self.has_news.set(false);
         self.at_snapshot.take();
-        self.reduced.take();
+        self.set_reduction(None);
     }
 
     /// Whether some role has lost a right, so that a plan made at the snapshot proves nothing.
@@ -100,7 +117,7 @@ impl Rights {
     }
 
     /// If so: the committed catalog at the snapshot, and the newest.
-    pub fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
+    fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
         self.reduced.borrow().as_ref().map(|it| [it.at_snapshot.clone(), it.newest.clone()])
     }
 
@@ -142,9 +159,13 @@ impl Context {
     /// Whether the schema may have changed since the rights were last looked at.
     #[inline]
     pub fn has_stale_rights(&self) -> bool {
-        self.can_lose_rights()
-            && (self.rights.may_be_behind.get()
-                || self.services.database.knows_change_after(self.rights.known_until.get()))
+        self.can_lose_rights() && self.may_have_missed_a_change()
+    }
+
+    #[inline]
+    fn may_have_missed_a_change(&self) -> bool {
+        self.rights.may_be_behind.get()
+            || self.services.database.knows_change_after(self.rights.known_until.get())
     }
 
     /// Compares the roles at the snapshot of `transaction` with those of the present. Due before every statement, a
@@ -161,9 +182,23 @@ impl Context {
             return Ok(());
         }
         self.rights
-            .reduced
-            .replace(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
+            .set_reduction(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
         Ok(self.require_standing()?)
+    }
+
+    /// If some role has lost a right: the catalog at the snapshot, and the newest. Both have the roles that this
+    /// transaction has made and the rights that it has given, unless it may have lost the right to do that.
+    pub fn rights_then_and_now(&self) -> Option<[Rc<Catalog>; 2]> {
+        let (committed, own) = (self.rights.reduction()?, self.catalog());
+        if let Some(known) = self.rights.amended.borrow().as_ref().filter(|it| Rc::ptr_eq(&it.own, &own)) {
+            return Some(known.catalogs.clone());
+        }
+        let catalogs = match own.is_private && self.require_no_lost_right().is_ok() {
+            true => committed.each_ref().map(|it| Rc::new(it.with_rights_gained(&committed[0], &own))),
+            false => committed,
+        };
+        self.rights.amended.replace(Some(Amended { own, catalogs: catalogs.clone() }));
+        Some(catalogs)
     }
 
     /// Due after the commit of a transaction that began with the catalog `before`, and has changed it.
@@ -185,7 +220,7 @@ impl Context {
 
     /// Likewise, by the roles of `catalog`.
     pub fn require_standing_in(&self, catalog: &Catalog) -> Result<()> {
-        let (login, Identity { session, current, is_borrowed }) = (self.login, self.settings().identity);
+        let (login, identity @ Identity { session, current, .. }) = (self.login, self.settings().identity);
         if [login, session, current] == [FOUNDER; 3] {
             return Ok(());
         }
@@ -194,15 +229,20 @@ impl Context {
         if !exist || !self.is_true(catalog, |roles| roles.role(login).is_some()) {
             return Err(denied("this session's role has been dropped, or is newer than its snapshot"));
         }
-        let may_be = |roles: &Catalog| {
-            (session == login || roles.is_superuser(login))
-                && (current == session || is_borrowed || roles.may_become(session, current))
-        };
-        if !self.is_true(catalog, may_be) {
+        if !self.is_true(catalog, |roles| self.may_be(identity, roles)) {
+            // A role of its own making is void if the transaction cannot commit.
+            if self.state.borrow().staged.own_objects.contains(&current) {
+                self.require_no_lost_right()?;
+            }
             let error = denied("this session may no longer act as the role that it has taken on");
             return Err(error.with_hint("Use RESET SESSION AUTHORIZATION."));
         }
         Ok(())
+    }
+
+    fn may_be(&self, Identity { session, current, is_borrowed }: Identity, roles: &Catalog) -> bool {
+        (session == self.login || roles.is_superuser(self.login))
+            && (current == session || is_borrowed || roles.may_become(session, current))
     }
 
     /// For `SECURITY DEFINER`, and for the action of a foreign key.
@@ -244,11 +284,9 @@ impl Context {
     /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
     pub fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
         catalog.require(role, wanted, object)?;
-        match &*self.rights.reduced.borrow() {
-            // The newest catalog knows nothing of what this transaction has made itself.
-            Some(Reduction { at_snapshot, newest }) => {
-                at_snapshot.require_under(newest, role, wanted, object)
-            }
+        match self.rights_then_and_now() {
+            // Neither catalog has the objects that this transaction has made itself.
+            Some([then, now]) => then.require_under(&now, role, wanted, object),
             None => Ok(()),
         }
     }
@@ -266,10 +304,8 @@ impl Context {
         object: Oid,
     ) -> Result<()> {
         catalog.require_unnamed_under(catalog, role, wanted, object)?;
-        match &*self.rights.reduced.borrow() {
-            Some(Reduction { at_snapshot, newest }) => {
-                at_snapshot.require_unnamed_under(newest, role, wanted, object)
-            }
+        match self.rights_then_and_now() {
+            Some([then, now]) => then.require_unnamed_under(&now, role, wanted, object),
             None => Ok(()),
         }
     }
@@ -308,7 +344,7 @@ impl Context {
 
     /// Whether `test` is true of the roles, both in `catalog` and now.
     pub fn is_true(&self, catalog: &Catalog, test: impl Fn(&Catalog) -> bool) -> bool {
-        test(catalog) && self.rights.reduced.borrow().as_ref().is_none_or(|reduced| test(&reduced.newest))
+        test(catalog) && self.rights_then_and_now().is_none_or(|[_, now]| test(&now))
     }
 
     /// Whether the session acts as a superuser, both in `catalog` and now.

@@ -153,20 +153,16 @@ impl Session {
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
             if open.transaction.has_changed_schema() {
-                if self.context.has_stale_rights() {
+                if self.context.has_stale_authors() {
                     match rarely(|| self.interruptible(self.context.review_rights(&open.transaction))).await {
                         // To lose the role itself is a conflict like the loss of any right.
                         Err(Failure::Sql(error)) if error.code == types::code::INSUFFICIENT_PRIVILEGE => {
-                            // The newest catalog only seems to deny a role that this transaction has made.
-                            let role = self.context.role();
-                            if !self.context.state.borrow().staged.own_objects.contains(&role) {
-                                return Err(transaction::Error::SchemaChanged.into());
-                            }
+                            return Err(transaction::Error::SchemaChanged.into());
                         }
                         reviewed => reviewed?,
                     }
                 }
-                ddl::require_no_lost_right(&self.context)?;
+                self.context.require_no_lost_right()?;
             }
             if self.context.has_obligations() {
                 let checks = executor::check_deferred(&self.context, &open.transaction, true);

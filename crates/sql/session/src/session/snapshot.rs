@@ -137,6 +137,7 @@ impl Session {
             rarely(|| self.unless_long_stopped(self.context.review_rights(&transaction))).await?;
         }
         self.context.require_standing()?;
+        self.context.require_no_loss_until_snapshot()?;
         Ok(transaction)
     }
 
