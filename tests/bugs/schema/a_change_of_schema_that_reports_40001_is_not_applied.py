@@ -15,6 +15,7 @@ for attempt in range(3):
         a = Session(c.url)
         a.must("CREATE TABLE orders (id int PRIMARY KEY, buyer int)", "INSERT INTO orders SELECT n, n FROM generate_series(1, 300000) AS n")
         told = with_last_commit_in_doubt(c, "ALTER TABLE orders ALTER buyer SET NOT NULL",
-                                         "SELECT count(*) > 0 FROM pg_constraint WHERE contype = 'c' AND conrelid = 'orders'::regclass", outage_seconds=10)
+                                         "SELECT count(*) > 0 FROM pg_depend WHERE classid = 'pg_constraint'::regclass"
+                                         " AND objid NOT IN (SELECT oid FROM pg_constraint)", outage_seconds=10)
         is_applied = a("SELECT attnotnull FROM pg_attribute WHERE attrelid = 'orders'::regclass AND attname = 'buyer'")
         expect(is_applied, *{-1: [True], "40003": [False, True]}.get(told, [False]), what=f"whether the column is NOT NULL, after the answer {told}")

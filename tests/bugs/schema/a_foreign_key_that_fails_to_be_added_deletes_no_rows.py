@@ -18,7 +18,7 @@ with server() as s:
 
     for _ in range(10):
         change = meanwhile(a, "ALTER TABLE orders ADD FOREIGN KEY (fan) REFERENCES fans ON DELETE CASCADE")
-        while not change.done() and not b("SELECT count(*) FROM pg_constraint WHERE contype = 'f'"):
+        while not change.done() and not b("SELECT count(*) FROM pg_class WHERE relname = 'orders' AND relhastriggers"):
             pass
         b("DELETE FROM fans WHERE id = 2")
         assert change.result(60) in ("23503", "40001"), a.complaint

@@ -97,6 +97,9 @@ impl Editor<'_> {
         } else {
             create.idxname.clone()
         };
+        if unfinished_index(&self.catalog, table.schema, &name).is_some() {
+            return Err(unfinished(&name));
+        }
         if self.is_free(table.schema, &name, create.if_not_exists)? {
             let predicate = create.where_clause.as_deref().map(draft).transpose()?;
             let index =
@@ -388,7 +391,13 @@ pub fn check_key_types(child: &Table, key: &ForeignKey, parent: &Table) -> Resul
 
 pub fn check_constraint_is_new(table: &Table, name: &str) -> Result<()> {
     let message = || format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
-    if table.constraint_names().any(|known| known == name) {
+    // A retry that is told "already exists" takes its work for done.
+    if table.checks.iter().any(|it| it.name == name && it.is_tentative)
+        || table.foreign_keys.iter().any(|it| it.name == name && it.is_tentative())
+        || table.indexes.iter().any(|it| it.name == name && it.is_constraint() && !it.ready)
+    {
+        Err(unfinished(name))
+    } else if table.constraint_names().any(|known| known == name) {
         Err(Error::new(code::DUPLICATE_OBJECT, message()))
     } else {
         Ok(())

@@ -236,15 +236,23 @@ impl CatalogView<'_> {
         Ok(binder.stored_expression("index expression", expression)?.ty)
     }
 
+    /// Without those that are still being added. They may yet be taken away, so no dump or migration must count on them.
     pub(super) fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
         self.catalog.tables().flat_map(|table| {
             let keys = table
                 .indexes
                 .iter()
-                .filter(|index| index.is_constraint())
+                .filter(|index| index.is_constraint() && index.ready)
                 .map(|it| (it.oid, &it.name, Rule::Key(it)));
-            let checks = table.own_checks().map(|it| (it.oid, &it.name, Rule::Check(it)));
-            let foreign = table.foreign_keys.iter().map(|it| (it.oid, &it.name, Rule::Foreign(it)));
+            let checks = table
+                .own_checks()
+                .filter(|it| !it.is_tentative)
+                .map(|it| (it.oid, &it.name, Rule::Check(it)));
+            let foreign = table
+                .foreign_keys
+                .iter()
+                .filter(|it| !it.is_tentative())
+                .map(|it| (it.oid, &it.name, Rule::Foreign(it)));
             let triggers = table
                 .triggers
                 .iter()

@@ -226,7 +226,7 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
                 // Tools look for foreign keys only where there are triggers, which is how PostgreSQL enforces them.
                 let in_foreign_key =
                     !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
-                row!(rows + relam: if table.partitioning.is_some() { 0 } else { HEAP }, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().count() as i64,
+                row!(rows + relam: if table.partitioning.is_some() { 0 } else { HEAP }, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().filter(|it| !it.is_tentative).count() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
                     relhastriggers: in_foreign_key || !table.triggers.is_empty(),
                     relrowsecurity: table.row_security.is_enabled, relforcerowsecurity: table.row_security.is_forced,
@@ -380,6 +380,10 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
                 if copy != trigger.oid {
                     depend((PG_TRIGGER, trigger.oid), (PG_CLASS, table.oid), "S");
                 }
+            }
+            // As for a foreign key, this is the only sign of one that is still being added.
+            for check in table.own_checks().filter(|it| it.is_tentative) {
+                depend((PG_CONSTRAINT, check.oid), (PG_CLASS, table.oid), "a");
             }
             for key in &table.foreign_keys {
                 for (relation, kind) in [(table.oid, "a"), (key.parent, "n"), (key.parent_index, "n")] {

@@ -309,11 +309,16 @@ fn rewrites_and_new_keys_are_staged_too() {
     check(&mut world, &mut loader, &[("COMMIT", "ERROR 40001")]);
 }
 
+const UNFINISHED_CONSTRAINTS: &str = "(SELECT count(*) FROM pg_depend
+    WHERE classid = 'pg_constraint'::regclass AND objid NOT IN (SELECT oid FROM pg_constraint))";
+
 #[test]
 fn a_build_whose_gateway_stops_at_any_moment_is_whole_or_leaves_nothing() {
     let builds = ["CREATE UNIQUE INDEX ON t (id, sold)", "ALTER TABLE t ALTER code SET NOT NULL"];
-    let unfinished = "SELECT (SELECT count(*) FROM pg_index WHERE NOT indisvalid)
-        + (SELECT count(*) FROM pg_constraint WHERE NOT convalidated)";
+    let unfinished = &format!(
+        "SELECT (SELECT count(*) FROM pg_index WHERE NOT indisvalid)
+        + (SELECT count(*) FROM pg_constraint WHERE NOT convalidated) + {UNFINISHED_CONSTRAINTS}"
+    );
     let shape = "SELECT (SELECT count(*) FROM pg_index), (SELECT count(*) FROM pg_constraint),
         (SELECT attnotnull FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'code')";
     for build in builds {
@@ -385,7 +390,8 @@ fn not_null_is_set_beside_a_writer() {
         matches!(select(pin!(altering), pin!(writing)).await, Either::Left((answer, _)) if answer == "ALTER TABLE")
     });
     assert!(first, "the change had to wait for the writer to stop");
-    let checks = "SELECT count(*) FROM pg_constraint WHERE contype = 'c'";
+    let checks =
+        &format!("SELECT count(*) + {UNFINISHED_CONSTRAINTS} FROM pg_constraint WHERE contype = 'c'");
     check(&mut world, &mut loader, &[("INSERT INTO t VALUES (0)", "ERROR 23502"), (checks, "1")]);
 }
 

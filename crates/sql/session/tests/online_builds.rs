@@ -2,7 +2,7 @@
 //!
 //! Each test holds the build still at one moment after another, and lets a rival work meanwhile.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
@@ -206,6 +206,42 @@ fn a_batch_that_has_lost_once_leaves_no_stale_entry() {
         let entries = "SELECT count(*) FROM seats WHERE code IN (2, 102, 202, 39, 139, 239)";
         let found = race("", "CREATE INDEX ON seats (code)", meanwhile, later, entries);
         assert_eq!(Vec::from_iter(found), ["2"], "when it commits after {milliseconds} ms");
+    }
+}
+
+/// All that `probe` is told during a build.
+fn answers_during(setup: &str, build: &str, probe: &str) -> Vec<String> {
+    let answers = RefCell::new(BTreeSet::new());
+    let meanwhile = async |[rival, _]: &mut [Connection; 2]| {
+        let answer = rival.ask(probe).await;
+        answers.borrow_mut().insert(answer);
+    };
+    race(setup, build, meanwhile, async |_| {}, "SELECT 'built'");
+    Vec::from_iter(answers.into_inner())
+}
+
+#[test]
+fn an_unfinished_constraint_is_no_arbiter() {
+    let upsert = "INSERT INTO seats VALUES (1, 1, 40)
+        ON CONFLICT ON CONSTRAINT one_each DO UPDATE SET spare = 1 RETURNING id";
+    let build = "ALTER TABLE seats ADD CONSTRAINT one_each UNIQUE (code)";
+    let mut answers = answers_during("UPDATE seats SET code = id", build, upsert);
+    answers.retain(|it| it != "40");
+    assert_eq!(answers, ["ERROR 42704"]);
+}
+
+#[test]
+fn an_unfinished_constraint_is_never_said_to_exist() {
+    let listed = "SELECT relchecks + (SELECT count(*) FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('c', 'f', 'u'))
+        FROM pg_class c WHERE relname = 'seats'";
+    for (build, failure) in [
+        ("ALTER TABLE seats ADD CONSTRAINT one_each UNIQUE (code)", "ERROR 23505"),
+        ("ALTER TABLE seats ADD CONSTRAINT one_hall CHECK (hall = 1)", "ERROR 23514"),
+        (ADD_FOREIGN_KEY, "ERROR 23503"),
+        (ADD_UNIQUE_INDEX, "ERROR 23505"),
+    ] {
+        assert_eq!(answers_during("", build, listed), ["0"], "{build}");
+        assert_eq!(answers_during("", build, build), [failure, "ERROR 40001"], "{build}");
     }
 }
 

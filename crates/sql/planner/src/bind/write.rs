@@ -338,7 +338,8 @@ impl<'a> Binder<'a> {
         if !infer.conname.is_empty() {
             let named = indexes.iter().find(|index| index.name == infer.conname && index.is_constraint());
             let meant = self.arbiter(infer, named.map(|index| index.oid));
-            unique.retain(|&index| Some(indexes[index].oid) == meant);
+            // One that is still being built lacks the old rows.
+            unique.retain(|&index| Some(indexes[index].oid) == meant && indexes[index].ready);
             let message = format!(
                 "constraint \"{}\" for table \"{}\" does not exist",
                 infer.conname, layout.table.name
