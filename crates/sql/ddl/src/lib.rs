@@ -21,6 +21,7 @@ mod extension;
 mod implicit_casts;
 mod like;
 mod materialized;
+mod namesakes;
 mod object;
 mod options;
 mod overtaken;
@@ -70,6 +71,7 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
+pub use self::namesakes::note_lost_names;
 pub use self::share::commit_within_shares;
 pub use self::table::{create_materialized_view, create_table_as};
 pub use self::task::Task;
@@ -478,6 +480,7 @@ impl<'a> Editor<'a> {
             }
         }
         for view in views {
+            self.require_no_namesake_read(before, view.oid)?;
             if let Some(table) = Binder::new(self.context, before).table_written_through(view) {
                 // There, later reads show all that was written through the view, whose lock keeps further writers out.
                 if self.transaction.isolation() != transaction::Isolation::ReadCommitted {
@@ -508,6 +511,9 @@ impl<'a> Editor<'a> {
         let staged = &self.context.state.borrow().staged;
         let own_storage = &staged.own_storage;
         for member in governor::paced(before.family(table.oid)).filter(|it| !before.is_temporary(it.schema)) {
+            for &oid in member.ancestors.iter().chain([&member.oid]) {
+                self.require_no_namesake_read(before, oid)?;
+            }
             let former = staged.former_storage.range((member.oid, 0)..=(member.oid, Oid::MAX)).map(|it| it.1);
             let storages = member.indexes.iter().map(|index| index.storage).chain(former);
             let of_others = Vec::from_iter(storages.filter(|it| !own_storage.contains(it)).map(TableId));

@@ -203,3 +203,24 @@ fn an_update_of_a_child_waits_for_a_change_of_its_parents_table() {
         b COMMIT                                    => COMMIT",
     );
 }
+
+#[test]
+fn a_migration_empties_no_namesake_of_the_table_that_it_has_copied() {
+    for removal in [
+        "DROP TABLE shop.seats",
+        "ALTER TABLE shop.seats RENAME TO old",
+        "ALTER SCHEMA shop RENAME TO old; CREATE SCHEMA shop",
+    ] {
+        tell(
+            "CREATE SCHEMA shop; CREATE TABLE shop.seats (id int); CREATE TABLE unrelated (id int)",
+            &format!(
+                "
+                a BEGIN; CREATE TABLE kept AS TABLE shop.seats
+                b {removal}
+                a TRUNCATE unrelated
+                b CREATE TABLE shop.seats (id int); INSERT INTO shop.seats VALUES (1)
+                a TRUNCATE shop.seats  => ERROR 40001"
+            ),
+        );
+    }
+}

@@ -13,7 +13,7 @@ use crate::read::holds::InUse;
 use crate::{Error, Result, Transaction};
 use protocol::row::Columns;
 use protocol::{Epoch, Seldom, TableId, limits};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Past this many reads, a further one stands for all of its storage.
 const MOST_EXACT_READS: usize = 4 * limits::KEYS_PER_TURN;
@@ -26,6 +26,8 @@ pub(super) struct LeftBehind {
     whole: Seldom<BTreeMap<TableId, Epoch>>,
     /// For each table that is no longer guarded, a snapshot at which it was defined as when it was first used.
     definitions: Seldom<BTreeMap<TableId, Epoch>>,
+    /// The names, each after its schema's, that others have since taken from such tables.
+    lost_names: Seldom<BTreeSet<[String; 2]>>,
     /// Lets storage [vouch](super::vouching) for the reads, should checkers have forgotten their time.
     first_snapshot: Option<InUse>,
 }
@@ -67,6 +69,21 @@ impl Transaction {
         if let (None, Some(&(first, _))) = (&left.first_snapshot, left.reads.first()) {
             left.first_snapshot = Some(self.database.use_snapshot(first));
         }
+    }
+
+    /// The tables and views that its earlier statements have only read.
+    pub fn tables_left_behind(&self) -> Vec<TableId> {
+        self.state().left_behind.definitions.keys().copied().collect()
+    }
+
+    /// One of those has been dropped or renamed, so its `name` may come to stand for a table of which nothing was read.
+    pub fn note_lost_name(&self, name: [String; 2]) {
+        self.state().left_behind.lost_names.insert(name);
+    }
+
+    /// Goes with a change that takes something away from what has `name` now, unless the transaction has made that.
+    pub fn require_name_not_lost(&self, name: &[String; 2]) -> Result<()> {
+        if self.state().left_behind.lost_names.contains(name) { Err(Error::SchemaChanged) } else { Ok(()) }
     }
 
     /// Goes with a change that takes something away from `table`, whose rows and index entries others write in `storages`.

@@ -196,6 +196,7 @@ impl Session {
         let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
         let committed =
             self.unless_long_stopped(transaction.delegate(transaction.without_own_writes(), load)).await?;
+        ddl::note_lost_names(transaction, &open.before.catalog, &committed);
         bulk::load::check_fit(transaction, &open.before.catalog, &committed).await?;
         if context.catalog().is_private {
             let began = context.services.database.now();
