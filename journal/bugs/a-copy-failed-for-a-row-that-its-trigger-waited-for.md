@@ -18,7 +18,7 @@ It is kept at every level if the `COPY` runs routines.
 
 ## Tries and cost
 
-Nothing else was tried. Such a `COPY` takes up to 16 MiB more, or an eighth of its memory. One that has read more by then still gets 40001.
+Nothing else was tried. Such a `COPY` takes up to 16 MiB more, or an eighth of its memory. One that had read more by then got 40001, until [a later fix](a-long-copy-could-not-start-again.md).
 
 ## Test
 

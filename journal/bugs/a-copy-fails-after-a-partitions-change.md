@@ -20,7 +20,7 @@ It locks each partition when its first row comes. Where keys are locked, a `COPY
 
 To lock all partitions first was considered and not built. A load into this month's partition would then wait for an index on last year's.
 
-Such a `COPY` holds up to 16 MiB more, routes each row twice, and takes a round trip for each partition. One that meets the change after more data than that still gets 40001, and so does one at `REPEATABLE READ`.
+Such a `COPY` holds up to 16 MiB more, routes each row twice, and takes a round trip for each partition. Further data [goes to a file](a-long-copy-could-not-start-again.md). One at `REPEATABLE READ` still gets 40001.
 
 ## Test
 

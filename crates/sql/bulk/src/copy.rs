@@ -235,7 +235,7 @@ async fn copy_in(
     };
     input.begin(client, places.len(), format.is_binary(), may_wait_for_locks);
     loop {
-        let data = load.alongside(async { Ok(input.next(client).await?) }).await?;
+        let data = load.alongside(async { Ok(input.next(context, client).await?) }).await?;
         context.rights.note_news();
         decoder.feed(data.as_deref())?;
         context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
