@@ -18,7 +18,7 @@ A short read keeps its account through all three. Of its snapshots, the latest c
 
 ## Tries and cost
 
-To count every snapshot would fail a loop of 40 statements between regions with no fault, so that was not built. Many waits for snapshots of under 250 ms each can therefore still add up to over 2 s.
+To count every snapshot would fail a loop of 40 statements between regions with no fault, so that was not built. Many waits for snapshots of under 250 ms each could therefore [still add up](short-waits-for-snapshots-did-not-add-up.md) to over 2 s.
 After 1,000 snapshots a statement is long. A short one now gets 40001 where it was answered late.
 
 ## Test

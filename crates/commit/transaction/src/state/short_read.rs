@@ -18,6 +18,8 @@ const MOST_EXCHANGES: usize = 32;
 const MOST_ROWS: usize = 1000;
 /// Storage that sends nothing for this long is standing still, and is not just slow at long rows.
 const STALL: Duration = timing::STEP_TIMEOUT;
+/// To the sequencer's leader, from there to its followers, and a wait for each of those that was under way.
+const ROUND_TRIPS_PER_SNAPSHOT: u32 = 4;
 
 /// What a statement has had from storage so far.
 #[derive(Default)]
@@ -28,8 +30,11 @@ pub(crate) struct ShortRead {
     unfinished: Vec<KeyRange>,
     /// For how long some lookup or snapshot has gone unanswered. That is part of [`State::waited`].
     unanswered: Duration,
-    /// The part of that which the latest snapshot took, if it came in the usual time. Such waits do not add up.
+    /// The part of that which is given back at the next snapshot, since such waits do not add up.
     usual_snapshot_wait: Duration,
+    snapshots: usize,
+    /// The short waits that count only while the statement has taken few snapshots.
+    early_snapshot_waits: Duration,
     /// Lookups that are under way together count once.
     counted_until: Time,
 }
@@ -37,6 +42,21 @@ pub(crate) struct ShortRead {
 impl ShortRead {
     pub fn begin(now: Time) -> ShortRead {
         ShortRead { counted_until: now, ..ShortRead::default() }
+    }
+
+    /// Short waits for snapshots add up as those for storage do: until there have been many. What the `distance`
+    /// between zones explains does not, or a routine would fail there with no fault.
+    fn count_snapshot(&mut self, wait: Duration, distance: Duration) {
+        self.rows += 1;
+        self.snapshots += 1;
+        self.unanswered = self.unanswered + wait - self.usual_snapshot_wait;
+        let short_wait = if wait < timing::FAILURE_TIMEOUT { wait } else { Duration::ZERO };
+        if self.snapshots <= MOST_EXCHANGES {
+            self.usual_snapshot_wait = short_wait.min(ROUND_TRIPS_PER_SNAPSHOT * distance);
+            self.early_snapshot_waits += short_wait - self.usual_snapshot_wait;
+        } else {
+            self.usual_snapshot_wait = short_wait + std::mem::take(&mut self.early_snapshot_waits);
+        }
     }
 
     fn has_become_long(&self) -> bool {
@@ -60,9 +80,7 @@ impl Transaction {
         let (state, own) = (&mut *self.state(), waited.saturating_sub(before));
         state.waited = waited;
         if let Some(read) = &mut state.short_read {
-            read.rows += 1;
-            read.unanswered = read.unanswered + own - read.usual_snapshot_wait;
-            read.usual_snapshot_wait = if own < timing::FAILURE_TIMEOUT { own } else { Duration::ZERO };
+            read.count_snapshot(own, self.database.distance());
         }
         Ok(fresh)
     }
