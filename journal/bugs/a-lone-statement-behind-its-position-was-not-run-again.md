@@ -16,6 +16,9 @@ It does now (`has_lost`), up to 16 times. The limit is low since no turn keeps w
 
 **Still open:** if every run meets a commit, the client still gets 40001. Two cures were rejected on paper, since each trades the error for a wrong answer. To give the snapshot as the position would put it behind acknowledged commits. To let the second read pass would miss commits before the position.
 
+A third was built: the failure counted as a conflict, so that the statement got a turn at the table after eight losses. The reproduction held, and the writer's insert waited for 0.52 s, the length of the query.
+So a monitor that only reads could stop all of a table's commits for up to 30 s. That is worse than its own 40001, and it was undone.
+
 ## Tests
 
 `feed/a_lone_statement_that_asks_for_the_position_needs_no_retry.py`. `feed/a_lone_statement_that_asks_for_the_position_outlasts_a_busy_table.py` is expected to fail.

@@ -23,6 +23,7 @@ Longer turns alone left `UPDATE t SET n = n + 1` over 30,000 rows starving for 5
 Others wait for as long as the last try takes: in the reproduction 2.2 s, once, after three lost tries for rows and eight for a table.
 
 **Still open:** a statement of over 30 s gets no turn at what it only reads. No bound at all was the first design, and was dropped: a report of five minutes would have stopped every checkout for five minutes.
+It was built again later. The reproduction then held, but the update of one row waited for 30.6 s, so it was undone.
 PostgreSQL holds nobody up, since it orders such a reader before the writers. That needs to know what committed transactions have read, which checkers forget at each commit.
 
 ## Test
