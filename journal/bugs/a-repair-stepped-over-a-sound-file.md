@@ -12,7 +12,7 @@ The search for the end of the damage gallops, and leapt from the first bad file 
 
 ## Fix
 
-It stops at the first key of every file. Within one file it may still leap from one bad block into another, as in 0.4.0. [That is open](a-sound-block-between-two-bad-ones-is-given-up.md).
+It stops at the first key of every file. Within one file it could still leap from one bad block into another, as in 0.4.0. [That was fixed later](a-sound-block-between-two-bad-ones-is-given-up.md).
 
 ## Cost
 

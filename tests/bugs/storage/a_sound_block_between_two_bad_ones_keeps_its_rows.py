@@ -7,7 +7,6 @@ bad blocks. ceebfdf8 mends that only between files.
 With CONTROL=1 the first store has only the earlier bad block, and it holds. The later one alone was not tried.
 0.4.0 fails it too.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _stores import *

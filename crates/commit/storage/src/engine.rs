@@ -79,7 +79,8 @@ pub struct Damage {
     pub file: KeyRange,
     /// The unreadable keys, with some sound ones on either side. Once these are deleted as ranges, reads pass over the damage.
     pub fences: Vec<KeyRange>,
-    /// The first key of each file. A search for the end of the damage must try these, or it may step over a sound file.
+    /// Where each file begins, and each sound block within the fences. A search for the end of the damage must try these, or
+    /// it may step over sound rows.
     pub seams: std::collections::BTreeSet<Key>,
 }
 

@@ -4,8 +4,8 @@
 //! A range deletion over them then makes reads pass over the block. Compaction would still read it, so that stays off
 //! for as long as the file is there.
 
-use super::{Borrowed, Rocks, extensions};
-use crate::bisect::nearest;
+use super::{Borrowed, DB, Rocks, extensions};
+use crate::bisect::{boundary, nearest};
 use crate::engine::{Complaint, Damage, Engine, Error, FailedRead, Result, every_key};
 use protocol::{Key, KeyRange};
 use rocksdb::{LiveFile, ReadOptions};
@@ -35,7 +35,9 @@ impl Rocks {
         let fence = extensions::past_the_cache(|| {
             Some(fence_around(&rows, point_of_failure(&rows, complaint.read.as_deref()?)?))
         });
-        let seams = files.iter().filter_map(keys_of).map(|keys| keys.start).collect();
+        let blocks = fence.iter().flat_map(|keys| block_starts(self.database(), keys));
+        let sound_blocks = blocks.filter(|start| is_readable(&rows, start));
+        let seams = files.iter().filter_map(keys_of).map(|keys| keys.start).chain(sound_blocks).collect();
         Ok(Damage {
             file: file.and_then(keys_of).unwrap_or_else(every_key),
             fences: Vec::from_iter(fence),
@@ -98,6 +100,22 @@ impl Rocks {
 fn keys_of(file: &LiveFile) -> Option<KeyRange> {
     let (first, last) = (file.start_key.as_deref()?, file.end_key.as_deref()?);
     Some(KeyRange { start: first.into(), end: Key::from(last).successor() })
+}
+
+/// Each of `keys` at which a seek moves on to another block of some file. RocksDB takes sizes from the files' indexes
+/// alone, so they change at just those keys, whether or not the blocks can be read.
+fn block_starts(database: &DB, keys: &KeyRange) -> impl Iterator<Item = Key> {
+    let offset = |key: &[u8]| database.get_approximate_sizes(&[rocksdb::Range::new(&keys.start, key)])[0];
+    std::iter::successors(Some(keys.start.clone()), move |start| {
+        let (own, rest) = (offset(start), KeyRange { start: start.clone(), end: keys.end.clone() });
+        // Within a bad part of an index the offset is a guess, so the next may be less.
+        Some(boundary(&rest, |key| offset(key) != own).1).filter(|next| *next < keys.end)
+    })
+}
+
+fn is_readable(rows: &Borrowed, key: &Key) -> bool {
+    let keys = KeyRange::only(key.clone());
+    super::walk_through(rows, ReadOptions::default(), &keys, false, |_, _| Break(())).is_ok()
 }
 
 /// The last key that `read` gets to. `None` if it does not fail again.
