@@ -23,7 +23,7 @@ It raises the alarm if a report has another digest for that position. A router t
 
 ## What is left
 
-A running router that missed the lost entries has no digest of them. If the reports of the refilled position are lost too, it may stream the second history's entries until another router's tail arrives.
+A running router that missed the lost entries has no digest of them. If the reports of the refilled position are lost too, it may stream the second history's entries until [the alarm comes](a-lagging-router-hid-a-refilled-journal.md).
 
 ## Cost
 

@@ -9,12 +9,15 @@ use consensus::Group;
 use protocol::message::cut::ToSequencer;
 use protocol::message::tail::BatchDigest;
 use protocol::{ClusterVersion, Context, Fatal, JournalId, NodeId, Position, Time, Topology, timing};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Every replica repeats its report to every sequencer this often, which makes up for lost messages.
 const REPEAT_INTERVAL: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
 /// A cut may fall short of the reported position by the batches that are in flight to the routers.
 const DIGESTS_IN_A_REPORT: usize = 4;
+/// Any tail may start a search for the last batch with entries. After this many without, no digest is shown.
+const MOST_BATCHES_SEARCHED: usize = 64;
 
 #[derive(Default)]
 pub struct Reporter {
@@ -72,6 +75,30 @@ impl Reporter {
         }
         // A dozing replica makes do with the turns that its heartbeats bring.
         Ok(self.repeated_at.filter(|_| !group.is_dozing()).map_or(Time::NEVER, |last| last + interval))
+    }
+
+    /// A router has no digest of the covered batches that it has missed. So the sequencer is shown the last of them,
+    /// unless our reports have that anyway.
+    pub fn show_last_batch(
+        &self,
+        journal: JournalId,
+        unproved: RangeInclusive<u64>,
+        group: &Group,
+        topology: &Topology,
+        context: &mut Context,
+    ) {
+        if topology.cluster_version < ClusterVersion::V9 || *unproved.end() > group.applied().index {
+            return;
+        }
+        let missed =
+            unproved.rev().take(MOST_BATCHES_SEARCHED).take_while(|index| *index > group.base().index);
+        let mut batches = missed.map_while(|index| group.read(index, 0).ok()?.pop());
+        let last = batches.find(batch::has_entries).map(|batch| batch::digest(&batch));
+        if let Some(last) = last.filter(|last| !self.digests.contains(last)) {
+            for replica in &topology.sequencer {
+                context.send(*replica, ToSequencer::Digests(journal, vec![last]));
+            }
+        }
     }
 
     fn examine(&mut self, group: &Group) -> Result<(), Fatal> {

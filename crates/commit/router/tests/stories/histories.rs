@@ -118,6 +118,53 @@ fn the_sequencer_notices_a_refilled_journal_without_any_router() {
     assert!(has_alarm(&cluster));
 }
 
+/// By the time that the sequencer hears of the journal again, the reports have passed the lost position.
+#[test]
+fn a_refilled_journal_is_noticed_by_a_tail_alone() {
+    let mut cluster = refilled_for(200, false);
+    cluster.severed.clear();
+    cluster.run_for(200);
+    assert!(!has_alarm(&cluster), "the sequencer has noticed without a tail");
+    cluster.frozen.clear();
+    cluster.run_for(3000);
+    assert!(has_alarm(&cluster));
+}
+
+/// The routers that had the lost commit are frozen. The others have its cut, and never got its entry.
+fn refilled_behind_lagging_routers() -> Cluster {
+    let [mut cluster, image] = with_image();
+    let (witnesses, laggards) = (SHARDS.map(|shard| shard[0]), SHARDS.map(|shard| shard[1]));
+    let sources = JOURNALS[0].iter().chain(&witnesses);
+    cluster.severed.extend(sources.flat_map(|from| laggards.map(|to| (*from, to))));
+    cluster.severed.extend(witnesses.map(|from| (from, STORAGE[1])));
+    cluster.write(0, &[b"lost"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+    cluster.frozen.extend(witnesses);
+    cluster.severed.extend(JOURNALS[0].iter().flat_map(|from| SEQUENCERS.map(|to| (*from, to))));
+    cluster.transplant(&JOURNALS[0], image);
+    for _ in 0..10 {
+        cluster.write(0, &[b"other"]);
+        cluster.run_for(4);
+    }
+    cluster.severed.clear();
+    cluster.run_for(3000);
+    cluster
+}
+
+#[test]
+fn a_refilled_journal_is_noticed_although_the_routers_missed_its_lost_entries() {
+    assert!(has_alarm(&refilled_behind_lagging_routers()));
+}
+
+#[test]
+#[ignore = "an open bug, which tests/bugs/cluster runs"]
+fn a_lagging_router_streams_nothing_of_a_refilled_journal() {
+    let mut cluster = refilled_behind_lagging_routers();
+    let [first, second] = [0, 1].map(|store| cluster.listener(STORAGE[store]).keys.clone());
+    let difference = first.iter().zip(&second).find(|(first, second)| first != second);
+    assert_eq!(difference, None, "two stores were streamed different rows");
+}
+
 #[test]
 fn a_refilled_journal_is_noticed_by_new_routers_under_a_new_leader() {
     for millis in [8, 200] {
