@@ -10,7 +10,7 @@ Found by the developer who fixed [three damaged manifests](three-damaged-manifes
 
 To strike the file from the manifest was rejected: a crash before its keys were given up would show older rows, or none, as the truth.
 
-**What is left.** A store is still set aside, with all its files, if the file is in level 0, has the store's bookkeeping, or is missing while the manifest's end is in doubt. Without level 0 or the bookkeeping, it cannot tell which of its rows are current.
+**What is left.** A store is still set aside, with all its files, if the file is [in level 0](a-bad-file-in-level-0-costs-its-store.md), has the store's bookkeeping, or is missing while the manifest's end is in doubt. Without level 0 or the bookkeeping, it cannot tell which of its rows are current.
 
 **Cost.** Until the file is deleted, RocksDB does not stop at a flush that fails. By reading, a store with both faults would wait, and report nothing more as durable, in place of ending its process.
 

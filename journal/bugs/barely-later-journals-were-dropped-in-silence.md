@@ -26,7 +26,7 @@ Only the client waits. Checkers free the rows, and readers see the commit, by th
 
 ## What is left
 
-A reader may see a commit a few milliseconds before its client is told. If the journals' images fall in between, that commit, never acknowledged, is still dropped in silence.
+[A reader may see a commit](a-reader-saw-a-commit-that-images-dropped.md) before its client is told: by a few milliseconds, or for as long as all journals stall. If the journals' images fall in between, that commit, never acknowledged, is still dropped in silence.
 And nothing is noticed if the journal that kept the cut goes back with all the others.
 
 ## Cost

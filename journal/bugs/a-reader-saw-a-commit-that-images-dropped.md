@@ -1,0 +1,13 @@
+# A reader saw a commit that old images then dropped
+
+Found by a model, as what [the fix of K2](barely-later-journals-were-dropped-in-silence.md) had left. **It is open.**
+
+**How it showed.** The only journal stalled between a commit's entry and its cut. Another session read the row while the writer still waited. Then the power failed, and all machines but the journals' were put back to images.
+The cluster was healthy, and lacked the row. If the journal went on before the power failed, the alarm came.
+
+**Cause.** Only a writer waits for a journal to keep its cut. No surviving disk shows that the entry was ever ordered.
+
+**What was tried.** We had a transaction wait until a journal had kept the cut of its first snapshot, as `pg_xact_status` does. The test then held, but only because the reader got 40001, in 3 of 3 tries.
+So no read would be answered while the journals stall, and each would wait for a sync. That would hurt in one ordinary fault, to cover a commit that was never acknowledged and that takes three faults to drop. It was taken out again.
+
+**Test.** `cluster/a_commit_that_a_reader_has_seen_is_kept_or_missed.py` is expected to fail.
