@@ -24,4 +24,4 @@ Converting such bodies at the upgrade was rejected on paper. `'SELECT count(*) F
 
 ## Cost
 
-An old body in quotes that looks like a standard one has the same rules, until it is made again.
+An old body in quotes that looks like a standard one has the same rules, until it is made again. That [sent some to the wrong table](an-old-routine-passed-over-its-temporary-table.md).

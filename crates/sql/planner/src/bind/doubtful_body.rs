@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use catalog::{Conditions, Meaning, Object, Oid, Routine, Sql, StandardBody, TEMPORARY_SCHEMA};
 use parser::{Syntax, parse, statement_text};
-use types::Result;
+use types::{Error, Result, code};
 
 use super::Binder;
 
@@ -68,6 +68,12 @@ fn looks_standard(routine: &Routine) -> bool {
         && printed().is_some_and(|statements| statements.join("; ") == routine.body)
 }
 
+/// A `WITH` might write.
+fn is_plain_query(routine: &Routine) -> bool {
+    let is_plain = |it: &Syntax| matches!(it, Syntax::SelectStmt(query) if query.with_clause.is_none());
+    parse(&routine.body).is_ok_and(|statements| statements.iter().all(is_plain))
+}
+
 fn own_path(routine: &Routine) -> Option<&str> {
     routine.settings.iter().find(|setting| setting.0 == "search_path").map(|setting| &*setting.1)
 }
@@ -83,9 +89,28 @@ impl Binder<'_> {
         if self.resolving.is_some() || !looks_standard(routine) {
             return Ok(self.search_path.clone());
         } else if own_path(routine).is_some() {
-            return Ok(with_temporary_schema_last(&self.search_path));
+            return self.own_path_for_body(routine);
         }
         Ok(self.read_without_path(routine)?.map_or_else(|| self.search_path.clone(), |reading| reading.path))
+    }
+
+    /// A body in quotes finds the session's temporary objects first, and a standard one never does. Where that makes a
+    /// difference, either guess could write to the wrong table.
+    fn own_path_for_body(&self, routine: &Routine) -> Result<Rc<[String]>> {
+        let path = self.search_path.clone();
+        let Some(standard) = self.read_along(routine, with_temporary_schema_last(&path))? else {
+            return Ok(path);
+        };
+        // A caller must not be able to put anything in the place of what a definer reads.
+        if (routine.security_definer && is_plain_query(routine)) || self.read_along(routine, path)?.is_some()
+        {
+            return Ok(standard.path);
+        }
+        let message =
+            format!("a temporary object makes a name in {} {} ambiguous", routine.kind(), routine.name);
+        Err(Error::new(code::FEATURE_NOT_SUPPORTED, message)
+            .with_detail("It was stored in a form that does not tell a standard body from one in quotes.")
+            .with_hint("After `ledgerline upgrade`, define it again with CREATE OR REPLACE."))
     }
 
     /// `None` unless the body is doubtful, and can be bound. `split` reads the value of a `search_path`.
