@@ -17,6 +17,7 @@ The lagging router's digest was from before the loss, so the journal had it too.
 If a tail's digest is older than what its cut covers, the journal's leader sends the sequencer its own digest of the last covered batch. The message is that of its reports, so no form has changed.
 
 The first try did so only if the router also said that it lacked those entries. The story still raised no alarm, probably because the router had fetched them before its next tail.
+The second overflowed on a nonsensical tail, which seed 52 of `nonsense` caught.
 
 ## What is left
 

@@ -176,7 +176,8 @@ impl Journal {
     ) {
         match self.id {
             Some(journal) if self.leading.is_some() && self.leading == self.group.leading() => {
-                let unproved = digest.map_or(0, |it| it.position.index) + 1..=tail.covered.index;
+                let proved = digest.map_or(0, |it| it.position.index);
+                let unproved = proved.saturating_add(1)..=tail.covered.index;
                 self.reporter.show_last_batch(journal, unproved, &self.group, &self.topology, context);
                 match self.continuity.check(journal, router, &tail, digest, &mut self.group, context) {
                     true => self.outlet.tail(router, tail, context.now),
