@@ -476,7 +476,10 @@ impl<'a> Editor<'a> {
                 Some(Object::Table(new)) if keeps_all_of(old, new) && !is_schema_renamed() => {
                     self.note_former_storage(old, new);
                 }
-                _ => self.require_reads_left_behind(before, old)?,
+                _ => {
+                    self.guard_family(before, old, &difference);
+                    self.require_reads_left_behind(before, old)?;
+                }
             }
         }
         for view in views {
@@ -486,6 +489,7 @@ impl<'a> Editor<'a> {
                 if self.transaction.isolation() != transaction::Isolation::ReadCommitted {
                     self.require_reads_of(before, &table, view.oid);
                 }
+                self.guard_family(before, &table, &difference);
                 self.require_reads_left_behind(before, &table)?;
             }
         }
@@ -521,6 +525,21 @@ impl<'a> Editor<'a> {
             self.transaction.require_reads_left_behind(TableId(member.oid), ancestors, &of_others)?;
         }
         Ok(())
+    }
+
+    /// For a change by which a migration may turn to a copy of `table`. A rival's change of any member can bring new
+    /// storage, whose rows no required read covers. Under READ COMMITTED, the reads left behind and the lock see to that.
+    fn guard_family(&self, before: &Catalog, table: &Table, difference: &Difference) {
+        if self.transaction.isolation() == transaction::Isolation::ReadCommitted {
+            return;
+        }
+        let own_objects = &self.context.state.borrow().staged.own_objects;
+        for member in governor::paced(before.family(table.oid)) {
+            let is_safe = own_objects.contains(&member.oid) || difference.redefined.contains(&member.oid);
+            if !is_safe && !before.is_temporary(member.schema) {
+                self.transaction.guard_schema(TableId(member.oid));
+            }
+        }
     }
 
     /// Lets a later change of the table require what was read by an index that this one drops or rebuilds.

@@ -491,3 +491,38 @@ fn a_change_that_recurses_meets_the_rival_of_a_partition_that_it_leaves_alone() 
         );
     }
 }
+
+#[test]
+fn a_swap_misses_no_row_in_a_partitions_new_storage() {
+    let (copy, rename) = ("CREATE TABLE fresh AS TABLE", "ALTER TABLE orders RENAME TO former");
+    for (first, last) in
+        [(format!("{copy} orders"), rename.into()), (rename.into(), format!("{copy} former"))]
+    {
+        for change in ["TRUNCATE rest", "CREATE TABLE today PARTITION OF east FOR VALUES IN (2)"] {
+            crate::support::story::tell_at(
+                "REPEATABLE READ",
+                "CREATE TABLE orders (region int, day int) PARTITION BY LIST (region);
+                CREATE TABLE east PARTITION OF orders DEFAULT PARTITION BY LIST (day);
+                CREATE TABLE rest PARTITION OF east DEFAULT",
+                &format!(
+                    "
+                    a BEGIN; {first}
+                    b {change}; INSERT INTO orders VALUES (1, 2)
+                    a {last}; COMMIT  => ERROR 40001"
+                ),
+            );
+        }
+    }
+}
+
+#[test]
+fn a_swap_of_a_view_misses_no_reload_of_its_table() {
+    crate::support::story::tell_at(
+        "REPEATABLE READ",
+        "CREATE TABLE orders (id int); CREATE VIEW sold AS TABLE orders",
+        "
+        a BEGIN; CREATE TABLE fresh AS TABLE orders
+        b TRUNCATE orders; INSERT INTO sold VALUES (1)
+        a CREATE OR REPLACE VIEW sold AS TABLE fresh; COMMIT  => ERROR 40001",
+    );
+}
