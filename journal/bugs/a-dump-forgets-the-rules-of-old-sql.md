@@ -9,3 +9,5 @@ Found by the tester of the operator's tools, a model. **It is open.**
 **Fix.** None has been tried, for lack of time. The printed text would have to spell out each old meaning, also within the bodies of routines.
 
 **Test.** `backup/a_dump_of_an_upgraded_database_restores_its_rows_and_meaning.py` is expected to fail.
+
+The checks have [since been mended](a-misread-check-emptied-a-restored-table.md).

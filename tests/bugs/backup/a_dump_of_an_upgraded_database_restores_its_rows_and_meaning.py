@@ -1,13 +1,12 @@
-r"""S1: A dump of a database that came from 0.4.0 restores with tables empty, and with policies and routines that silently mean something else.
+r"""S2: A policy or routine that 0.4.0 misread, such as one with `E'\v'`, keeps that meaning after the upgrade, but a restored dump silently gives it PostgreSQL's.
 
 Promise: D97 (what `pg_dump` writes restores to the same rows and the same meaning).
-Cause: an old check, policy, domain or routine keeps `Rules::OfVersion8`, but is printed as written, so the restore reads it by the new rules.
-One row that the old check admits then fails its table's whole COPY. The printed text could spell out the old meaning
-(`E'\013'`, `rate = 1.1 OR …`). The changelog says only that such objects keep their meaning. scripts/check-rows.sql calls the rows
-of `fees` and `names` breaches, though their checks admit them, and says nothing of `words`, the policy or the routine.
+Cause: it keeps `Rules::OfVersion8`, but is printed as written, so the restore reads it by the new rules.
+The cases of checks, whose tables were restored empty, now hold. See journal/bugs/a-misread-check-emptied-a-restored-table.md.
 Seen 3 of 3 times. 0.4.0 does not have it: with CONTROL=1 it dumps and restores by itself. LEDGERLINE_0_4_0 names its binary.
 """
 # Expected to fail until its bug is fixed.
+# Slow set: takes long.
 import rig
 from _dump import restored
 from rig import *

@@ -13,6 +13,6 @@ mod schema;
 mod upgrade;
 
 pub use export::{Exported, export};
-pub use outdated::rebuild_outdated_indexes;
+pub use outdated::renew_outdated;
 pub use restore::restore_table;
 pub use upgrade::Upgrade;

@@ -1,65 +1,165 @@
-//! Rebuilds the indexes whose text means something else by the cluster's newest [`Rules`].
+//! Renews the indexes and checks whose text means something else by the cluster's newest [`Rules`].
 //!
 //! Until then such an index serves no query that reads its text the new way, and its uniqueness holds for the wrong rows.
+//! Such a check admits rows that its text forbids, and so fails its table's restore from a dump.
 
 use crate::own_session::{self, Loader};
 use crate::schema::{Schema, living_catalog, plain};
 use anyhow::{Result, ensure};
 use backup::Cluster;
-use catalog::{Rules, Table};
-use context::stale::are_alike;
+use catalog::{Catalog, Check, Definition, Oid, Rules, Table};
+use context::stale::{are_alike, compute_alike};
 use planner::bind::Binder;
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use tokio::sync::mpsc;
 use transaction::Database;
 use types::quote_identifier;
 
-/// Tells of each index before it begins. One that cannot be rebuilt stays as it is, and holds up no other.
-pub fn rebuild_outdated_indexes(cluster: &Cluster, tell: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
+/// Tells what it does. What cannot be renewed stays as it is, and holds up nothing else.
+pub fn renew_outdated(cluster: &Cluster, tell: impl Fn(String) -> Result<()> + Sync) -> Result<()> {
     std::thread::scope(|scope| {
-        let work = || cluster.visit(async |database| rebuild(database, &tell).await);
+        let work = || cluster.visit(async |database| renew(database, &tell).await);
         let thread =
             std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn_scoped(scope, work)?;
         thread.join().expect("a session does not panic")
     })
 }
 
-async fn rebuild(database: &Database, tell: impl Fn(&str) -> Result<()>) -> Result<()> {
+async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Result<()> {
     let mut failures = Vec::new();
     for (database_name, schema) in Schema::all(&living_catalog(database).await?.1)? {
-        for index in outdated(&schema)? {
+        let run = async |sql: &str| {
+            let mut client = Loader { copy_data: None, rows: 0 };
+            let session = own_session::open(database, &database_name, &mut client).await;
+            let outcome = session.map_err(|error| error.to_string())?.simple(sql, &mut client).await;
+            outcome.map_err(|error| format!("{error}. {}", error.detail.as_deref().unwrap_or_default()))
+        };
+        let Outdated { indexes, checks } = Outdated::of(&schema)?;
+        for index in indexes {
             let described = format!("the index {index} in the database {database_name}");
-            tell(&described)?;
-            let mut client = Loader { copy_data: mpsc::channel(1).1, rows: 0 };
-            let reindex = async {
-                let mut session = own_session::open(database, &database_name, &mut client).await?;
-                anyhow::Ok(session.simple(&format!("REINDEX INDEX {index}"), &mut client).await?)
-            };
-            if let Err(error) = reindex.await {
-                let detail = error.downcast_ref::<types::Error>().and_then(|it| it.detail.clone());
-                failures.push(format!("{described}: {error}. {}", detail.unwrap_or_default()));
+            tell(format!("Rebuilding {described}, which an older release misread."))?;
+            if let Err(error) = run(&format!("REINDEX INDEX {index}")).await {
+                failures.push(format!("{described}: {error}"));
+            }
+        }
+        for (oid, Constraint { kind, holder, name, was_validated }) in checks {
+            let described = format!("the check {name} of {holder} in the database {database_name}");
+            tell(format!("Renewing {described}, which an older release misread."))?;
+            let alter = format!("ALTER {kind} {holder}");
+            if let Err(error) = run(&added_again(oid)).await {
+                failures.push(format!("{described}: {error}"));
+            } else if was_validated
+                && let Err(error) = run(&format!("{alter} VALIDATE CONSTRAINT {name}")).await
+            {
+                tell(format!("It binds new rows, and is NOT VALID until you validate it: {error}"))?;
             }
         }
     }
-    ensure!(failures.is_empty(), "mend the rows, and run this again:\n{}", failures.join("\n"));
+    ensure!(failures.is_empty(), "mend the rows, and run `ledgerline upgrade`:\n{}", failures.join("\n"));
     Ok(())
 }
 
-fn outdated(schema: &Schema) -> Result<Vec<String>> {
-    let (catalog, mut names) = (&schema.catalog, Vec::new());
-    let layout_of = |table: &Rc<Table>| Binder::new(schema, catalog).layout(table).map_err(plain);
-    for table in catalog.tables().filter(|it| it.partitioning.is_none() && !catalog.is_temporary(it.schema)) {
-        let mut renewed = Table::clone(table);
-        renewed.indexes.iter_mut().for_each(|index| index.read_by(Rules::NEWEST));
-        if renewed.indexes == table.indexes {
-            continue;
-        }
-        let (was, is) = (layout_of(table)?, layout_of(&Rc::new(renewed))?);
-        for (index, (was, is)) in table.indexes.iter().zip(was.indexes.iter().zip(&is.indexes)) {
-            if !are_alike(was, is, &|_, _| false) {
-                names.push([catalog.schema_name(table.schema), &index.name].map(quote_identifier).join("."));
+/// One transaction that replaces a check by what a dump would make of it, as `NOT VALID`.
+fn added_again(check: Oid) -> String {
+    format!(
+        "DO $$ DECLARE k record; BEGIN
+           PERFORM set_config('search_path', '', true);
+           FOR k IN SELECT conname, pg_get_constraintdef(oid) AS definition, convalidated,
+                           obj_description(oid, 'pg_constraint') AS comment,
+                           CASE WHEN contypid = 0 THEN 'TABLE' END AS kind,
+                           CASE WHEN contypid = 0 THEN conrelid::regclass::text ELSE 'DOMAIN ' || contypid::regtype::text END AS holder
+                      FROM pg_constraint WHERE oid = {check} LOOP
+             EXECUTE format('ALTER %s %s DROP CONSTRAINT %I', k.kind, k.holder, k.conname);
+             EXECUTE format('ALTER %s %s ADD CONSTRAINT %I %s %s', k.kind, k.holder, k.conname, k.definition,
+                            CASE WHEN k.convalidated THEN 'NOT VALID' END);
+             IF k.comment IS NOT NULL THEN
+               EXECUTE format('COMMENT ON CONSTRAINT %I ON %s IS %L', k.conname, k.holder, k.comment);
+             END IF;
+           END LOOP;
+         END $$"
+    )
+}
+
+#[derive(Default)]
+struct Outdated {
+    indexes: Vec<String>,
+    checks: BTreeMap<Oid, Constraint>,
+}
+
+/// Its names are quoted.
+struct Constraint {
+    kind: &'static str,
+    holder: String,
+    name: String,
+    was_validated: bool,
+}
+
+impl Outdated {
+    fn of(schema: &Schema) -> Result<Outdated> {
+        let (catalog, mut outdated) = (&schema.catalog, Outdated::default());
+        let layout_of =
+            |catalog, table: &Rc<Table>| Binder::new(schema, catalog).layout(table).map_err(plain);
+        let newer = with_renewed_domains(catalog);
+        for table in catalog.tables().filter(|it| !catalog.is_temporary(it.schema)) {
+            let mut renewed = Table::clone(table);
+            if table.partitioning.is_none() {
+                renewed.indexes.iter_mut().for_each(|index| index.read_by(Rules::NEWEST));
+            }
+            renewed.checks.iter_mut().for_each(|check| check.expression.read_by(Rules::NEWEST));
+            if renewed == **table {
+                continue;
+            }
+            let (was, is) = (layout_of(catalog, table)?, layout_of(&newer, &Rc::new(renewed))?);
+            for (index, (was, is)) in table.indexes.iter().zip(was.indexes.iter().zip(&is.indexes)) {
+                if !are_alike(was, is, &|_, _| false) {
+                    outdated.indexes.push(qualified(catalog, table.schema, &index.name));
+                }
+            }
+            for (check, (was, is)) in table.checks.iter().zip(was.checks.chunks(1).zip(is.checks.chunks(1))) {
+                if !compute_alike(was, is, &|_, _| false) {
+                    outdated.checks.extend(origin(catalog, table, check));
+                }
             }
         }
+        Ok(outdated)
     }
-    Ok(names)
+}
+
+fn with_renewed_domains(catalog: &Catalog) -> Catalog {
+    let mut newer = catalog.clone();
+    for mut ty in catalog.user_types().cloned() {
+        if let Definition::Domain(domain) = &mut ty.definition {
+            domain.checks.iter_mut().for_each(|check| check.expression.read_by(Rules::NEWEST));
+            newer.put(ty);
+        }
+    }
+    newer
+}
+
+/// The constraint that a statement can name, of which a table's check may be a copy.
+fn origin(catalog: &Catalog, table: &Table, check: &Check) -> Option<(Oid, Constraint)> {
+    let among = |checks: &mut dyn Iterator<Item = &Check>, kind, holder| {
+        let Check { oid, name, validated, .. } = checks.filter(|it| it.name == check.name).last()?;
+        Some((
+            *oid,
+            Constraint { kind, holder, name: quote_identifier(name).to_string(), was_validated: *validated },
+        ))
+    };
+    match check.from_domain {
+        Some(copy) => catalog.domains(table.columns[copy.column].domain).find_map(|(ty, domain)| {
+            among(&mut domain.checks.iter(), "DOMAIN", qualified(catalog, ty.schema, &ty.name))
+        }),
+        None => {
+            let is_inherited = table
+                .ancestors
+                .iter()
+                .any(|it| catalog.table(*it).own_checks().any(|it| it.name == check.name));
+            among(&mut table.own_checks(), "TABLE", qualified(catalog, table.schema, &table.name))
+                .filter(|_| !is_inherited)
+        }
+    }
+}
+
+fn qualified(catalog: &Catalog, schema: Oid, name: &str) -> String {
+    [catalog.schema_name(schema), name].map(quote_identifier).join(".")
 }

@@ -44,9 +44,9 @@ impl Host for Machine {
 /// Some rows in `COPY`'s text format, or `None` after the last.
 pub type Piece = Option<Bytes>;
 
-/// The session's client. It has data for `COPY`, and asks for no rows.
+/// The session's client. It may have data for `COPY`, and asks for no rows.
 pub struct Loader {
-    pub copy_data: mpsc::Receiver<Piece>,
+    pub copy_data: Option<mpsc::Receiver<Piece>>,
     /// The count in the last command tag.
     pub rows: u64,
 }
@@ -54,20 +54,22 @@ pub struct Loader {
 impl Client for Loader {
     fn read_copy_data(&mut self) -> LocalBoxFuture<'_, types::Result<Option<Bytes>>> {
         let given_up = || types::Error::new(code::QUERY_CANCELED, "the backup could not be read");
-        Box::pin(async move { self.copy_data.recv().await.ok_or_else(given_up) })
+        Box::pin(
+            async move { self.copy_data.as_mut().ok_or_else(given_up)?.recv().await.ok_or_else(given_up) },
+        )
     }
 
     fn complete(&mut self, completion: Completion) {
         self.rows = completion.rows.unwrap_or(0);
     }
 
-    /// Data that has been read is gone, so no statement may be run again.
     fn sent_position(&self) -> u64 {
         self.position()
     }
 
+    /// Data that has been read is gone, so no statement of a load may be run again.
     fn rewind(&mut self, _: u64) -> bool {
-        false
+        self.copy_data.is_none()
     }
 
     fn position(&self) -> u64 {

@@ -78,9 +78,10 @@ fn try_once(
 ) -> Result<u64> {
     let (pieces, copy_data) = mpsc::channel(PIECES_AHEAD);
     std::thread::scope(|scope| {
-        let load = std::thread::Builder::new()
-            .stack_size(session::STACK_BYTES)
-            .spawn_scoped(scope, || load(cluster, database, script, Loader { copy_data, rows: 0 }))?;
+        let load =
+            std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn_scoped(scope, || {
+                load(cluster, database, script, Loader { copy_data: Some(copy_data), rows: 0 })
+            })?;
         let read = runtime::block_on(send_rows(snapshot, schema, table, pieces));
         // A failure of either side fails the other, which has less to say about it.
         match (read, load.join().expect("a session does not panic")) {

@@ -245,6 +245,16 @@ pub fn restore(arguments: Restore) -> Result<()> {
         snapshot.check(part)?;
         (snapshot.to_string(), Box::new(move |cluster| backup::restore(cluster, &snapshot, part)))
     };
+    let load: Load = Box::new(move |cluster| {
+        load(cluster)?;
+        // Other parts may still be loading.
+        if part != Share::ALL {
+            return Ok(());
+        }
+        // The data is whole in any case.
+        crate::upgrade::renew_outdated(cluster)
+            .or_else(|error| crate::say(format_args!("Warning: {error:#}")))
+    });
     match target {
         None => return crate::say(format_args!("Nothing is missing or damaged in {what}.")),
         Some(target) if target.is_machine() => load(&target.reach()?)?,

@@ -48,14 +48,18 @@ pub fn run(directory: &Directory) -> Result<()> {
             "The cluster's version has risen from {before} to {TARGET}. Older releases are now refused."
         ),
     })?;
-    let cluster = crate::backups::reach(directory)?;
-    // A standby gets its indexes from its primary.
-    if matches!(cluster.topology.standing, Standing::Standby { .. } | Standing::Sealed) {
+    renew_outdated(&crate::backups::reach(directory)?)
+}
+
+/// For a cluster that may have got its schema from an older release.
+pub fn renew_outdated(cluster: &backup::Cluster) -> Result<()> {
+    // A standby gets its schema from its primary.
+    let is_closed = matches!(cluster.topology.standing, Standing::Standby { .. } | Standing::Sealed);
+    if is_closed || cluster.topology.cluster_version < TARGET {
         return Ok(());
     }
-    let tell = |index: &str| crate::say(format_args!("Rebuilding {index}, which an older release misread."));
-    extract::rebuild_outdated_indexes(&cluster, tell).with_context(|| {
-        format!("the cluster has version {TARGET}, but some indexes may keep their old meaning")
+    extract::renew_outdated(cluster, crate::say).with_context(|| {
+        format!("the cluster has version {TARGET}, but some indexes or checks may keep their old meaning")
     })
 }
 

@@ -1,0 +1,29 @@
+# A misread check made a dump restore its table empty
+
+Found by the tester of upgrades, a model. It was a regression: 0.4.0 restored its own dumps.
+
+## How it showed
+
+0.4.0 let the `real` 1.1 pass `CHECK (rate NOT IN (1.1, 2.2, usual))`. After the upgrade, a dump's `COPY` failed at that row, and the table stayed empty. So it went with `~*`, and with a domain's collation.
+
+## Cause
+
+Stored SQL keeps the rules of the release that stored it, and is printed as it was written. The restore read the same text by the mended rules.
+
+## Fix
+
+`upgrade` binds each check by both sets of rules. One that differs is replaced by what a dump would make of it, as `NOT VALID`, and then validated beside the writers. If old rows break it, the command says so, and a dump adds it after the rows.
+
+## Tests
+
+`tests/bugs/backup/an_upgrade_renews_the_checks_that_0_4_0_misread.py`. Its first run failed with 40001: a command's own session could not run a `DO`, since its client refused every rewind.
+Its second counted a row in the source that it had added after the dump.
+
+## What is left
+
+- Routines and policies keep their old meaning until a dump is restored, so `a_dump_of_an_upgraded_database_restores_its_rows_and_meaning.py` stays marked. [To print the old meaning](a-dump-forgets-the-rules-of-old-sql.md) was not tried. No SQL spells the old `~*`, and the rest would carry a bug into PostgreSQL.
+- A dump of an old table that is partitioned by a `tsquery` is refused with 0A000. That was not tried either. It is marked, and in the changelog.
+
+## Cost
+
+None for a commit or a read. `upgrade` reads each table that has such a check once.
