@@ -210,7 +210,8 @@ impl CatalogView<'_> {
         let (table, index) = self.indexes().find(|(_, index)| index.oid == oid)?;
         let included =
             index.included.iter().map(|&place| types::quote_identifier(&table.columns[place].name));
-        let mut columns = index.keys.iter().map(|key| self.key_definition(table, key)).chain(included);
+        let declared = index.as_declared();
+        let mut columns = declared.keys.iter().map(|key| self.key_definition(table, key)).chain(included);
         Some(match column {
             0 => self.index_definition(table, index, pretty),
             _ => columns.nth((column - 1) as usize).unwrap_or_default(),

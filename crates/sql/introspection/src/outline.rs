@@ -204,6 +204,7 @@ impl CatalogView<'_> {
                     .collect()
             }
             Relation::Index(table, index) => {
+                let index = index.as_declared();
                 let copy =
                     |column: &Column| Cow::Owned(Column::new(&column.name, column.ty, column.modifier));
                 let keys = index.keys.iter().map(|key| match &key.source {
