@@ -11,7 +11,7 @@
 Its first form passed on PostgreSQL and not here. `pg_get_partition_constraintdef` is refused, so bounds are now read from their text. The check of exclusions silently found nothing by `conexclop`, so operators are read from the definition.
 The second showed only because `tests/the_check_of_rows_finds_each_kind_of_flaw.py` requires each kind of flaw to be found.
 
-It does not check GIN indexes, which hash partition a key belongs in, or a bound with `MINVALUE` or `MAXVALUE`. SQL cannot force an index, so a lookup may use another one with the same keys.
+It does not check GIN indexes, or which hash partition a key belongs in. SQL cannot force an index, so a lookup may use another one with the same keys.
 
 `fuzz-stored-sql` does not end with it, since it replaces the functions of checks under old rows on purpose. The recorder in `tests/promises` does not yet.
 

@@ -4,8 +4,8 @@
 --
 -- Run it as a superuser. It checks NOT NULL, checks, foreign keys, exclusions, unique keys and partitions' bounds for all
 -- rows. It looks up a sample of each B-tree's keys, and reads the first of its entries in order.
--- Of hash partitions it asks only that no key is in two. Constraints that are NOT VALID, and a bound with MINVALUE or
--- MAXVALUE, are left out. Each check is one query, so others may write meanwhile.
+-- Of hash partitions it asks only that no key is in two. Constraints that are NOT VALID are left out.
+-- Each check is one query, so others may write meanwhile.
 --
 -- `OFFSET 0` makes a query read the rows themselves, and keeps it from trusting an index or a constraint.
 DO $$
@@ -31,7 +31,7 @@ BEGIN
             JOIN (SELECT indexrelid, string_agg(format('(%s) AS key_%s', key, n), ', ' ORDER BY n) AS list,
                          string_agg(format('key_%s', n), ', ' ORDER BY n) AS names,
                          string_agg(format('key_%s IS NOT NULL', n), ' AND ') AS whole,
-                         string_agg(format('(%s) = scanned.key_%s', key, n), ' AND ') AS equal
+                         string_agg(format('(%s) = "scanned keys".key_%s', key, n), ' AND ') AS equal
                   FROM keys GROUP BY indexrelid) k ON k.indexrelid = i.indexrelid
             WHERE i.indisvalid
         ), entries AS (
@@ -45,9 +45,11 @@ BEGIN
                 WHEN bound LIKE 'FOR VALUES IN %' THEN
                     format('(%s %s OR %1$s IS NULL AND %3$L)', key, substring(bound FROM 'IN .*'), bound ~ '(\(|, )NULL[,)]')
                 WHEN bound LIKE 'FOR VALUES FROM %' THEN
-                    (SELECT concat_ws(' AND ', key || ' IS NOT NULL', string_agg(key || sign || edge, ' AND '))
-                     FROM unnest(ARRAY[' >= ', ' < '], regexp_match(bound, 'FROM (\(.*\)) TO (\(.*\))')) side (sign, edge)
-                     WHERE edge !~ 'M(IN|AX)VALUE')
+                    -- With NULL for MINVALUE and MAXVALUE, a comparison is NULL just where one of those decides it.
+                    (SELECT key || ' IS NOT NULL' || string_agg(format(' AND coalesce(%s%s%s%s, %L)', key, sign, left(edge, -length(tail)),
+                                regexp_replace(tail, 'M..VALUE', 'NULL', 'g'), (tail LIKE 'MIN%') = (sign = ' >= ')), '')
+                     FROM unnest(ARRAY[' >= ', ' < '], regexp_match(bound, 'FROM (\(.*\)) TO (\(.*\))')) side (sign, edge),
+                          substring(edge FROM '(?:M..VALUE(?:, )?)*\)$') tail)
             END AS condition FROM bounds
         ), constraints AS (
             SELECT t.name AS table_name, t.scan, c.* FROM pg_constraint c JOIN tables t ON t.oid = c.conrelid WHERE c.convalidated
@@ -95,8 +97,8 @@ BEGIN
         FROM entries WHERE indisunique
     UNION ALL
         SELECT format('key that %s miscounts in %s', name, table_name),
-               format('SELECT FROM (SELECT %s, count(*) AS n FROM %s due WHERE %s GROUP BY %s ORDER BY random() LIMIT 1000) scanned
-                       WHERE scanned.n <> (SELECT count(*) FROM %s WHERE (%s) AND %s)', names, due, whole, names, table_name, predicate, equal)
+               format('SELECT FROM (SELECT %s, count(*) AS n FROM %s due WHERE %s GROUP BY %s ORDER BY random() LIMIT 1000) "scanned keys"
+                       WHERE "scanned keys".n <> (SELECT count(*) FROM %s WHERE (%s) AND %s)', names, due, whole, names, table_name, predicate, equal)
         FROM entries WHERE amname = 'btree'
     UNION ALL
         SELECT format('entry of %s without a row in %s', name, table_name),
