@@ -6,10 +6,10 @@ Found by a tester of the fixes, a model. The extra rows came with [an earlier fi
 
 **Cause.** The statement failed before any key was checked. A write in `WITH` ran whole before its first row was returned.
 
-**Fix.** After such a failure, the rows so far are written, which checks their keys, and are undone with the block. An earlier inserted row's error is the one reported. Under a handler, a write in `WITH` takes turns with its reader.
+**Fix.** After such a failure, the rows so far are written, which checks their keys, and are undone with the block. An earlier row's error is the one reported, even if a row that an update did not reach might have freed the key: PostgreSQL judges each row at once. Under a handler, a write in `WITH` takes turns with its reader, also below a `UNION ALL` or a `LIMIT`. A `LIMIT` that has enough rows lets the write make the rest unseen.
 
-**What is left.** An update keeps the later row's error. A write in `WITH` whose reader joins or limits its rows still runs whole.
+**What is left.** A write in `WITH` whose reader joins its rows still runs whole. There PostgreSQL's rows depend on its plan. One also runs whole with several readers, or with a `UNION ALL` between it and a `LIMIT`: `queries/a_caught_write_with_several_readers_returns_its_earlier_rows.py`.
 
 **Cost.** A write that has failed under a handler may wait for its earlier rows' keys.
 
-**Tests.** `queries/a_caught_write_returns_no_row_from_its_duplicate_on.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. What is left is in `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py`.
+**Tests.** `queries/a_caught_write_returns_no_row_from_its_duplicate_on.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. For updates and limits, `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py` and `queries/a_caught_write_under_a_limit_runs_to_its_end.py`.

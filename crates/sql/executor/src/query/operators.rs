@@ -288,6 +288,9 @@ impl Execution<'_> {
             }
             place += 1;
         }
+        if self.returned().is_some() {
+            Box::pin(self.end_limited_write(input, cursor)).await?;
+        }
         Ok(())
     }
 

@@ -1,11 +1,11 @@
 //! When the writes of a WITH run.
 //!
 //! As in PostgreSQL, one that is read changes each row as it is asked for, and those that nobody has read come at the
-//! end, last first. But one is run whole unless its reader is sure to ask for every row.
+//! end, last first. But one is run whole unless its reader is sure to ask for every row, or is a LIMIT that ends it.
 //!
 //! Invariant: each runs once, and to its end.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use catalog::Oid;
@@ -16,25 +16,25 @@ use transaction::Wait;
 
 use super::apply::{Change, Changes, write_part};
 use super::change_list::Noted;
-use crate::Execution;
+use crate::{Cursor, Execution};
 
 #[derive(Default)]
 pub(crate) struct Progress {
     /// The WITH queries that have begun to take turns with their readers, and have not ended.
     under_way: RefCell<BTreeSet<usize>>,
+    /// The one among them whose reader wants no more rows.
+    unwanted: Cell<Option<usize>>,
     /// How many rows of a table had been changed when a write began that PostgreSQL too makes after all of those.
     borders: RefCell<Vec<(Oid, usize)>>,
 }
 
-/// Whether `plan`, if it is run to its end, opens `scan` once and takes its rows one by one, all of them.
-fn drains(plan: &Plan, scan: &Plan) -> bool {
-    governor::work(1);
-    let passes_all = match &plan.node {
-        Node::With { .. } | Node::Project(_) | Node::Filter(_) => true,
-        Node::Write(write) => matches!(write.action, Action::Insert { on_conflict: None, .. }),
-        _ => false,
-    };
-    std::ptr::eq(plan, scan) || passes_all && drains(&plan.inputs[0], scan)
+/// The operator whose rows `plan` passes on one by one, if it does not drop them.
+fn source(mut plan: &Plan) -> &Plan {
+    while let Node::With { .. } | Node::Project(_) | Node::Filter(_) | Node::Limit(_) = plan.node {
+        governor::work(1);
+        plan = &plan.inputs[0];
+    }
+    plan
 }
 
 fn count_rows(all: &[Changes], table: Oid) -> usize {
@@ -42,6 +42,31 @@ fn count_rows(all: &[Changes], table: Oid) -> usize {
 }
 
 impl Execution<'_> {
+    /// Whether `plan`, if it is run to its end, opens `scan` once, takes its rows one by one, and runs it to its end.
+    fn drains(&self, plan: &Plan, scan: &Plan) -> bool {
+        governor::work(1);
+        let passes_all = match &plan.node {
+            Node::With { .. } | Node::Project(_) | Node::Filter(_) => true,
+            Node::Write(write) => matches!(write.action, Action::Insert { on_conflict: None, .. }),
+            Node::Append(_) => self.returned().is_some(),
+            Node::Limit(_) => return self.returned().is_some() && std::ptr::eq(source(plan), scan),
+            _ => false,
+        };
+        std::ptr::eq(plan, scan) || passes_all && plan.inputs.iter().any(|input| self.drains(input, scan))
+    }
+
+    /// For a LIMIT that has had enough `rows` of its `input`. If those come from a write, that makes the rest unseen.
+    pub(crate) async fn end_limited_write(&self, input: &Plan, mut rows: Cursor<'_>) -> Outcome<()> {
+        if let Node::CteScan { cte, .. } = source(input).node
+            && self.with_writes.under_way.borrow().contains(&cte)
+        {
+            let outer = self.with_writes.unwanted.replace(Some(cte));
+            assert!(!rows.next().await?, "WITH query {cte} has given a row that nobody wants");
+            self.with_writes.unwanted.set(outer);
+        }
+        Ok(())
+    }
+
     /// Whether `cte` is a write that takes turns with its reader, `scan`. It does only where that could show.
     pub(crate) fn writes_in_turns(&self, cte: usize, scan: &Plan) -> bool {
         let (program, nesting) = (self.program, &self.program.nesting);
@@ -54,7 +79,8 @@ impl Execution<'_> {
                 || nesting.is_interleaved
                 || self.agenda.has_steps()
                 || self.returned().is_some())
-            && (runs_to_its_end && drains(&program.plan, scan) || writes.any(|it| drains(&it.plan, scan)))
+            && (runs_to_its_end && self.drains(&program.plan, scan)
+                || writes.any(|it| self.drains(&it.plan, scan)))
     }
 
     pub(crate) async fn write_in_turns(&self, cte: usize, slots: &[Slot]) -> Outcome<()> {
@@ -65,7 +91,9 @@ impl Execution<'_> {
         let (mut cursor, mut row) = (self.open(&body.plan), Vec::new());
         while cursor.next().await? {
             self.evaluate_all(&body.outputs, &mut row).await?;
-            self.emit_row(slots, &row).await;
+            if self.with_writes.unwanted.get() != Some(cte) {
+                self.emit_row(slots, &row).await;
+            }
         }
         self.with_writes.under_way.borrow_mut().remove(&cte);
         // Nobody else wants its rows.
