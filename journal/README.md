@@ -25,7 +25,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Following the runbook](following-the-runbook.md): each procedure beside a sale, and what was left out
 - [A record of 0.4.0](a-record-of-0.4.0.md): six runs under faults, and a verdict for each promise that they could judge
 - [A record after the first fixes](a-record-after-the-first-fixes.md): eleven runs under faults, and the leads that testers had no time for
-- [A second](a-second-record-after-0.4.0.md) and [a third record](a-third-record-after-0.4.0.md): later runs, and what testers made of each promise
+- [A second](a-second-record-after-0.4.0.md), [a third](a-third-record-after-0.4.0.md) and [a fourth record](a-fourth-record-after-0.4.0.md): later runs, and what testers made of each promise
 - [What the fixes after 0.4.0 cost](what-the-fixes-after-0.4.0-cost.md): rate, processor time and round trips
 - [Failed runs after 0.4.0](failed-runs-after-0.4.0.md): each run of the suite that failed, and why
 - [What differs in the regression scripts](what-differs-in-the-regression-scripts.md): two runs, sorted by cause

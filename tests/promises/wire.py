@@ -4,10 +4,17 @@ It raises asyncpg's errors, and has those methods of asyncpg's connection that `
 """
 import asyncio
 import re
+import socket
 import struct
 from urllib.parse import urlsplit
 
 import asyncpg
+
+
+def keep_alive(transport):
+    """A machine that is replaced closes no connection, so the documents ask clients for keepalives."""
+    for level, option in [(socket.SOL_SOCKET, socket.SO_KEEPALIVE), (socket.SOL_TCP, socket.TCP_KEEPIDLE), (socket.SOL_TCP, socket.TCP_KEEPINTVL)]:
+        transport.get_extra_info("socket").setsockopt(level, option, 1)
 
 
 def message(tag, body=b""):

@@ -7,7 +7,7 @@ import os
 import ssl
 import struct
 
-from wire import Wire, message
+from wire import Wire, keep_alive, message
 
 I16, I32 = struct.Struct(">h"), struct.Struct(">i")
 TLS_REQUEST, SASL_BEGIN, SASL_CONTINUE = 80877103, 10, 11
@@ -39,6 +39,7 @@ class Connection(Wire):
         self.send(message(b"", I32.pack(TLS_REQUEST)))
         if await self.reader.read(1) != b"S":
             raise Failed("lost", "no TLS")
+        keep_alive(self._transport)
         await self._transport.start_tls(self.tls, server_hostname=host)
 
     def heed(self, tag, body):
