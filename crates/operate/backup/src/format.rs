@@ -50,6 +50,8 @@ pub(crate) const SUPERSEDED: &str = "another run has started this backup afresh"
 const OLDEST_FORMAT: u16 = 6;
 /// From this format on, a continuous backup always says how far its segments go.
 const FIRST_FORMAT_WITH_REACH: u16 = 7;
+/// From this format on, a segment names its own. So a standby of release 0.4.0, which reads only segments, stops there.
+const FIRST_FORMAT_IN_HEADS: u16 = 9;
 /// A segment starts with the length of its head, and the head's checksum.
 const PREAMBLE_BYTES: usize = 16;
 /// The first read of a segment takes this much, which holds the head and often all the rest.
@@ -144,6 +146,9 @@ pub(crate) struct Head {
     /// Their changes come before those of the slices. If there are any, they are stored after the other fields.
     #[serde(skip)]
     pub pieces: Vec<Segment>,
+    /// It is stored last, from [`FIRST_FORMAT_IN_HEADS`] on.
+    #[serde(skip)]
+    pub format: Option<u16>,
 }
 
 /// Changes that have been stored ahead of their segment.
@@ -181,11 +186,17 @@ impl Head {
     }
 
     fn pack(&self) -> Vec<u8> {
-        if self.pieces.is_empty() { pack(self) } else { pack(&(self, &self.pieces)) }
+        match self.format {
+            Some(format) => pack(&(self, &self.pieces, format)),
+            None if self.pieces.is_empty() => pack(self),
+            None => pack(&(self, &self.pieces)),
+        }
     }
 
     fn unpack(bytes: &[u8]) -> Result<Head> {
-        unpack(bytes).or_else(|_| unpack(bytes).map(|(head, pieces)| Head { pieces, ..head }))
+        unpack(bytes).or_else(|_| unpack(bytes).map(|(head, pieces)| Head { pieces, ..head })).or_else(|_| {
+            unpack(bytes).map(|(head, pieces, format)| Head { pieces, format: Some(format), ..head })
+        })
     }
 
     /// The file that has this head and these slices.
@@ -293,14 +304,36 @@ impl Store<'_> {
         }
         let Some(bytes) = self.get(name).await? else { return Ok(None) };
         let Label { format } = serde_json::from_slice(&bytes).ok().with_context(|| self.damaged(name))?;
+        self.ensure_known(name, format)?;
+        self.raise_format(format);
+        let envelope = serde_json::from_slice(&bytes).ok().filter(|it: &Envelope| it.is_whole::<T>(&bytes));
+        Ok(Some(envelope.with_context(|| self.damaged(name))?))
+    }
+
+    fn ensure_known(&self, name: &str, format: u16) -> Result<()> {
         ensure!(
             (OLDEST_FORMAT..=FORMAT_VERSION).contains(&format),
             "{} has format {format}, and this release reads {OLDEST_FORMAT} to {FORMAT_VERSION}",
             self.path(name)
         );
-        self.raise_format(format);
-        let envelope = serde_json::from_slice(&bytes).ok().filter(|it: &Envelope| it.is_whole::<T>(&bytes));
-        Ok(Some(envelope.with_context(|| self.damaged(name))?))
+        Ok(())
+    }
+
+    /// A cluster takes no rows that are newer than its version, since the release before could not read them.
+    pub(crate) fn ensure_fits(&self, format: u16, topology: &Topology) -> Result<()> {
+        let (archive, version) = (self.archive, topology.cluster_version);
+        ensure!(
+            format <= version.format(),
+            "{archive} has format {format}, and this cluster has version {version}; run `ledgerline upgrade` on it first"
+        );
+        Ok(())
+    }
+
+    /// The same for all that the backup has so far.
+    pub(crate) async fn ensure_all_fits(&self, topology: &Topology) -> Result<()> {
+        // Both are read for their labels.
+        _ = self.reach(&self.manifest().await?.beginning).await?;
+        self.ensure_fits(self.format.get(), topology)
     }
 
     /// Writes a file unless somebody else has, and returns what it then holds.
@@ -472,8 +505,9 @@ impl Store<'_> {
     ) -> Result<bool> {
         let change_bytes = pieces.iter().map(|piece| piece.change_bytes).sum();
         let pieces = pieces.into_iter().map(|piece| piece.file).collect();
-        let bytes =
-            Head { after, through, marks, change_bytes, slices: Vec::new(), pieces }.file_with(changes);
+        let format = Some(self.format.get()).filter(|format| *format >= FIRST_FORMAT_IN_HEADS);
+        let bytes = Head { after, through, marks, change_bytes, slices: Vec::new(), pieces, format }
+            .file_with(changes);
         let is_new = self.put_new(&beginning.segment_name(after), bytes).await?;
         if is_new {
             self.put(&beginning.reach_name(), self.sealed(&through)?).await?;
@@ -585,6 +619,7 @@ impl Store<'_> {
         let head = read(PREAMBLE_BYTES as u64, length).await?;
         ensure!(xxh3_64(&head) == checksum, self.damaged(name));
         let head = Head::unpack(&head)?;
+        head.format.map_or(Ok(()), |format| self.ensure_known(name, format))?;
 
         let bytes_of =
             |positions: Range<usize>| head.slices[positions].iter().map(|slice| slice.0).sum::<u64>();

@@ -31,6 +31,7 @@ pub(crate) const REQUIRED: Reading = Reading::Required(Columns::ALL);
 /// Loads the share's buckets, which [`Snapshot::check`] has passed, and returns once all shares are loaded.
 pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
     let marker = Marker { backup: snapshot.manifest.identity(), epoch: snapshot.epoch };
+    ensure_is_new_enough(cluster, &snapshot.archive)?;
     cluster.visit(async |database| marker.close_cluster(database).await)?;
     load(cluster, snapshot, share)?;
     cluster.visit(async |database| {
@@ -42,6 +43,16 @@ pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<(
             database.sleep(POLL_INTERVAL).await;
         }
         Ok(())
+    })
+}
+
+pub(crate) fn ensure_is_new_enough(cluster: &Cluster, archive: &Archive) -> Result<()> {
+    if cluster.topology.cluster_version == protocol::ClusterVersion::NEWEST {
+        return Ok(());
+    }
+    cluster.visit(async |database| {
+        let topology = crate::switch::fresh_topology(database).await?;
+        archive.open()?.ensure_all_fits(&topology).await
     })
 }
 

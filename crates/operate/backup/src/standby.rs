@@ -11,7 +11,7 @@ mod writes;
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, may_pass, persist};
 use crate::format::{Beginning, Heir, Manifest};
-use crate::restore::{Marker, is_loaded, load};
+use crate::restore::{Marker, ensure_is_new_enough, is_loaded, load};
 use crate::stream::Stream;
 use crate::switch::fresh_topology;
 use crate::take::POLL_INTERVAL;
@@ -49,6 +49,7 @@ pub fn stand_by(
     let beginning = &manifest.beginning;
     ensure!(beginning.slot.is_some(), "{archive} is not a continuous backup");
     ensure!(beginning.cluster != cluster.topology.cluster, "{archive} is a backup of this very cluster");
+    ensure_is_new_enough(cluster, archive)?;
     let marker = match cluster.visit(async |database| find_marker(database, &manifest).await)? {
         Some(marker) => marker,
         None => {
@@ -170,6 +171,7 @@ pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<O
     if !is_drill {
         ensure_is_heir(archive, heir()?.unwrap_or(ourselves), ourselves)?;
     }
+    ensure_is_new_enough(cluster, archive)?;
     finish_loading(cluster, archive, marker)?;
     cluster.visit(async |database| {
         let store = Stream::new(archive, beginning)?.open().await?;

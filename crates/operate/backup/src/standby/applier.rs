@@ -109,6 +109,7 @@ impl<'a> Applier<'a> {
         if head.is_seal() {
             return Ok(Next::Seal);
         }
+        head.format.map_or(Ok(()), |format| store.ensure_fits(format, &self.database.topology()))?;
         let shares = (head.change_bytes as usize / LEAST_SHARE_BYTES).clamp(1, threads.min(BUCKETS));
         let is_small = head.change_bytes < LEAST_SHARE_BYTES as u64;
         let files = Vec::from_iter(head.pieces.iter().chain([&segment]));
