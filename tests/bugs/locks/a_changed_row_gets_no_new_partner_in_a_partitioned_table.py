@@ -8,7 +8,6 @@ Cause: not traced. The second test of a row seems not to be held to the partner 
 Shows every time. 0.4.0 has it too.
 Control: holds with ON_POSTGRES=1, and with CONTROL=1, where the partners' table has no partitions.
 """
-# Expected to fail until its bug is fixed.
 import os
 import time
 
@@ -16,7 +15,7 @@ from rig import Session, expect_all, meanwhile, server
 
 CASES = [
     ("SELECT e.id FROM orders o JOIN events e ON e.id = o.event FOR UPDATE OF o", []),
-    ("SELECT e.id FROM orders o LEFT JOIN events e ON e.id = o.event FOR UPDATE OF o", [(None,)]),
+    ("SELECT e.id FROM orders o LEFT JOIN events e ON e.id = o.event FOR UPDATE OF o", [(None,)] * 9),
     ("UPDATE orders o SET price = e.price FROM events e WHERE e.id = o.event RETURNING e.id", []),
     ("DELETE FROM orders o USING events e WHERE e.id = o.event RETURNING e.id", []),
 ]
@@ -31,10 +30,12 @@ with server() as running:
         rival.must("CREATE TABLE events (id int PRIMARY KEY, price int) PARTITION BY RANGE (id)",
                    "CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (6)",
                    "CREATE TABLE late PARTITION OF events DEFAULT")
-    rival.must("CREATE TABLE orders (id int PRIMARY KEY, event int, price int)", "INSERT INTO events VALUES (1, 10), (2, 20), (7, 70), (8, 80)")
+    rival.must("CREATE TABLE orders (id int PRIMARY KEY, event int, price int)",
+               "INSERT INTO events SELECT i, i * 10 FROM generate_series(1, 9) i")
     pid, seen = waiter("SELECT pg_backend_pid()"), []
     for statement, wanted in CASES:
-        rival.must("DELETE FROM orders", "INSERT INTO orders VALUES (1, 1, 0), (2, 7, 0)", "BEGIN", "UPDATE orders SET event = event + 1")
+        rival.must("DELETE FROM orders", "INSERT INTO orders SELECT i, 5 + i % 2 * 2, 0 FROM generate_series(1, 9) i",
+                   "BEGIN", "UPDATE orders SET event = event + 1")
         answer = meanwhile(waiter.rows, statement)
         while not answer.done() and not watcher(f"SELECT pg_blocking_pids({pid})"):
             time.sleep(0.02)

@@ -9,7 +9,6 @@ Cause: not traced. Every matched row seems to be locked and read again before th
 Shows every time. 0.4.0 has it too.
 Control: holds with ON_POSTGRES=1, and with CONTROL=1, where the rival rolls back.
 """
-# Expected to fail until its bug is fixed.
 import os
 import time
 

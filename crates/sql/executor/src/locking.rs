@@ -1,6 +1,6 @@
 //! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
 
-mod as_found;
+pub(crate) mod as_found;
 pub(crate) mod candidates;
 pub(crate) mod first_run;
 pub(crate) mod found_rows;

@@ -407,6 +407,7 @@ impl<'a> Binder<'a> {
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             may_find_rows_again: false,
+            is_calm_merge: false,
             targets: Vec::new(),
             shared_keys: Vec::new(),
             calls_volatile,

@@ -8,6 +8,7 @@
 use context::failure::Outcome;
 use planner::expression::{Expr, Slot};
 use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Partitions, Plan, Scan, Update};
+use protocol::KeyRange;
 use types::Value;
 
 use crate::Execution;
@@ -43,12 +44,29 @@ impl<'p> Origin<'p> {
     }
 }
 
+/// How a scan would have looked for the partners of a row before that changed.
+pub(crate) struct FirstSearch {
+    pub bounds: Vec<KeyRange>,
+    /// The slots that differ, with what they held then.
+    values: Vec<(Slot, Value)>,
+}
+
 impl Execution<'_> {
     /// Whether the row that `scan` has put in the frame failed its filter at first.
-    pub(crate) async fn failed_scan_at_first(&self, scan: &Scan) -> Outcome<bool> {
+    pub(crate) async fn failed_scan_at_first(&self, scan: &Scan, reader: &Reader) -> Outcome<bool> {
         let origin = Origin { scans: vec![scan], ..Origin::default() };
-        Ok(self.as_found(origin, self.passes(&scan.filter)).await? == Some(false)
+        Ok(!reader.has_changed_partner
+            && self.as_found(origin, self.passes(&scan.filter)).await? == Some(false)
             || self.has_left_its_set(scan).await?)
+    }
+
+    /// Tests the row of `scan` as it was found, whether or not it has changed.
+    async fn passes_as_found(&self, scan: &Scan) -> Outcome<bool> {
+        let origin = Origin { scans: vec![scan], ..Origin::default() };
+        match self.as_found(origin, self.passes(&scan.filter)).await? {
+            Some(passed) => Ok(passed),
+            None => self.passes(&scan.filter).await,
+        }
     }
 
     /// The same for a row of `inputs`, and other conditions.
@@ -110,10 +128,79 @@ impl Execution<'_> {
                     KeyValues::Any(_) | KeyValues::Null => None,
                 });
                 Ok(self.has_changed_any(&inputs[..1], keys).await?
-                    || self.failed_at_first(&inputs[..1], &scan.filter).await?)
+                    || self.failed_as_pair_at_first(&inputs[..1], scan).await?)
+            }
+            (_, Node::Filter(conjuncts)) if matches!(inputs[1].inputs[0].node, Node::Partitions(_)) => {
+                self.failed_at_first(inputs, conjuncts).await
             }
             _ => Ok(false),
         }
+    }
+
+    /// As [`Self::failed_at_first`], for the filter of a `scan` whose own row may have changed too.
+    async fn failed_as_pair_at_first(&self, left: &[Plan], scan: &Scan) -> Outcome<bool> {
+        if self.row_as_found(scan).is_none()
+            || self.is_testing_again() && scan.filter.iter().any(Expr::is_volatile)
+        {
+            return self.failed_at_first(left, &scan.filter).await;
+        }
+        Ok(self.as_found(Origin::of(left), self.passes_as_found(scan)).await? == Some(false)
+            || self.seeks_other_values(|| Origin::of(left), &scan.filter).await?)
+    }
+
+    /// If a join's right input is a partitioned table, keeps its next scans to the partners that the left row had at first.
+    pub(crate) async fn search_leaves_as_at_first(&self, inputs: &[Plan]) -> Outcome<()> {
+        let right = if let Node::Filter(_) = inputs[1].node { &inputs[1].inputs[0] } else { &inputs[1] };
+        let Node::Partitions(node) = &right.node else { return Ok(()) };
+        let scan_of = |place: usize| match &right.inputs[place].node {
+            Node::Scan(scan) => Some(&**scan),
+            _ => None,
+        };
+        // The last row may not have needed all of its leaves.
+        if !self.runs.first_searches.borrow().is_empty() {
+            (0..right.inputs.len()).filter_map(scan_of).for_each(|scan| _ = self.take_first_search(scan));
+        }
+        if !self.has_changed(&inputs[..1]) {
+            return Ok(());
+        }
+        for scan in self.prune(node).await?.into_iter().filter_map(scan_of) {
+            let now = self.frame.borrow().clone();
+            let search = async {
+                let then = self.frame.borrow().clone().into_iter().enumerate();
+                let values =
+                    then.filter(|(slot, value)| *value != now[*slot] && !scan.slots().contains(slot));
+                Ok(FirstSearch { values: values.collect(), bounds: self.keys_of(scan).await? })
+            };
+            if let Some(search) = self.as_found(Origin::of(&inputs[..1]), search).await? {
+                self.runs.first_searches.borrow_mut().push((std::ptr::from_ref(scan).addr(), search));
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn take_first_search(&self, scan: &Scan) -> Option<FirstSearch> {
+        let mut searches = self.runs.first_searches.borrow_mut();
+        let place = searches.iter().position(|search| search.0 == std::ptr::from_ref(scan).addr())?;
+        Some(searches.swap_remove(place).1)
+    }
+
+    /// Whether the row that `scan` has put in the frame passes its filter in that `search` too.
+    pub(crate) async fn passes_in(&self, search: &FirstSearch, scan: &Scan) -> Outcome<bool> {
+        let now = self.frame.borrow().clone();
+        search.values.iter().for_each(|(slot, value)| self.set(*slot, value.clone()));
+        let passes = self.passes_as_found(scan).await;
+        self.frame.replace(now);
+        passes
+    }
+
+    /// Takes a `look` at the row of `input` as it was found. `None` if it has not changed.
+    pub(crate) async fn look_as_at_first<T>(
+        &self,
+        input: &Plan,
+        look: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<Option<T>> {
+        self.as_found(Origin::of(std::slice::from_ref(input)), look).await
     }
 
     /// Keeps `reader` to the keys that the row of `left` would have looked up at first.
@@ -125,6 +212,7 @@ impl Execution<'_> {
     ) -> Outcome<()> {
         if let Some(bounds) = self.as_found(Origin::of(left), self.keys_of(scan)).await? {
             reader.narrow_to(&bounds);
+            reader.has_changed_partner = true;
         }
         Ok(())
     }

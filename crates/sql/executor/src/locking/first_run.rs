@@ -16,6 +16,7 @@ use planner::plan::{Partitions, Scan};
 use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
 
+use super::as_found::FirstSearch;
 use super::migrants::{Migrant, Migrants};
 use crate::Execution;
 use crate::query::reader::Reader;
@@ -50,6 +51,10 @@ pub(crate) struct Runs {
     pub(super) migrants: OnceCell<Migrants>,
     /// The stored row that a scan of renewed rows gave last.
     pub last_row: RefCell<Bytes>,
+    /// For now, no row is brought up to date.
+    pub leaves_rows_as_found: Cell<bool>,
+    /// For the scans of partitions that are about to look for a changed row's partners, by their addresses.
+    pub first_searches: RefCell<Vec<(usize, FirstSearch)>>,
 }
 
 impl Runs {
@@ -174,7 +179,7 @@ impl Execution<'_> {
             self.transaction.set_first_run(is_kept.then_some(first_run));
         }
         if let Some(&Some(found_at)) = statement.runs.first.get() {
-            let is_target = self.is_target(scan.first);
+            let is_target = self.is_target(scan.first) && !self.runs.leaves_rows_as_found.get();
             reader.reading = Reading::Earlier(found_at);
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();

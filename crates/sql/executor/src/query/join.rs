@@ -36,6 +36,9 @@ impl Execution<'_> {
     pub(crate) async fn loop_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
         let mut left = self.open(&inputs[0]);
         while left.next().await? {
+            if self.has_renewed_rows() && join.kind != JoinKind::Anti {
+                Box::pin(self.search_leaves_as_at_first(inputs)).await?;
+            }
             let (mut right, mut any, mut more) = (self.open(&inputs[1]), false, true);
             while more && right.next().await? {
                 if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {

@@ -85,6 +85,8 @@ pub struct Reader {
     pub reading: Reading,
     /// Present if the rows that it finds are to be handed out as they are at a later snapshot.
     pub renewal: Option<Renewal>,
+    /// It looks for the partners of a row that has changed, and its caller tests each pair as both were found.
+    pub has_changed_partner: bool,
     /// Then: all that it was to read, in order. A row or its entry may have moved out of that.
     pub bounds: Vec<KeyRange>,
     /// If present, the transaction's later writes are not seen.
@@ -135,6 +137,7 @@ impl Reader {
             groups: Vec::new(),
             reading,
             renewal: None,
+            has_changed_partner: false,
             bounds: Vec::new(),
             past: None,
             locks: None,

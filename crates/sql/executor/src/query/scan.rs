@@ -106,7 +106,14 @@ impl Execution<'_> {
         }
         // Any that are left over are about an earlier run.
         self.take_join_filters(scan, None);
+        let first_search = self.take_first_search(scan).inspect(|search| reader.narrow_to(&search.bounds));
+        reader.has_changed_partner = first_search.is_some();
         while self.next_match(scan, &mut reader).await? {
+            if let Some(search) = &first_search
+                && !Box::pin(self.passes_in(search, scan)).await?
+            {
+                continue;
+            }
             self.emit().await;
             self.take_join_filters(scan, Some(&mut reader));
         }
@@ -124,7 +131,7 @@ impl Execution<'_> {
                     continue;
                 }
                 self.decode(scan, &stored)?;
-                if reader.renewal.is_some() && Box::pin(self.failed_scan_at_first(scan)).await? {
+                if reader.renewal.is_some() && Box::pin(self.failed_scan_at_first(scan, reader)).await? {
                     continue;
                 }
                 if self.passes(&scan.filter).await? {

@@ -1,4 +1,6 @@
 //! MERGE. It locks only the rows that it changes, and so, as in PostgreSQL, two that insert one key collide.
+//!
+//! Invariant: under READ COMMITTED, a pair for which its first run had no action gets none after a wait.
 
 use std::rc::Rc;
 
@@ -6,7 +8,7 @@ use catalog::{Event, IndexKind};
 use context::failure::Outcome;
 use context::pace;
 use planner::plan::{Action, Layout, LockScope, MergeClause, Plan, Write};
-use protocol::Key;
+use protocol::{HashMap, Key};
 use transaction::{Isolation, LockMode};
 use types::{Error, Value, code};
 
@@ -25,6 +27,16 @@ struct Step<'a> {
     key: Option<Key>,
 }
 
+/// The rows of the join that have the same values of the source, and so would insert the same.
+#[derive(Default)]
+struct Tally {
+    unmatched: usize,
+    /// Pairs that had an action when they were found…
+    active: usize,
+    /// …and those that had none.
+    idle: usize,
+}
+
 impl Execution<'_> {
     pub(super) async fn merge_rows(
         &self,
@@ -36,9 +48,28 @@ impl Execution<'_> {
         for event in merge.events() {
             operations.extend(self.begin_operation(layout, event, || merge.assigned()).await?);
         }
+        let may_insert = merge.events().any(|event| event == Event::Insert);
+        let mut for_matches = clauses.iter().filter(|clause| clause.is_for_matches);
+        let may_be_idle = for_matches.clone().all(|clause| !clause.condition.is_empty())
+            || for_matches.any(|clause| clause.write.is_none());
+        let mut left_alone = HashMap::default();
+        if may_insert
+            && may_be_idle
+            && self.program.nesting.is_calm_merge
+            && self.repeated_statement().is_some()
+        {
+            left_alone = Box::pin(self.sources_without_their_idle_pairs(merge, clauses, input)).await?;
+        }
         let (mut cursor, mut rows, mut memory) =
             (self.open(input), self.spool(&input.live), self.reservation());
         while cursor.next().await? {
+            if !left_alone.is_empty()
+                && !self.has_matched(merge)
+                && let Some(count @ 1..) = left_alone.get_mut(&self.source_values(merge, input))
+            {
+                *count -= 1;
+                continue;
+            }
             rows.push()?;
             if self.program.nesting.changes_row_by_row {
                 Box::pin(self.merge_found(merge, clauses, &operations, input, &rows, &mut memory)).await?;
@@ -46,6 +77,57 @@ impl Execution<'_> {
             }
         }
         self.merge_found(merge, clauses, &operations, input, &rows, &mut memory).await
+    }
+
+    /// How many rows of the source, by their values, are unmatched only since a rival has ended pairs that had no action.
+    async fn sources_without_their_idle_pairs(
+        &self,
+        merge: &Write,
+        clauses: &[MergeClause],
+        input: &Plan,
+    ) -> Outcome<HashMap<Vec<Value>, usize>> {
+        let (mut tallies, mut memory) = (HashMap::<Vec<Value>, [Tally; 2]>::default(), self.reservation());
+        for (pass, is_as_found) in [true, false].into_iter().enumerate() {
+            self.runs.leaves_rows_as_found.set(is_as_found);
+            let mut cursor = self.open(input);
+            while cursor.next().await? {
+                let has_matched = self.has_matched(merge);
+                let was_idle = has_matched
+                    && match self.look_as_at_first(input, self.choose_step(merge, clauses, 0)).await? {
+                        Some(step) => step.is_none(),
+                        None => self.choose_step(merge, clauses, 0).await?.is_none(),
+                    };
+                let source = self.source_values(merge, input);
+                if !tallies.contains_key(&source) {
+                    memory.add_row(&source)?;
+                }
+                let tally = &mut tallies.entry(source).or_default()[pass];
+                match (has_matched, was_idle) {
+                    (false, _) => tally.unmatched += 1,
+                    (true, false) => tally.active += 1,
+                    (true, true) => tally.idle += 1,
+                }
+            }
+            drop(cursor);
+            self.rescans.take();
+        }
+        let left_alone = governor::paced(tallies).filter_map(|(source, [then, now])| {
+            // As in PostgreSQL, a row counts as unmatched if the one that it was to change has gone.
+            let due = then.unmatched + then.active.saturating_sub(now.active);
+            let count = now.unmatched.saturating_sub(due).min(then.idle.saturating_sub(now.idle));
+            (count > 0).then_some((source, count))
+        });
+        Ok(left_alone.collect())
+    }
+
+    fn has_matched(&self, merge: &Write) -> bool {
+        !self.get(merge.first + merge.layout.key[0]).is_null()
+    }
+
+    /// All that the clauses read of the source's row in the frame.
+    fn source_values(&self, merge: &Write, input: &Plan) -> Vec<Value> {
+        let target = merge.layout.slots(merge.first);
+        input.live.iter().filter(|slot| !target.contains(slot)).map(|&slot| self.get(slot)).collect()
     }
 
     /// Does what the clauses say for these `rows` of the join.
@@ -66,6 +148,13 @@ impl Execution<'_> {
             for place in start..start + batch {
                 pace(1);
                 rows.restore(place);
+                if self.has_renewed_rows()
+                    && let Some(None) =
+                        Box::pin(self.look_as_at_first(input, self.choose_step(merge, clauses, place)))
+                            .await?
+                {
+                    continue;
+                }
                 steps.extend(self.choose_step(merge, clauses, place).await?);
             }
             self.keeping_to_its_rows(self.lock_for_steps(&steps)).await?;
@@ -135,7 +224,7 @@ impl Execution<'_> {
         clauses: &'a [MergeClause],
         place: usize,
     ) -> Outcome<Option<Step<'a>>> {
-        let has_matched = !self.get(merge.first + merge.layout.key[0]).is_null();
+        let has_matched = self.has_matched(merge);
         let key =
             has_matched.then(|| merge.layout.row_key(&self.frame.borrow()[merge.first..], &mut Vec::new()));
         for clause in clauses.iter().filter(|clause| clause.is_for_matches == has_matched) {

@@ -12,6 +12,7 @@ pub fn arrange(program: &mut Program) {
     if program.writes {
         program.nesting.targets = targets(program);
         program.nesting.shared_keys = shared_keys(program);
+        program.nesting.is_calm_merge = is_calm_merge(program);
     }
     if !program.nesting.calls_volatile {
         return;
@@ -95,4 +96,21 @@ fn lift_volatile_conditions(plan: &mut Plan) {
         }
         _ => plan.inputs.iter_mut().for_each(lift_volatile_conditions),
     }
+}
+
+fn is_calm_merge(program: &mut Program) -> bool {
+    let mut is_calm = false;
+    program.plan.walk(&mut |plan| {
+        if let Node::Write(write) = &plan.node
+            && let Action::Merge(clauses) = &write.action
+        {
+            is_calm = !clauses.iter().flat_map(|clause| &clause.condition).any(Expr::is_volatile)
+                && !plan.inputs[0].is_volatile();
+        }
+    });
+    is_calm
+        && !program
+            .ctes
+            .iter_mut()
+            .any(|cte| cte.plan.is_volatile() || cte.outputs.iter().any(Expr::is_volatile))
 }
