@@ -5,6 +5,7 @@ Cause: the fix (journal/bugs/a-former-owner-kept-rights-on-columns.md) clears th
 The left-over cannot be told from a later GRANT, so this also holds if that section of the changelog speaks of a former owner.
 Seen 3 of 3 times. 0.4.0 has it. With CONTROL=1 this release changes the owner. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
+# Slow set: takes long.
 import rig
 from rig import *
 

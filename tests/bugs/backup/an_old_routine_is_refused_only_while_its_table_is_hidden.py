@@ -2,6 +2,7 @@
 
 Promise: D143 and D144. Cause: see journal/bugs/an-old-routine-passed-over-its-temporary-table.md. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
+# Slow set: takes long.
 import rig
 from rig import *
 

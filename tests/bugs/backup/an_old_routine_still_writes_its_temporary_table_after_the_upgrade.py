@@ -7,6 +7,7 @@ and puts pg_temp last in its `SET search_path`. 0.4.0 and PostgreSQL search it f
 the new binary, before `ledgerline upgrade`. It holds if the call goes to the temporary table, or is refused.
 Seen 3 of 3 times. 0.4.0 does not have it. With CONTROL=1 this release makes the functions too. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
+# Slow set: takes long.
 import rig
 from rig import *
 

@@ -42,8 +42,12 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
                 failures.push(format!("{described}: {error}"));
             }
         }
-        for (oid, Constraint { kind, holder, name, was_validated }) in checks {
+        for (oid, Constraint { kind, holder, name, was_validated, is_renewed }) in checks {
             let described = format!("the check {name} of {holder} in the database {database_name}");
+            if is_renewed {
+                tell(format!("Note that {described} is NOT VALID until you validate it."))?;
+                continue;
+            }
             tell(format!("Renewing {described}, which an older release misread."))?;
             let alter = format!("ALTER {kind} {holder}");
             if let Err(error) = run(&added_again(oid)).await {
@@ -92,6 +96,8 @@ struct Constraint {
     holder: String,
     name: String,
     was_validated: bool,
+    /// An earlier run may have been interrupted before it had validated this.
+    is_renewed: bool,
 }
 
 impl Outdated {
@@ -106,10 +112,13 @@ impl Outdated {
                 renewed.indexes.iter_mut().for_each(|index| index.read_by(Rules::NEWEST));
             }
             renewed.checks.iter_mut().for_each(|check| check.expression.read_by(Rules::NEWEST));
-            if renewed == **table {
+            let mut old = Table::clone(table);
+            let unvalidated = old.checks.iter_mut().filter(|check| !check.validated);
+            unvalidated.for_each(|check| check.expression.read_by(Rules::OfVersion8));
+            if renewed == old {
                 continue;
             }
-            let (was, is) = (layout_of(catalog, table)?, layout_of(&newer, &Rc::new(renewed))?);
+            let (was, is) = (layout_of(catalog, &Rc::new(old))?, layout_of(&newer, &Rc::new(renewed))?);
             for (index, (was, is)) in table.indexes.iter().zip(was.indexes.iter().zip(&is.indexes)) {
                 if !are_alike(was, is, &|_, _| false) {
                     outdated.indexes.push(qualified(catalog, table.schema, &index.name));
@@ -138,26 +147,22 @@ fn with_renewed_domains(catalog: &Catalog) -> Catalog {
 
 /// The constraint that a statement can name, of which a table's check may be a copy.
 fn origin(catalog: &Catalog, table: &Table, check: &Check) -> Option<(Oid, Constraint)> {
-    let among = |checks: &mut dyn Iterator<Item = &Check>, kind, holder| {
-        let Check { oid, name, validated, .. } = checks.filter(|it| it.name == check.name).last()?;
-        Some((
-            *oid,
-            Constraint { kind, holder, name: quote_identifier(name).to_string(), was_validated: *validated },
-        ))
-    };
-    match check.from_domain {
-        Some(copy) => catalog.domains(table.columns[copy.column].domain).find_map(|(ty, domain)| {
-            among(&mut domain.checks.iter(), "DOMAIN", qualified(catalog, ty.schema, &ty.name))
-        }),
+    let (own, kind, holder) = match check.from_domain.map(|it| it.column) {
+        Some(place) => catalog.domains(table.columns[place].domain).find_map(|(ty, domain)| {
+            let own = domain.checks.iter().find(|own| check.is_copy_of(own, place))?;
+            Some((own, "DOMAIN", qualified(catalog, ty.schema, &ty.name)))
+        })?,
         None => {
-            let is_inherited = table
-                .ancestors
-                .iter()
-                .any(|it| catalog.table(*it).own_checks().any(|it| it.name == check.name));
-            among(&mut table.own_checks(), "TABLE", qualified(catalog, table.schema, &table.name))
-                .filter(|_| !is_inherited)
+            let mut inherited = table.ancestors.iter().flat_map(|it| catalog.table(*it).own_checks());
+            if inherited.any(|it| it.name == check.name) {
+                return None;
+            }
+            (check, "TABLE", qualified(catalog, table.schema, &table.name))
         }
-    }
+    };
+    let is_renewed = own.expression.resolution.as_ref().is_some_and(|it| it.rules == Rules::NEWEST);
+    let name = quote_identifier(&own.name).to_string();
+    Some((own.oid, Constraint { kind, holder, name, was_validated: own.validated, is_renewed }))
 }
 
 fn qualified(catalog: &Catalog, schema: Oid, name: &str) -> String {

@@ -334,6 +334,13 @@ pub struct Check {
     pub options: Options,
 }
 
+impl Check {
+    /// Whether this is a table's copy of a domain's check, for the column at `place`.
+    pub fn is_copy_of(&self, own: &Check, place: usize) -> bool {
+        own.name == self.name && own.expression.moved(|_| place) == self.expression
+    }
+}
+
 /// Where a table's check comes from. With its own copy, a table enforces and validates it like any other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DomainConstraint {

@@ -152,8 +152,7 @@ impl Binder<'_> {
     /// One of the checks of the `table` that this binder is over, which may be a copy of a domain's.
     pub(super) fn check_of(&mut self, table: &Table, check: &Check) -> Result<Expr> {
         let Some(place) = check.from_domain.map(|it| it.column) else { return self.check(&check.expression) };
-        let is_model =
-            |own: &Check| own.name == check.name && own.expression.moved(|_| place) == check.expression;
+        let is_model = |own: &Check| check.is_copy_of(own, place);
         match self.catalog.domains(table.columns[place].domain).find(|it| it.1.checks.iter().any(is_model)) {
             Some((_, domain)) => self.check_of_domain(domain, &check.expression, place),
             None => self.check(&check.expression),
