@@ -285,6 +285,7 @@ impl Editor<'_> {
         let (actor, before) = self.actor();
         for object in self.grant_targets(grant)? {
             before.require_ownership(actor, &object)?;
+            self.grant_objects.insert(object.oid());
             let privileges = named_privileges(grant, Privileges::on(&object), object.kind())?;
             for grantee in self.role_oids(&grant.grantees)? {
                 self.check_owner_keeps_all(grant, before.owner(object.oid()), grantee)?;

@@ -119,6 +119,8 @@ struct Editor<'a> {
     given_memberships: Vec<(Oid, Oid)>,
     /// Those that it was to end, but has not found.
     missed_memberships: Vec<(Oid, Oid)>,
+    /// The objects on which it grants or revokes privileges.
+    grant_objects: BTreeSet<Oid>,
     /// What the statement has had to own.
     subjects: std::cell::RefCell<Vec<Oid>>,
     idle_turn: overtaken::IdleTurn,
@@ -264,6 +266,7 @@ pub async fn run(
     context.check_writable(tag)?;
     editor.idle_turn = editor.idle_turn_of(statement)?;
     Box::pin(editor.await_rival_memberships()).await?;
+    Box::pin(editor.await_rival_grants()).await?;
     Box::pin(editor.await_rivals()).await?;
     if !is_alone {
         Box::pin(editor.require_not_overtaken(statement)).await?;
@@ -364,6 +367,7 @@ impl<'a> Editor<'a> {
             new_label: None,
             given_memberships: Vec::new(),
             missed_memberships: Vec::new(),
+            grant_objects: BTreeSet::new(),
             subjects: Default::default(),
             idle_turn: overtaken::IdleTurn::Kept,
             has_published: false,

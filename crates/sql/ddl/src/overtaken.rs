@@ -123,6 +123,26 @@ impl Editor<'_> {
         &all - &self.context.state.borrow().staged.own_objects
     }
 
+    /// Has a GRANT or REVOKE wait for open changes of the rights on all its objects, also those that it leaves as they are.
+    ///
+    /// It asks for them together. If it took those that it changes apart from the rest, two reruns could deadlock.
+    pub(super) async fn await_rival_grants(&self) -> Outcome<()> {
+        let objects = &self.grant_objects - &self.context.state.borrow().staged.own_objects;
+        if objects.is_empty() || self.context.state.borrow().staged.is_dry_run {
+            return Ok(());
+        }
+        let keys = Vec::from_iter(objects.into_iter().map(rights_key));
+        if self.context.catalog().objects().eq(self.catalog.objects()) {
+            // Two migrations that repeat old grants in another order would deadlock if they kept these.
+            self.transaction.with_brief_hints(self.take_turns(&keys, &[])).await
+        } else if self.grant_objects.len() > 1 {
+            self.take_turns(&keys, &[]).await
+        } else {
+            // The change itself locks its one object.
+            Ok(())
+        }
+    }
+
     /// Has a REVOKE that finds no membership wait for an open GRANT of it. One that finds it writes the member's row, and
     /// so conflicts with any rival.
     ///

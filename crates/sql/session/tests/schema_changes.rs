@@ -397,6 +397,23 @@ fn an_admins_revoke_waits_for_an_open_grant() {
 }
 
 #[test]
+fn a_revoke_waits_for_an_open_grant_on_any_of_its_tables() {
+    tell(
+        "
+        a BEGIN; GRANT SELECT ON t TO unused
+        b REVOKE SELECT ON t FROM unused            => …
+        a COMMIT
+        b …                                         => REVOKE
+        a GRANT SELECT ON other TO unused
+        a BEGIN; GRANT SELECT ON t TO unused
+        b REVOKE SELECT ON t, other FROM unused     => …
+        a COMMIT
+        b …                                         => REVOKE
+        a SELECT has_table_privilege('unused', 't', 'select') => f",
+    );
+}
+
+#[test]
 fn a_statement_may_need_more_oids_than_a_block_has() {
     let columns: Vec<_> = (0..200).map(|column| format!("c{column} int UNIQUE")).collect();
     let mut world = crate::support::World::new();
