@@ -23,6 +23,7 @@ Only the rights that differed were locked. Nor did these statements note their o
 ## Cost
 
 A lock and a look at the newest schema for a `GRANT` or `REVOKE` that changes nothing, or that names several objects. One that changes some of its objects now holds the rights of all until its transaction ends.
+In a block whose snapshot cannot move, one that changes nothing now gets 40001 if anybody's rights on its object have changed since. 0.4.0 let it pass.
 
 ## Test
 

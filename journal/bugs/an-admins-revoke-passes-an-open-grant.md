@@ -12,7 +12,7 @@ It returns at once, and the membership is there once the other has committed.
 
 ## Fix
 
-An admin's `GRANT` that changes a membership locks a key for that group and member. A `REVOKE` waits for the key of each membership that it does not find, and is then run again. A superuser waits for the member's row instead.
+An admin's `GRANT` that changes a membership locks a key for that group and member. A `REVOKE` waits for the key of each membership that it does not find, and is then run again. A superuser waited for the member's row instead, [which could deadlock](changes-of-two-groups-deadlocked.md).
 
 | option | verdict |
 |---|---|

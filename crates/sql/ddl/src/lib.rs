@@ -115,9 +115,9 @@ struct Editor<'a> {
     on_commit: Option<(Oid, OnCommit)>,
     /// The enum to which the statement has added a label, and that label's rank.
     new_label: Option<(Oid, i64)>,
-    /// By group and member: those that the statement gives, unless it is a superuser's.
-    given_memberships: Vec<(Oid, Oid)>,
-    /// Those that it was to end, but has not found.
+    /// By group and member: those that the statement gives, and those that it ends if it is a superuser's.
+    changed_memberships: Vec<(Oid, Oid)>,
+    /// Those that it has found given or ended already.
     missed_memberships: Vec<(Oid, Oid)>,
     /// The objects on which it grants or revokes privileges.
     grant_objects: BTreeSet<Oid>,
@@ -365,7 +365,7 @@ impl<'a> Editor<'a> {
             unchecked_routine: None,
             on_commit: None,
             new_label: None,
-            given_memberships: Vec::new(),
+            changed_memberships: Vec::new(),
             missed_memberships: Vec::new(),
             grant_objects: BTreeSet::new(),
             subjects: Default::default(),

@@ -46,9 +46,7 @@ impl Editor<'_> {
                 });
                 IdleTurn::Namesake(schema.map(|schema| name_key(schema, &create.idxname)))
             }
-            DropStmt(_) | AlterDomainStmt(_) | AlterOwnerStmt(_) | CommentStmt(_) | GrantRoleStmt(_) => {
-                IdleTurn::Brief
-            }
+            DropStmt(_) | AlterDomainStmt(_) | AlterOwnerStmt(_) | CommentStmt(_) => IdleTurn::Brief,
             _ => IdleTurn::Kept,
         })
     }
@@ -143,44 +141,64 @@ impl Editor<'_> {
         }
     }
 
-    /// Has a REVOKE that finds no membership wait for an open GRANT of it. One that finds it writes the member's row, and
-    /// so conflicts with any rival.
+    /// Has a GRANT or REVOKE that finds nothing to do for a membership wait for an open change of it. One that changes
+    /// it writes the member's row, and so conflicts with any rival.
     ///
-    /// A superuser locks that row. Others queue for the one membership, and so hold up no superuser, and no REVOKE of
-    /// a membership that exists.
+    /// Superusers have queues of their own, and an admin's REVOKE of a membership that exists joins none. So an admin
+    /// holds up neither a superuser nor her own removal.
     pub(super) async fn await_rival_memberships(&self) -> Outcome<()> {
-        if !self.missed_memberships.is_empty() {
-            // Two migrations that revoke the same in another order would deadlock if they kept these.
-            self.transaction.with_brief_hints(self.lock_memberships(&self.missed_memberships)).await?;
-        }
-        self.lock_memberships(&self.given_memberships).await
-    }
-
-    async fn lock_memberships(&self, memberships: &[(Oid, Oid)]) -> Outcome<()> {
-        let (context, transaction, (actor, before)) = (self.context, self.transaction, self.actor());
-        let is_known =
-            |role| before.exists(role) && !context.state.borrow().staged.own_objects.contains(&role);
-        let known = governor::paced(memberships.iter()).filter(|it| is_known(it.0) && is_known(it.1));
-        let keys = BTreeSet::from_iter(known.map(|&(group, member)| match before.is_superuser(actor) {
-            true => object_key(member),
-            // No object's name has a NUL.
-            false => turn_key(&name_key(member, &format!("\0member of {group}"))),
-        }));
-        if keys.is_empty() || context.state.borrow().staged.is_dry_run {
+        let (context, transaction) = (self.context, self.transaction);
+        if context.state.borrow().staged.is_dry_run {
             return Ok(());
         }
-        let held = transaction.locks_held();
-        transaction.hint(&Vec::from_iter(keys), LockMode::Write, context.lock_wait()).await?;
-        if transaction.locks_held() > held {
-            transaction.catch_up_with_schema().await?;
+        let (missed, changed) =
+            (self.contested(&self.missed_memberships), self.contested(&self.changed_memberships));
+        if !missed.is_empty() {
+            // Not even a rerun keeps these, since it would then wait for a member's row while it holds them.
+            let turns = self.membership_turns(&missed);
+            transaction
+                .with_brief_hints(transaction.hint(&turns, LockMode::Write, context.lock_wait()))
+                .await?;
+            let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
+            let now = transaction.delegate(context.services.database.begin_internal(), load).await?;
+            if governor::paced(missed.iter()).any(|it| self.membership_differs_in(&now, it.0, it.1)) {
+                transaction.catch_up_with_schema().await?;
+            }
         }
-        Ok(())
+        if changed.is_empty() {
+            return Ok(());
+        }
+        if context.catalog().is_superuser(context.role()) {
+            // Her change locks these anyway. They come first, since their holder may yet ask for the same turns.
+            let rows = BTreeSet::from_iter(changed.iter().map(|it| object_key(it.1)));
+            transaction.hint(&Vec::from_iter(rows), LockMode::Write, context.lock_wait()).await?;
+        }
+        self.take_turns(&self.membership_turns(&changed), &[]).await
+    }
+
+    /// Those of which others know both roles.
+    fn contested(&self, memberships: &[(Oid, Oid)]) -> BTreeSet<(Oid, Oid)> {
+        let before = self.context.catalog();
+        let is_known =
+            |role| before.exists(role) && !self.context.state.borrow().staged.own_objects.contains(&role);
+        governor::paced(memberships.iter()).filter(|it| is_known(it.0) && is_known(it.1)).copied().collect()
+    }
+
+    fn membership_turns(&self, memberships: &BTreeSet<(Oid, Oid)>) -> Vec<Key> {
+        let (actor, before) = self.actor();
+        let queue = if before.is_superuser(actor) { "superuser's member" } else { "member" };
+        // No object's name has a NUL.
+        let turns = memberships
+            .iter()
+            .map(|&(group, member)| turn_key(&name_key(member, &format!("\0{queue} of {group}"))));
+        Vec::from_iter(BTreeSet::from_iter(turns))
     }
 
     /// Due once `statement` has made its edits. If something that it names has changed since the snapshot, it is run
     /// again on the present catalog, or else fails.
     pub(super) async fn require_not_overtaken(&self, statement: &Syntax) -> Outcome<()> {
-        if !may_be_partly_done(statement) && self.context.catalog().objects().ne(self.catalog.objects()) {
+        let is_all_new = !may_be_partly_done(statement) && self.missed_memberships.is_empty();
+        if is_all_new && self.context.catalog().objects().ne(self.catalog.objects()) {
             return Ok(());
         }
         let text = LazyCell::new(|| parser::print(statement.clone()).ok().map(|text| text.to_lowercase()));

@@ -224,10 +224,10 @@ impl Editor<'_> {
                         role.administers.remove(&group);
                         role.member_of.retain(|&own| own != group || admin.is_some());
                     });
-                    // To end a membership takes no ownership.
-                    self.subjects.borrow_mut().push(member);
                     if !self.changes_membership(group, member) {
                         self.missed_memberships.push((group, member));
+                    } else if self.actor_has(|_| false) {
+                        self.changed_memberships.push((group, member));
                     }
                 }
             }
@@ -251,16 +251,21 @@ impl Editor<'_> {
                 None => {}
             }
         });
-        // A superuser's change locks the member's row anyway.
-        if self.changes_membership(group, member) && !self.actor_has(|_| false) {
-            self.given_memberships.push((group, member));
+        if self.changes_membership(group, member) {
+            self.changed_memberships.push((group, member));
+        } else {
+            self.missed_memberships.push((group, member));
         }
         Ok(())
     }
 
     fn changes_membership(&self, group: Oid, member: Oid) -> bool {
+        self.membership_differs_in(&self.context.catalog(), group, member)
+    }
+
+    pub(super) fn membership_differs_in(&self, other: &catalog::Catalog, group: Oid, member: Oid) -> bool {
         let standing = |role: &Role| [&role.member_of, &role.administers].map(|it| it.contains(&group));
-        self.context.catalog().role(member).map(standing) != self.catalog.role(member).map(standing)
+        other.role(member).map(standing) != self.catalog.role(member).map(standing)
     }
 
     /// The roles of `DROP OWNED` or `REASSIGN OWNED`, and what they own in this database.
