@@ -20,7 +20,8 @@ An admin's `GRANT` that changes a membership locks a key for that group and memb
 | Lock the group | An admin could hold up her own removal, and grants to different members would begin to queue |
 
 A superuser and an admin still do not wait for each other here, so between those two the `REVOKE` counts as the earlier.
-That is no bug. PostgreSQL 18 does not wait either, whichever of the two grants, and the member stays there too. `access/a_superuser_and_an_admin_pass_each_others_open_membership.py` holds on both.
+That is no bug: it fits a serial order, and the member stays in PostgreSQL too, whichever of the two grants. Version 15 does not wait, and 18 waits but still leaves the member.
+`access/a_superuser_and_an_admin_pass_each_others_open_membership.py` holds here and on 15.
 
 ## Cost
 

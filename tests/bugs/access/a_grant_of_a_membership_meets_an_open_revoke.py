@@ -1,7 +1,7 @@
 """S5: A `GRANT` of a membership passes an open `REVOKE` of it and reports success, and the member ends without the role.
 
 Promise: D50. No fault. 0.4.0 has it too. Cause: `await_rival_memberships` covers a REVOKE that finds nothing to do, but no such GRANT.
-Seen every time. It holds with ON_POSTGRES=1.
+Seen every time. It holds on PostgreSQL 18.
 """
 from rig import Session, expect, server
 

@@ -1,7 +1,7 @@
 """S5: Between a superuser and a holder of ADMIN OPTION, a `REVOKE` must neither wait for the other's open `GRANT` of the membership nor fail it.
 
 Both commit and the member stays, as in the order REVOKE, GRANT. This guards against a fix that would let an admin hold up a superuser.
-Promise: D50. No fault. It holds with ON_POSTGRES=1 on PostgreSQL 18.
+Promise: D50. No fault. It holds on PostgreSQL 15. Version 18 waits, but the member stays there too.
 """
 from rig import Session, expect_all, server
 

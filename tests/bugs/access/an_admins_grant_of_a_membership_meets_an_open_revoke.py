@@ -2,7 +2,7 @@
 
 The outcome fits the order GRANT, REVOKE, so this is mild.
 Promise: D50. No fault. 0.4.0 has it too. Cause: an admin's `REVOKE` locks nothing, so that nobody can hold up her own removal.
-Seen every time. It holds with ON_POSTGRES=1.
+Seen every time. It holds on PostgreSQL 18, but 15 answers as we do.
 """
 # Expected to fail until its bug is fixed.
 from rig import Session, expect, server
