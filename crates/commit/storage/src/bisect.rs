@@ -9,19 +9,26 @@ const LONGEST_KEY_BYTES: usize = 16 << 10;
 /// and true at their end.
 pub fn boundary(keys: &KeyRange, mut holds: impl FnMut(&[u8]) -> bool) -> (Key, Key) {
     let mut holds = |key: &[u8]| *key >= *keys.end || (*key > *keys.start && holds(key));
-    let mut before = Vec::new();
+    // Each further byte takes nine tests, so those that it shares with the start are found all at once.
+    let lengths = Vec::from_iter(1..=keys.start.len().min(LONGEST_KEY_BYTES - 1));
+    let shared = lengths.partition_point(|length| holds(&last_with_prefix(&keys.start[..*length])));
+    let mut before = keys.start[..shared].to_vec();
     let first = loop {
         let extended = |byte: u8| [&before[..], &[byte]].concat();
         let false_bytes = Vec::from_iter(0..=u8::MAX).partition_point(|byte| !holds(&extended(*byte)));
         let first = u8::try_from(false_bytes).ok().map(extended);
         before.extend(false_bytes.checked_sub(1).map(|byte| byte as u8));
-        let mut last_with_prefix = before.clone();
-        last_with_prefix.resize(LONGEST_KEY_BYTES, u8::MAX);
-        if false_bytes == 0 || before.len() == LONGEST_KEY_BYTES || !holds(&last_with_prefix) {
+        if false_bytes == 0 || before.len() == LONGEST_KEY_BYTES || !holds(&last_with_prefix(&before)) {
             break first.map_or(keys.end.clone(), |first| Key::from(&first[..]));
         }
     };
     (Key::from(&before[..]).max(keys.start.clone()), first.min(keys.end.clone()))
+}
+
+fn last_with_prefix(prefix: &[u8]) -> Vec<u8> {
+    let mut last = prefix.to_vec();
+    last.resize(LONGEST_KEY_BYTES, u8::MAX);
+    last
 }
 
 /// The nearest key to `origin` for which `holds`, on the way to `limit`, or else that. It gallops away before it bisects,

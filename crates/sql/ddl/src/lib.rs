@@ -488,13 +488,18 @@ impl<'a> Editor<'a> {
         }
         for view in views {
             self.require_no_namesake_read(before, view.oid)?;
-            if let Some(table) = Binder::new(self.context, before).table_written_through(view) {
+            if let Some((table, way)) = Binder::new(self.context, before).table_written_through(view) {
                 // There, later reads show all that was written through the view, whose lock keeps further writers out.
                 if self.transaction.isolation() != transaction::Isolation::ReadCommitted {
                     self.require_reads_of(before, &table, view.oid);
                 }
                 self.guard_family(before, &table, &difference);
                 self.require_reads_left_behind(before, &table)?;
+                // A rival may point any of them at another table.
+                for oid in way {
+                    self.guard_definition(oid, &difference);
+                    self.transaction.require_reads_left_behind(TableId(oid), std::iter::empty(), &[])?;
+                }
             }
         }
         share::charge(self.context, before, &self.catalog)?;
@@ -534,15 +539,17 @@ impl<'a> Editor<'a> {
     /// For a change by which a migration may turn to a copy of `table`. A rival's change of any member can bring new
     /// storage, whose rows no required read covers. Under READ COMMITTED, the reads left behind and the lock see to that.
     fn guard_family(&self, before: &Catalog, table: &Table, difference: &Difference) {
-        if self.transaction.isolation() == transaction::Isolation::ReadCommitted {
-            return;
+        for member in governor::paced(before.family(table.oid)).filter(|it| !before.is_temporary(it.schema)) {
+            self.guard_definition(member.oid, difference);
         }
-        let own_objects = &self.context.state.borrow().staged.own_objects;
-        for member in governor::paced(before.family(table.oid)) {
-            let is_safe = own_objects.contains(&member.oid) || difference.redefined.contains(&member.oid);
-            if !is_safe && !before.is_temporary(member.schema) {
-                self.transaction.guard_schema(TableId(member.oid));
-            }
+    }
+
+    fn guard_definition(&self, oid: Oid, difference: &Difference) {
+        let is_safe = self.transaction.isolation() == transaction::Isolation::ReadCommitted
+            || self.context.state.borrow().staged.own_objects.contains(&oid)
+            || difference.redefined.contains(&oid);
+        if !is_safe {
+            self.transaction.guard_schema(TableId(oid));
         }
     }
 

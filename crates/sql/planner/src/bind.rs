@@ -422,6 +422,7 @@ impl<'a> Binder<'a> {
             is_refused_if_read_only: self.writes,
             tables: std::mem::take(&mut self.tables),
             guarded_views: std::mem::take(&mut self.guarded_views),
+            views: std::mem::take(&mut self.views),
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
         let columns =

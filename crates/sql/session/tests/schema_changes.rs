@@ -533,6 +533,19 @@ fn a_swap_misses_no_row_in_a_partitions_new_storage() {
 }
 
 #[test]
+fn a_swap_of_a_view_misses_no_turn_of_the_view_below() {
+    crate::support::story::tell_at(
+        "REPEATABLE READ",
+        "CREATE TABLE first (id int); CREATE TABLE second (id int);
+        CREATE VIEW latest AS TABLE first; CREATE VIEW sold AS TABLE latest",
+        "
+        a BEGIN; CREATE TABLE fresh AS TABLE sold
+        b CREATE OR REPLACE VIEW latest AS TABLE second; INSERT INTO sold VALUES (1)
+        a CREATE OR REPLACE VIEW sold AS TABLE fresh; COMMIT  => ERROR 40001",
+    );
+}
+
+#[test]
 fn a_swap_of_a_view_misses_no_reload_of_its_table() {
     crate::support::story::tell_at(
         "REPEATABLE READ",

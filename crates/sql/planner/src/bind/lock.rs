@@ -264,7 +264,7 @@ impl Binder<'_> {
             }
         }
         self.writes = true;
-        self.guarded_views.append(&mut self.views);
+        self.guarded_views.extend(&self.views);
         self.row_uses.extend(tables.iter().map(|(layout, _)| (layout.table.oid, RowUse::Lock)));
         let (mode, scope) = match clause.strength() {
             ast::LockClauseStrength::LcsForkeyshare => (LockMode::Share, LockScope::Key),

@@ -99,10 +99,10 @@ impl Binder<'_> {
         Some(columns.ok()??.iter().map(|column| column.1.is_some()).collect())
     }
 
-    /// `None` if no write goes through the view.
-    pub fn table_written_through(mut self, view: &View) -> Option<Rc<Table>> {
+    /// With all the views on the way there. `None` if no write goes through the view.
+    pub fn table_written_through(mut self, view: &View) -> Option<(Rc<Table>, Vec<Oid>)> {
         let (layout, ..) = self.within_level(|binder| binder.view_as_target(Privileges::NONE, view)).ok()?;
-        Some(layout.table.clone())
+        Some((layout.table.clone(), std::mem::take(&mut self.guarded_views)))
     }
 
     /// The place in `table` of the column that a write names.

@@ -48,6 +48,8 @@ pub struct Nesting {
     pub tables: Vec<Rc<Layout>>,
     /// The views through which it may write or lock rows. A change of one must meet it, as that of a table does.
     pub guarded_views: Vec<catalog::Oid>,
+    /// All that it reads. Their definitions count among the transaction's reads, as those of tables do.
+    pub views: Vec<catalog::Oid>,
 }
 
 impl Nesting {
