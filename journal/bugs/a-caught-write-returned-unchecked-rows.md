@@ -8,7 +8,7 @@ Found by a tester of the fixes, a model. The extra rows came with [an earlier fi
 
 **Fix.** After such a failure, the rows so far are written, which checks their keys, and are undone with the block. An earlier row's error is the one reported, even if a row that an update did not reach might have freed the key: PostgreSQL judges each row at once. Under a handler, a write in `WITH` takes turns with its reader, also below a `UNION ALL` or a `LIMIT`. A `LIMIT` that has enough rows lets the write make the rest unseen.
 
-**What is left.** A write in `WITH` whose reader joins its rows still runs whole. There PostgreSQL's rows depend on its plan. One also runs whole with several readers, or with a `UNION ALL` between it and a `LIMIT`: `queries/a_caught_write_with_several_readers_returns_its_earlier_rows.py`.
+**What is left.** A write in `WITH` whose reader joins its rows still runs whole. There PostgreSQL's rows depend on its plan. Several readers have [their own page](a-caught-write-in-a-union-returned-no-row.md).
 
 **Cost.** A write that has failed under a handler may wait for its earlier rows' keys.
 

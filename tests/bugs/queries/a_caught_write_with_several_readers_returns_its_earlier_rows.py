@@ -4,7 +4,6 @@ Promise: D50. Nothing wrong is stored.
 Cause: such a write runs whole before its first row is read (crates/sql/executor/src/write/with_writes.rs). To take turns, it would have to outlive its reader.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 WRITE = "WITH w AS (INSERT INTO t VALUES (5), (1) RETURNING id) TABLE w UNION ALL "

@@ -297,6 +297,9 @@ impl Execution<'_> {
     pub(crate) async fn append(&self, union: &Union, inputs: &[Plan]) -> Outcome<()> {
         let mut row = Vec::new();
         for (input, branch) in inputs.iter().zip(&union.branches) {
+            if self.has_ended_limited_write() {
+                break;
+            }
             let mut cursor = self.open(input);
             while cursor.next().await? {
                 self.evaluate_all(branch, &mut row).await?;

@@ -2,6 +2,7 @@
 //!
 //! As in PostgreSQL, one that is read changes each row as it is asked for, and those that nobody has read come at the
 //! end, last first. But one is run whole unless its reader is sure to ask for every row, or is a LIMIT that ends it.
+//! So is one with several readers, unless they are the branches of a UNION ALL under an exception handler.
 //!
 //! Invariant: each runs once, and to its end.
 
@@ -28,13 +29,23 @@ pub(crate) struct Progress {
     borders: RefCell<Vec<(Oid, usize)>>,
 }
 
-/// The operator whose rows `plan` passes on one by one, if it does not drop them.
-fn source(mut plan: &Plan) -> &Plan {
-    while let Node::With { .. } | Node::Project(_) | Node::Filter(_) | Node::Limit(_) = plan.node {
-        governor::work(1);
-        plan = &plan.inputs[0];
+/// The operators whose rows `plan` passes on one by one, if it does not drop them. Each ends before the next begins.
+fn sources(plan: &Plan) -> Vec<&Plan> {
+    governor::work(1);
+    match plan.node {
+        Node::With { .. } | Node::Project(_) | Node::Filter(_) | Node::Limit(_) | Node::Append(_) => {
+            plan.inputs.iter().flat_map(sources).collect()
+        }
+        _ => vec![plan],
     }
-    plan
+}
+
+/// The WITH query that each of the [`sources`] of `plan` reads, if any.
+fn source_ctes(plan: &Plan) -> impl Iterator<Item = usize> {
+    sources(plan).into_iter().filter_map(|source| match source.node {
+        Node::CteScan { cte, .. } => Some(cte),
+        _ => None,
+    })
 }
 
 fn count_rows(all: &[Changes], table: Oid) -> usize {
@@ -49,7 +60,10 @@ impl Execution<'_> {
             Node::With { .. } | Node::Project(_) | Node::Filter(_) => true,
             Node::Write(write) => matches!(write.action, Action::Insert { on_conflict: None, .. }),
             Node::Append(_) => self.returned().is_some(),
-            Node::Limit(_) => return self.returned().is_some() && std::ptr::eq(source(plan), scan),
+            Node::Limit(_) => {
+                return self.returned().is_some()
+                    && sources(plan).into_iter().any(|it| std::ptr::eq(it, scan));
+            }
             _ => false,
         };
         std::ptr::eq(plan, scan) || passes_all && plan.inputs.iter().any(|input| self.drains(input, scan))
@@ -57,14 +71,25 @@ impl Execution<'_> {
 
     /// For a LIMIT that has had enough `rows` of its `input`. If those come from a write, that makes the rest unseen.
     pub(crate) async fn end_limited_write(&self, input: &Plan, mut rows: Cursor<'_>) -> Outcome<()> {
-        if let Node::CteScan { cte, .. } = source(input).node
-            && self.with_writes.under_way.borrow().contains(&cte)
-        {
+        let write = source_ctes(input).find(|cte| self.with_writes.under_way.borrow().contains(cte));
+        if let Some(cte) = write {
             let outer = self.with_writes.unwanted.replace(Some(cte));
             assert!(!rows.next().await?, "WITH query {cte} has given a row that nobody wants");
             self.with_writes.unwanted.set(outer);
         }
         Ok(())
+    }
+
+    /// Whether that write has just ended. A UNION ALL between it and the LIMIT must then begin no other branch.
+    pub(crate) fn has_ended_limited_write(&self) -> bool {
+        self.with_writes.unwanted.get().is_some_and(|cte| !self.with_writes.under_way.borrow().contains(&cte))
+    }
+
+    /// Whether `cte` has yet to run, and none of its readers can begin while another is under way.
+    fn awaits_successive_readers(&self, cte: usize) -> bool {
+        source_ctes(&self.program.plan).filter(|&read| read == cte).count()
+            == self.program.ctes[cte].references
+            && !self.ctes.borrow().contains_key(&cte)
     }
 
     /// Whether `cte` is a write that takes turns with its reader, `scan`. It does only where that could show.
@@ -74,7 +99,8 @@ impl Execution<'_> {
         // A routine may want only the first row of a query.
         let runs_to_its_end = program.tag != "SELECT" || self.caller.is_none() || self.returned().is_some();
         program.ctes[cte].writes
-            && program.ctes[cte].references == 1
+            && (program.ctes[cte].references == 1
+                || self.returned().is_some() && self.awaits_successive_readers(cte))
             && (nesting.has_effects
                 || nesting.is_interleaved
                 || self.agenda.has_steps()
@@ -89,15 +115,19 @@ impl Execution<'_> {
         assert!(is_first_run, "a write runs once");
         let body = &self.program.ctes[cte];
         let (mut cursor, mut row) = (self.open(&body.plan), Vec::new());
+        let (mut for_later_readers, mut memory) = (Vec::new(), self.reservation());
         while cursor.next().await? {
             self.evaluate_all(&body.outputs, &mut row).await?;
+            if body.references > 1 {
+                memory.add_row(&row)?;
+                for_later_readers.push(row.clone());
+            }
             if self.with_writes.unwanted.get() != Some(cte) {
                 self.emit_row(slots, &row).await;
             }
         }
         self.with_writes.under_way.borrow_mut().remove(&cte);
-        // Nobody else wants its rows.
-        self.ctes.borrow_mut().insert(cte, Default::default());
+        self.ctes.borrow_mut().insert(cte, for_later_readers.into());
         Ok(())
     }
 
