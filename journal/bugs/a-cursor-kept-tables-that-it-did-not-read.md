@@ -6,8 +6,8 @@ Found by a tester of the fixes, a model. It came with [an earlier fix](a-cursors
 
 **Cause.** Every table that was bound counted. PostgreSQL counts those that its plan opens.
 
-**Fix.** The tables come from the plan (`plan/opened.rs`). Our plans keep scans that PostgreSQL removes, so a query with a constant condition does not count, nor does the right side of a left join unless it is a table whose columns are used, or of which the join tests no whole unique key.
+**Fix.** The tables come from the plan (`plan/opened.rs`). Our plans keep scans that PostgreSQL removes, so a query with a constant condition does not count, nor does the right side of a left join unless it is a table whose columns are used.
 
-**Cost.** In those doubtful cases we allow some changes that PostgreSQL refuses, as 0.4.0 did. `DECLARE` copies its plan to walk it.
+**Cost.** In those doubtful cases we allow some changes that PostgreSQL refuses, as 0.4.0 did. [A narrower rule was undone](a-cursor-kept-a-join-that-cannot-match.md). `DECLARE` copies its plan to walk it.
 
-**Tests.** `queries/a_cursor_keeps_no_table_that_its_plan_does_not_read.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. For left joins, `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py` and `queries/a_caught_write_under_a_limit_runs_to_its_end.py`.
+**Tests.** `queries/a_cursor_keeps_no_table_that_its_plan_does_not_read.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. What is left is in `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py`.

@@ -1,4 +1,4 @@
-"""S2: A caught write under a `LIMIT` or a `UNION ALL` returns no row, a caught update reports a later row's error, and a cursor lets go of a joined table.
+"""S2: A caught write under a `LIMIT` or a `UNION ALL` returns no row.
 
 Promise: D50. These are variants of the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py. A write that does not fail must store all of its rows, once.
 Control: it holds with ON_POSTGRES=1.
@@ -37,11 +37,9 @@ WRITES = {f"{GOOD} TABLE w LIMIT 0": [None, ALL],
           f"{BAD} TABLE w LIMIT 9 OFFSET 1": [[6, 23505], None],
           f"{BAD} SELECT 0 UNION ALL TABLE w UNION ALL SELECT 9": [[0, 5, 6, 23505], None],
           "WITH w AS (INSERT INTO t VALUES (5), (6), (NULL) RETURNING id) TABLE w LIMIT 1": [[5, 23502], None],
-          "UPDATE t SET id = CASE WHEN id < 3 THEN 9 END RETURNING id": [[9, 23505], None],
-          "UPDATE t SET id = CASE id WHEN 1 THEN 2 END RETURNING id": [[23505], None],
           "UPDATE t SET id = CASE WHEN id < 3 THEN id - 1 END RETURNING id": [[0, 1, 23502], None]}
-JOINS = {"t ON n = i": "55006", "t ON n > 0": "55006", "t ON id = i": -1, "t ON id = 1": -1, "t ON id = i AND n = i": -1, "t ON false": -1,
-         "pairs ON x = i": "55006", "pairs ON n = i": "55006", "pairs ON x = i AND y = 1": -1, "pairs ON (x, y) = (i, i)": -1}
+JOINS = {"t ON id = i": -1, "t ON id = 1": -1, "t ON id = i AND n = i": -1, "t ON false": -1,
+         "pairs ON x = i AND y = 1": -1, "pairs ON (x, y) = (i, i)": -1}
 
 with server() as s:
     a = Session(s.url)

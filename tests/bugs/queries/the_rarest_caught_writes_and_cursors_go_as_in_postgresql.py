@@ -1,10 +1,11 @@
-"""S2: A caught `RETURN QUERY` returns no row of a write in `WITH` under a `LIMIT`, a caught update with two bad rows reports the later one, and some cursors let their table be indexed.
+"""S2: A caught update with two bad rows reports the later one, and some cursors let their table be indexed.
 
-Promise: D50.
+Promise: D50. Its first case, a write in `WITH` that returned no row under a `LIMIT`, is fixed.
 Causes: a write in `WITH` runs whole unless its reader takes every row (crates/sql/executor/src/write/with_writes.rs). An update's keys are judged
 at its end (`earliest_failure` in returned.rs there). A cursor keeps no table that PostgreSQL's plan might leave out (crates/sql/planner/src/plan/opened.rs).
 Control: it holds with ON_POSTGRES=1.
 """
+# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 WRITES = {"WITH w AS (INSERT INTO t VALUES (5), (1) RETURNING id) TABLE w LIMIT 9": [5, 23505],

@@ -10,7 +10,7 @@ use catalog::Oid;
 use context::failure::Failure;
 use types::code;
 
-use super::apply::write_part;
+use super::apply::{Change, write_part};
 use super::change_list::Noted;
 use crate::Execution;
 use crate::routine::exception::may_be_caught;
@@ -78,8 +78,9 @@ impl Execution<'_> {
             {
                 Ok(()) => {}
                 Err(Failure::Sql(error)) if may_be_caught(&error) && error.code != code::QUERY_CANCELED => {
-                    // As in PostgreSQL, it is no excuse that a row which was not reached might have freed the key.
-                    if blamed() != known {
+                    // A row that an update did not reach might have freed the key.
+                    let mut rows = governor::paced(&changes.rows);
+                    if blamed() != known && rows.all(|it| matches!(it, Change::Row { old: None, .. })) {
                         earliest = error.into();
                     }
                 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{IndexKind, Oid};
+use catalog::Oid;
 use types::Value;
 
 use super::expression::{Expr, Op};
-use super::{JoinKind, Node, Plan, Program, Scan};
+use super::{JoinKind, Node, Plan, Program};
 
 impl Program {
     pub fn opened_tables(&self) -> BTreeSet<Oid> {
@@ -25,7 +25,7 @@ impl Program {
                     &Node::CteScan { cte, .. } if seen_ctes.insert(cte) => {
                         queries.push((self.ctes[cte].plan.clone(), self.ctes[cte].outputs.clone()))
                     }
-                    Node::Join(join) if join.kind == JoinKind::Left && !needs_right_table(&plan) => {
+                    Node::Join(join) if join.kind == JoinKind::Left && !shows_right_table(&plan) => {
                         plan.inputs.truncate(1)
                     }
                     _ => {}
@@ -60,21 +60,6 @@ fn may_be_known_empty(plan: &Plan) -> bool {
         || plan.inputs.iter().any(may_be_known_empty)
 }
 
-/// PostgreSQL leaves it out if its columns are unused, and a unique index shows that it adds no rows.
-fn needs_right_table(join: &Plan) -> bool {
-    let Node::Scan(scan) = &join.inputs[1].node else { return false };
-    scan.slots().any(|slot| join.live.contains(&slot)) || !may_test_unique_key(scan)
-}
-
-fn may_test_unique_key(scan: &Scan) -> bool {
-    // The conditions that an index ensures need no column decoded.
-    let used = &scan.layout.indexes[scan.access.index];
-    let equal_keys = scan.access.ranges.first().map_or(0, |range| range.prefix.len());
-    let ensured = || used.keys.iter().take(equal_keys).chain(&used.predicate);
-    let is_untested = |column: usize| {
-        scan.decoded.get(column) != Some(&true) && !ensured().any(|it| it.reads(|read| read == column))
-    };
-    (scan.layout.indexes.iter().zip(&scan.layout.table.indexes))
-        .filter(|(_, index)| index.is_unique() && index.kind != IndexKind::RowId)
-        .any(|(index, _)| !index.keys.iter().any(|key| key.reads(is_untested)))
+fn shows_right_table(join: &Plan) -> bool {
+    matches!(&join.inputs[1].node, Node::Scan(scan) if scan.slots().any(|slot| join.live.contains(&slot)))
 }
