@@ -224,3 +224,82 @@ fn a_migration_empties_no_namesake_of_the_table_that_it_has_copied() {
         );
     }
 }
+
+#[test]
+fn a_merge_that_waited_acts_only_where_it_had_an_action() {
+    tell(
+        "CREATE TABLE prices (id int, price int); CREATE TABLE feed (id int, price int);
+        INSERT INTO prices VALUES (1, 10), (2, 20), (3, 30), (4, 40), (4, 41);
+        INSERT INTO feed VALUES (1, 11), (2, 20), (3, 30), (4, 41)",
+        "
+        a BEGIN; DELETE FROM prices WHERE id IN (2, 4); UPDATE prices SET price = 99
+        b MERGE INTO prices p USING feed f ON p.id = f.id \
+            WHEN MATCHED AND p.price <> f.price THEN UPDATE SET price = f.price \
+            WHEN NOT MATCHED THEN INSERT VALUES (f.id, f.price) => …
+        a COMMIT
+        b …
+        b SELECT * FROM prices ORDER BY id => 1 | 11; 3 | 99; 4 | 41",
+    );
+}
+
+#[test]
+fn a_merge_that_waited_has_the_effects_of_its_source_once() {
+    tell(
+        "CREATE TABLE prices (id int PRIMARY KEY, price int); INSERT INTO prices VALUES (1, 10); CREATE TABLE calls (id int);
+        CREATE FUNCTION noted(int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES ($1) RETURNING id'",
+        "
+        a BEGIN; UPDATE prices SET price = 99
+        b MERGE INTO prices p USING (SELECT noted(n) id FROM generate_series(1, 2) n) f ON p.id = f.id \
+            WHEN MATCHED AND p.price > 0 THEN UPDATE SET price = 0 \
+            WHEN NOT MATCHED THEN INSERT VALUES (f.id, 0) => …
+        a COMMIT
+        b …
+        b SELECT id FROM calls ORDER BY id => 1; 2",
+    );
+}
+
+const EVENTS: &str = "
+    CREATE TABLE plain (id int PRIMARY KEY, n int); CREATE TABLE parted (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+    CREATE TABLE early PARTITION OF parted FOR VALUES FROM (0) TO (6); CREATE TABLE late PARTITION OF parted DEFAULT;
+    INSERT INTO plain SELECT id, id FROM generate_series(1, 3000) id; INSERT INTO parted TABLE plain; ANALYZE plain; ANALYZE parted;
+    CREATE TABLE orders (id int PRIMARY KEY, event int, n int); INSERT INTO orders VALUES (1, 7, 7)";
+
+#[test]
+fn a_join_that_waited_finds_no_new_partner_in_a_partition() {
+    for (condition, partners) in [
+        ("e.id = o.n", 0),
+        ("e.id BETWEEN o.n AND o.n + 1", 1),
+        ("e.id = o.event AND e.n < o.n", 0),
+        ("e.n - o.n = 0", 0),
+        ("e.id = o.event AND (SELECT e.n < o.n)", 0),
+    ] {
+        tell(
+            EVENTS,
+            &format!(
+                "
+                a BEGIN; UPDATE orders SET n = 8
+                b SELECT count(id) FROM (SELECT e.id FROM orders o LEFT JOIN parted e ON {condition} FOR UPDATE OF o) pairs => …
+                a COMMIT
+                b … => {partners}"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_join_that_waited_keeps_two_changed_rows_that_still_fit() {
+    for table in ["plain", "parted"] {
+        for sign in ["<=", ">="] {
+            tell(
+                EVENTS,
+                &format!(
+                    "
+                    a BEGIN; UPDATE orders SET n = 8; UPDATE {table} SET n = 8 WHERE id = 7
+                    b SELECT e.id FROM orders o JOIN {table} e ON e.id = o.event AND o.n {sign} e.n WHERE o.id = 1 FOR UPDATE => …
+                    a COMMIT
+                    b … => 7"
+                ),
+            );
+        }
+    }
+}
