@@ -24,7 +24,11 @@ A deleted row never reaches the join. So the second run counts the join's rows t
 
 After a wait, a `MERGE` that may both insert and leave a match alone makes its join three times. One that has not waited costs the same.
 
-Those counts would repeat the effects of a volatile source, and could not match its rows up. So they are left out there, and nothing else was tried.
+Those counts would repeat the effects of a volatile source, and could not match its rows up. So they are left out there.
+
+A second try ran the source only once. For each unmatched row it opened the join's right input again, as it was found, and inserted nothing if all the partners there had no action. That gave the right rows in five small simulated cases that fail without it: `random()` or a writing function, in the source or in a condition, and a join on an expression.
+
+But a join that no index serves then reads the whole table for each unmatched row. With 3,000 rows on each side, the test had not ended after 25 s. Without the try it gave its wrong answer in under 1 s. That would stall a plain load after any wait, so the try was dropped. A hash join that keeps the deleted rows in its table would avoid that cost, and has not been built.
 
 ## Test
 
