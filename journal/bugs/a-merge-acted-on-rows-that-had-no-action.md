@@ -1,6 +1,6 @@
 # A MERGE acted on rows that had no action
 
-**This bug is open for the inserts of a `MERGE` with a volatile source or condition,** and otherwise fixed.
+**This bug is open for a `MERGE` with a volatile condition, and for the inserts of one whose source is volatile, writes or locks,** and otherwise fixed.
 
 ## Who found it
 
@@ -33,4 +33,4 @@ But a join that no index serves then reads the whole table for each unmatched ro
 ## Test
 
 In `tests/bugs/locks`, `a_merge_that_waited_leaves_the_rows_that_it_had_no_action_for.py` and `a_merge_that_waited_inserts_only_what_postgresql_does.py`.
-`a_merge_of_a_volatile_source_brings_back_no_row_that_it_had_no_action_for.py` is expected to fail.
+`a_merge_of_a_volatile_source_brings_back_no_row_that_it_had_no_action_for.py` is expected to fail. So is `a_merge_that_drains_a_queue_brings_back_no_row_that_it_had_no_action_for.py`, from the tester of this fix, a model. Since the fix, such a statement judges a changed row as before its rival and a deleted one as after, which fits neither order.

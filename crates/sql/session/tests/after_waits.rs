@@ -303,3 +303,18 @@ fn a_join_that_waited_keeps_two_changed_rows_that_still_fit() {
         }
     }
 }
+
+#[test]
+fn a_merge_that_waited_shows_a_volatile_condition_no_old_row() {
+    tell(
+        "CREATE TABLE accounts (balance int); CREATE TABLE entries (amount int);
+        INSERT INTO accounts VALUES (10); INSERT INTO entries VALUES (10);
+        CREATE FUNCTION booked() RETURNS bigint LANGUAGE plpgsql AS 'begin RETURN (SELECT sum(amount) FROM entries); end'",
+        "
+        a BEGIN; UPDATE accounts SET balance = 15; INSERT INTO entries VALUES (5)
+        b MERGE INTO accounts USING (VALUES (1)) f ON true WHEN MATCHED AND balance = booked() THEN DELETE => …
+        a COMMIT
+        b …
+        b SELECT count(*) FROM accounts => 0",
+    );
+}

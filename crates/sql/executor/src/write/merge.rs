@@ -143,12 +143,15 @@ impl Execution<'_> {
         let layout = &merge.layout;
         // A routine must see each row's outcome before the next is judged. Otherwise all are locked at once.
         let batch = if self.program.nesting.is_interleaved { 1 } else { rows.len().max(1) };
+        // A volatile routine would judge the row as it was by other rows as they are.
+        let is_volatile = clauses.iter().flat_map(|clause| &clause.condition).any(|it| it.is_volatile());
         for start in (0..rows.len()).step_by(batch) {
             let mut steps = Vec::new();
             for place in start..start + batch {
                 pace(1);
                 rows.restore(place);
-                if self.has_renewed_rows()
+                if !is_volatile
+                    && self.has_renewed_rows()
                     && let Some(None) =
                         Box::pin(self.look_as_at_first(input, self.choose_step(merge, clauses, place)))
                             .await?

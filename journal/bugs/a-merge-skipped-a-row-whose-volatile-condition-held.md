@@ -1,0 +1,21 @@
+# A MERGE skipped a row whose volatile condition held
+
+## Who found it
+
+The tester of [an earlier fix](a-merge-acted-on-rows-that-had-no-action.md), a model. That fix caused it, and no release has it.
+
+## How it showed
+
+After a wait, a `MERGE` left a row alone, though its condition held both before and after the rival. The condition called a volatile function.
+
+## Cause
+
+The row was judged as it was found, but the function read at a fresh snapshot.
+
+## Fix
+
+If any clause's condition is volatile, rows are judged only as they are now, as in 0.4.0. So the earlier bug stays open for such a statement.
+
+## Test
+
+`tests/bugs/locks/a_merge_that_waited_updates_a_row_whose_volatile_condition_always_held.py`
