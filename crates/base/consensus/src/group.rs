@@ -455,7 +455,9 @@ impl Group {
     /// Replaces the log up to `index`, which has been applied, by the owner's `state` as of there.
     pub fn trim(&mut self, index: u64, state: Bytes) {
         assert!(index <= self.applied.index, "cannot trim to {index} with {:?} applied", self.applied);
-        if index > self.base().index {
+        // Should the bad record be read rightly another time, the files beyond it need all those before it.
+        let is_cut_short = self.recovery.is_some() && self.log().has_remnants();
+        if index > self.base().index && !is_cut_short {
             self.raft.mut_store().trim(index, state);
         }
     }

@@ -165,6 +165,18 @@ fn entries_beyond_damage_do_not_continue_another_leaders_log() {
 }
 
 #[test]
+fn a_log_that_damage_has_cut_short_is_not_trimmed() {
+    let mut world = with_long_logs();
+    world.disks[0].flip(Bit { file: FileId(3), offset: 300, mask: 1 });
+    world.start(0);
+    world.run(50);
+    let (base, applied) = (world.group(0).base(), world.group(0).applied());
+    assert!(base < applied, "{base:?}, {applied:?}");
+    world.trim(0, applied.index);
+    assert_eq!(world.group(0).base(), base);
+}
+
+#[test]
 fn entries_that_no_peer_has_are_set_aside_for_an_operator() {
     let mut world = with_long_logs();
     world.forget_commits();
