@@ -7,3 +7,4 @@ INSERT INTO fees (id, town, rate, usual) VALUES (6, 'Oslo', 2.2, 5);
 SELECT * FROM fees ORDER BY id;
 SELECT tidy('victor'), charge(1, 30);
 SELECT total(), pg_get_functiondef('charge'::regproc);
+SELECT convalidated, (SELECT sum(size) FROM parties) FROM pg_constraint WHERE conname = 'few';

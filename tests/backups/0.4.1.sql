@@ -18,3 +18,8 @@ END;
 ALTER TABLE ledger RENAME TO accounts;
 ALTER TABLE accounts RENAME cents TO amount;
 CREATE TABLE ledger (id int, cents int);
+
+CREATE DOMAIN seats AS int;
+CREATE TABLE parties (size seats);
+INSERT INTO parties VALUES (4), (40);
+ALTER DOMAIN seats ADD CONSTRAINT few CHECK (VALUE < 10) NOT VALID;
