@@ -106,3 +106,13 @@ The dumps of five SQL tests did not reload cleanly, and were not compared with P
 Of about 2,650 waiting pairs at PostgreSQL's READ COMMITTED, 27 differed, which gave its two finds. Four of those did not repeat, and five could not be judged.
 
 Its leads: in 60 more pairs only PostgreSQL waited. `ATTACH PARTITION` tells `p > (0)::numeric` from `p > 0`. `DROP COLUMN IF EXISTS` of a missing column gets 55006 if a partition has pending triggers.
+
+## Leads of the testers of that day's fixes
+
+None of these has a test.
+
+- Of 1,522 waiting pairs at PostgreSQL's READ COMMITTED, nine differ from PostgreSQL 18 both before and after the fixes. In four, a `LATERAL` with `LIMIT 1` or `FOR UPDATE` gives other rows once the outer row has changed. A left join that loses two partners gives one null row and not two. A `MERGE` whose source row loses one of two partners inserts nothing. In three, only PostgreSQL gives 23505.
+- A `MERGE` with a volatile condition still acts on a changed row for which it had no action.
+- Cursors let go of some left-joined tables that PostgreSQL keeps.
+- By reading, a damaged log's remnants are appended with the old commit index, which may matter if they hold two changes of membership.
+- Wide holes in the files of all three stores could silence them all for a while.

@@ -1,4 +1,4 @@
-"""S2: At PostgreSQL's READ COMMITTED, a `MERGE` with a volatile source or condition inserts again a matched row for which it had no action, if a rival deletes that while it waits for another. The outcome is that of running after the rival.
+"""S2: At PostgreSQL's READ COMMITTED, a `MERGE` with a volatile source or condition inserts again a matched row for which it had no action, if a rival deletes that while it waits for another.
 
 Promises: D116, D240. 0.4.0 has it too. See journal/bugs/a-merge-acted-on-rows-that-had-no-action.md. It holds with ON_POSTGRES=1.
 """
