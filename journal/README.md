@@ -11,6 +11,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Earlier figures](earlier-figures.md): every published run of 0.2 and 0.3
 - [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
 - [The release of 0.4](the-release-of-0.4.md): its recordings, the last runs of the suite, and what was left out
+- [The release of 0.4.1](the-release-of-0.4.1.md): its last checks, and each run that failed
 - [A search for siblings](a-search-for-siblings.md): a review and a stress of what only real threads and files exercise
 - [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 

@@ -109,7 +109,7 @@ Its leads: in 60 more pairs only PostgreSQL waited. `ATTACH PARTITION` tells `p 
 
 ## Leads of the testers of that day's fixes
 
-None of these has a test.
+The first two now have marked tests, but for the 23505s.
 
 - Of 1,522 waiting pairs at PostgreSQL's READ COMMITTED, nine differ from PostgreSQL 18 both before and after the fixes. In four, a `LATERAL` with `LIMIT 1` or `FOR UPDATE` gives other rows once the outer row has changed. A left join that loses two partners gives one null row and not two. A `MERGE` whose source row loses one of two partners inserts nothing. In three, only PostgreSQL gives 23505.
 - A `MERGE` with a volatile condition still acts on a changed row for which it had no action.
