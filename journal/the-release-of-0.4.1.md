@@ -25,8 +25,8 @@ Each course had eight cores to itself, and kept them 83 to 95% busy. **None lost
 
 The late reads and the gaps were not traced, and have no test but the recorder.
 
-**The breach of D23 is not traced either, and has no test.** A serializable writer was told 40003 and had committed, and the judge found that its reads had changed by then.
-The histories that it printed show no change of those rows, and it found no cycle, so the judge may be wrong.
+**The breach of D23 is probably the judge's mistake, and has no test.** A serializable writer was told 40003 and had committed, and the judge found that its reads had changed by then.
+The histories that it printed show no change of those rows, and it found no cycle. By reading, it compares a `total` only up to the client's answer, and so accuses one whose commit comes later than its 40003. That was not confirmed.
 
 ## The slow set, with PostgreSQL 18
 
@@ -45,7 +45,22 @@ Of 20,000 fresh seeds from 386985293, 19,992 passed. The other eight were those 
 
 ## Mutants
 
-With 1,500 seeds each, at least 450 of 528 were caught before the time ran out. Two were not, and the rest have no verdict here.
+512 of 528 were caught before the time ran out. These survived, and were not traced:
 
-- "a partition may change beside its parent" passes every test. That was not traced.
-- "a spill forgets that the table which it replaced must stay empty" first fails at seed 41 of `loads`, which fails without it too.
+- "a partition may change beside its parent"
+- "a REVOKE overlooks a grant from after its snapshot"
+- "a router takes a slice that follows another history's"
+- "a new router shows no digest that the sequencer has kept"
+- "a single read keeps its plan whatever the snapshot's schema"
+- "a large commit is not weighed against the stores' room"
+- "overloaded stores are sent every read twice"
+- "an outcome is told before a journal has its cut"
+- "a journal appends before any tail has matched"
+- "index: a file is copied in the middle of a flush"
+- "a page of the row log runs past the end of its span"
+- "last copy: a peer reads its rows before it has flushed them"
+- "a store answers a reader of another history"
+- "a waiter moves beyond the epoch of the rows that it was sent"
+- "a savepoint forgets the base that it lies within"
+
+The rest have no verdict. One of them, "a spill forgets that the table which it replaced must stay empty", met a seed that failed without it too: 41 of `loads`. That passes alone in 49 s, so it had probably run out of time.
