@@ -203,8 +203,11 @@ fn the_backup_of_every_release_is_restored() {
     assert!(releases.len() >= 2, "{releases:?}");
     let size = "--journals 1 --subscribers 3";
     for (count, release) in (1..).zip(&releases) {
-        let scripts =
-            |suffix| String::from_iter(releases[..count].iter().map(|it| format!(" -f {it}{suffix}.sql")));
+        // Each script begins in a new session, wherever the one before it has ended.
+        let scripts = |suffix| {
+            let script = |it| format!(r" -c '\connect ledgerline ledgerline' -f {it}{suffix}.sql");
+            String::from_iter(releases[..count].iter().map(script))
+        };
         // The scripts cannot be repeated, so if a busy machine fails one, all begins again in a new directory.
         let answers = |prepare: &dyn Fn(&Path), scripts: String| {
             eventually("a run without 40001", || {
