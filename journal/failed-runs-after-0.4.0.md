@@ -105,3 +105,8 @@ The other 96 of those 99 held. So did 55 tests that judge a time, on 637ade83 wi
 - 2,000 fresh seeds from 3100315421 passed. One of another 1,100 failed, `storm` 2042126506, which 5340a6d1 fixes.
 - Of 501 mutants, 416 were caught before I stopped the run for lack of time. **Two survived their tests:** "a filling does not require the entries that it loads" and "a journal does not compare a tail's digest". Neither was traced. The rest have no verdict.
 - `scripts/upgrade-drill` passed from 0.4.0, with a build of 988d7a0a.
+
+## 7fb1b125
+
+73 of 74 parts passed. `the_backup_of_every_release_is_restored` ran all scripts in one session, and the new script of 0.4.1 ends in another database, so the first check found no tables.
+I had committed that recording without running the test that reads it. Each script now begins with a new connection, on both sides of the comparison.

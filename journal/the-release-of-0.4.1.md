@@ -25,8 +25,9 @@ Each course had eight cores to itself, and kept them 83 to 95% busy. **None lost
 
 The late reads and the gaps were not traced, and have no test but the recorder.
 
-**The breach of D23 is probably the judge's mistake, and has no test.** A serializable writer was told 40003 and had committed, and the judge found that its reads had changed by then.
-The histories that it printed show no change of those rows, and it found no cycle. By reading, it compares a `total` only up to the client's answer, and so accuses one whose commit comes later than its 40003. That was not confirmed.
+**The breach of D23 was the judge's mistake.** A serializable writer was told 40003 and committed afterwards, as the 20,408th commit. The judge compared its `total` only with the snapshots before the client's answer, 20,376 to 20,390, and so had none for the moment of the commit.
+It now compares the total with the rows just before the commit, as it does every other read, and the same record passes. Two new planted breaches, a stale total with and without a 40003, are caught.
+They were missed at first, since they had picked a table that did not change.
 
 ## The slow set, with PostgreSQL 18
 

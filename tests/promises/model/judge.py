@@ -321,7 +321,6 @@ class Judge:
             if not self.require("B5 D75", lo <= hi, "the order of commits is against real time", txn, lo, hi):
                 continue
             everything = common = (1 << hi - lo + 1) - 1
-            last = 1 << place - 1 - lo if place else 0
             is_serial = True
             for n, op, res, undone in steps(txn):
                 kind = op[0]
@@ -345,11 +344,16 @@ class Judge:
                 elif kind == "total":
                     team = [(op[1], k) for k in keys(op) if not is_hidden(op[1], k)]
                     points = sorted({lo, hi + 1, *(at for key in team for at in places[key][bisect_right(places[key], lo) : bisect_right(places[key], hi)])})
-                    for at, until in zip(points, points[1:]):
+
+                    def totals(at):
                         some = [row for key in team if (row := after(rows[key][bisect_right(places[key], at) - 1], own.get(key, ()))) and row[0] == op[3]]
-                        if res != [[len(some), sum(row[2] for row in some), sum(row[1] for row in some)]]:
+                        return [[len(some), sum(row[2] for row in some), sum(row[1] for row in some)]]
+
+                    for at, until in zip(points, points[1:]):
+                        if res != totals(at):
                             bits &= ~((1 << until - lo) - (1 << at - lo))
-                    is_serial &= bool(bits & last)
+                    # A commit that was answered with 40003 may come after `hi`.
+                    is_serial &= not place or res == totals(place - 1)
                 else:
                     said = seen(op, res)
                     if not said.keys() <= {k for k in keys(op) if not is_hidden(op[1], k)}:

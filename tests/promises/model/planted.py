@@ -204,13 +204,27 @@ def sold_out_with_stock(r):
     invent(r, t0 := r["start"][0]["t0"], t0 + 0.01, [["take", "bare", 800, 1]], [0])
 
 
-@plant("D23")
-def write_skew(r):
-    reader, read, res = pick(
-        r, "peek", lambda txn, op, res: txn["style"] == "alone" and res and op[1] == "bare" and op[2] < 3 and txn["t0"] < r["end"][0]["t1"] - 8
-    )
+def skew(r, kind, is_hot):
+    reader, read, res = pick(r, kind, lambda txn, op, res: txn["style"] == "alone" and res and is_hot(op, res) and txn["t0"] < r["end"][0]["t1"] - 8)
     writer = pick(r, "mark", lambda txn, *_: txn["style"] == "alone")[0]
     writer.update(ops=[read, ["mark", ""]], res=[res, 1], t0=reader["t0"], level="ser", style="pipeline")
+    return writer
+
+
+@plant("D23")
+def write_skew(r):
+    skew(r, "peek", lambda op, res: op[1] == "bare" and op[2] < 3)
+
+
+@plant("D23")
+def write_skew_on_a_total(r):
+    skew(r, "total", lambda op, res: op[1:3] == ["bare", 0] and res[0][0])
+
+
+@plant("D23")
+def write_skew_on_a_total_whose_commit_comes_after_its_40003(r):
+    writer = skew(r, "total", lambda op, res: op[1:3] == ["bare", 0] and res[0][0])
+    writer.update(outcome="unknown", code="40003", t1=writer["t0"] + 2)
 
 
 @plant("D26")
