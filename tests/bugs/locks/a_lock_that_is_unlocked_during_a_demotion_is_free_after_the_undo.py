@@ -4,7 +4,6 @@ Promises: D233 ("is free when its unlock ends"), D30 ("a free lock is granted"),
 Cause, probably: the commit that deletes the lock's row gets 25006, the client is not told, and it is not tried again at the undo.
 Seen: in every run. 0.4.0 has it too. Control: CONTROL=1 unlocks after the undo, and holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _standby import pair
 from rig import *

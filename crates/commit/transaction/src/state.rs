@@ -498,6 +498,11 @@ impl Transaction {
         self.state().waited
     }
 
+    /// And how much is left.
+    pub fn time_left(&self) -> Duration {
+        self.count_wait(Duration::ZERO)
+    }
+
     /// Counts `time` against the statement's timeout for reads, and returns what is left of that.
     pub fn count_wait(&self, time: Duration) -> Duration {
         let mut state = self.state();

@@ -362,7 +362,7 @@ impl Context {
     /// At READ COMMITTED, clients count on their next statement to see all that came before it.
     pub async fn current_lsn(&self, transaction: &Transaction) -> Outcome<Lsn> {
         if !self.is_stricter_than_named() {
-            return self.services.current_lsn().await;
+            return self.services.within(transaction.time_left(), self.services.current_lsn()).await;
         }
         let catalog = self.catalog();
         let is_routine = |oid| matches!(catalog.get(oid), Some(catalog::Object::Routine(_)));

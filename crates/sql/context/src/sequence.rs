@@ -253,14 +253,18 @@ async fn present_position(
 }
 
 /// The last value that has been taken from each of these sequences, if any has.
-pub async fn last_values(context: &Context, sequences: &[&Sequence]) -> Outcome<HashMap<Oid, i64>> {
+pub async fn last_values(
+    context: &Context,
+    sequences: &[&Sequence],
+    time_left: Duration,
+) -> Outcome<HashMap<Oid, i64>> {
     context.settle_numbers().await;
     let mut values = HashMap::default();
     for some in sequences.chunks(POSITIONS_READ_AT_ONCE) {
         let read = context.services.aside(async |internal| {
             try_join_all(some.iter().map(|sequence| present_position(context, internal, sequence))).await
         });
-        for (sequence, position) in some.iter().zip(read.await?) {
+        for (sequence, position) in some.iter().zip(context.services.within(time_left, read).await?) {
             values.extend(position.filter(|it| it.called).map(|it| (sequence.oid, it.last)));
         }
     }
@@ -275,7 +279,7 @@ async fn shown_position(
 ) -> Outcome<Position> {
     context.settle_numbers().await;
     let read = context.services.aside(async |internal| present_position(context, internal, sequence).await);
-    match read.await? {
+    match context.services.within(transaction.time_left(), read).await? {
         Some(position) => Ok(position),
         None => Position::read(transaction, sequence).await,
     }
@@ -328,7 +332,7 @@ async fn set(
     let progress = |last: i64, called: bool| (i128::from(last) * i128::from(increment.signum()), called);
     let goes_back = |old: Position| progress(last, called) < progress(old.last, old.called);
     context.settle_numbers().await;
-    let set = services.aside(async |transaction| {
+    let set = services.aside_for_good(async |transaction| {
         let stored = Position::read_for_update(transaction, sequence).await?;
         let old = match if_open(context, transaction, sequence, stored).await? {
             Visit::Done(position) => position,

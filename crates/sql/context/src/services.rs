@@ -235,7 +235,30 @@ impl Services {
         Ok(self.aside_with_epoch(work).await?.0)
     }
 
-    /// The same, with the epoch of its commit if it wrote anything.
+    /// The same, for work that is itself what the client has asked for. So a commit in doubt is reported as one.
+    pub(crate) async fn aside_for_good<T>(
+        &self,
+        work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let mut is_in_doubt = false;
+        match self.aside_noting_doubt(work, &mut is_in_doubt).await {
+            Err(_) if is_in_doubt => {
+                let message = "it is unknown whether the call took effect";
+                Err(types::Error::new(types::code::STATEMENT_COMPLETION_UNKNOWN, message).into())
+            }
+            done => Ok(done?.0),
+        }
+    }
+
+    /// Runs a short `read` that does not go through the statement's transaction, in the `time_left` to that statement.
+    pub async fn within<T>(&self, time_left: Duration, read: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        match select(pin!(read), pin!(self.database.sleep(time_left))).await {
+            Either::Left((done, _)) => done,
+            Either::Right(_) => Err(transaction::Error::Unavailable("the cluster").into()),
+        }
+    }
+
+    /// As [`Self::aside`], with the epoch of its commit if it wrote anything.
     async fn aside_with_epoch<T>(
         &self,
         work: impl AsyncFnMut(&Transaction) -> Outcome<T>,

@@ -62,17 +62,17 @@ pub async fn analyze(
     Ok(answer(&execution, options, Some(milliseconds)))
 }
 
-/// The rows of the answer to a plain EXPLAIN. A scan with a choice of indexes tries them, in a transaction of its own,
+/// The rows of the answer to a plain EXPLAIN. A scan with a choice of indexes tries them, in a `transaction` of its own,
 /// if it needs nothing but the parameters for that.
 pub async fn foresee(
     context: &Context,
+    transaction: &Transaction,
     program: &Program,
     parameters: &[Value],
     options: Options,
 ) -> Outcome<Vec<String>> {
-    let transaction = context.services.database.begin_internal();
     transaction.stop_tracking();
-    let mut execution = Execution::new(context, &transaction, program, parameters);
+    let mut execution = Execution::new(context, transaction, program, parameters);
     execution.profile = Some(Box::default());
     let mut plans = Vec::from_iter(program.ctes.iter().map(|cte| &cte.plan).chain([&program.plan]));
     while let Some(plan) = plans.pop() {

@@ -21,6 +21,7 @@ mod routines;
 mod text_search;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use catalog::system::{INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid};
 use catalog::{Catalog, Oid};
@@ -33,8 +34,13 @@ pub use self::outline::{distinct_labels, expression_label};
 /// The oid and the name of the only one.
 pub const TABLESPACE: (Oid, &str) = (1663, "pg_default");
 
-/// The rows of `table` as this session sees them under `catalog`.
-pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) -> Result<Vec<Vec<Value>>> {
+/// The rows of `table` as this session sees them under `catalog`. The statement has `time_left` to wait.
+pub async fn rows(
+    table: &SystemTable,
+    context: &Context,
+    catalog: Rc<Catalog>,
+    time_left: Duration,
+) -> Result<Vec<Vec<Value>>> {
     // Unlike the catalog's, these tables' numbers may be NULL.
     let may_be_null = matches!(
         table.name,
@@ -88,12 +94,13 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
             }
         }
         "pg_replication_slots" => catalog_view
-            .pg_replication_slots(&mut rows)
+            .pg_replication_slots(&mut rows, time_left)
             .await
             .map_err(|failure| failure.into_error(context))?,
-        "pg_sequences" => {
-            catalog_view.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
-        }
+        "pg_sequences" => catalog_view
+            .pg_sequences(&mut rows, time_left)
+            .await
+            .map_err(|failure| failure.into_error(context))?,
         "pg_authid" => catalog_view.pg_authid(&mut rows)?,
         "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),

@@ -1,6 +1,7 @@
 //! The rows of `pg_catalog`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use catalog::*;
 use context::failure::Outcome;
@@ -476,14 +477,14 @@ row!(rows; oid: view.oid(), ev_class: view.oid());
     }
 
     /// Like any plain query it waits for no open change, and shows what has been committed.
-    pub(super) async fn pg_sequences(&self, rows: &mut Rows<'_>) -> Outcome<()> {
+    pub(super) async fn pg_sequences(&self, rows: &mut Rows<'_>, time_left: Duration) -> Outcome<()> {
         let may_read = |it: &Sequence| {
             let has_right = |right| self.context.may(right, it.oid);
             !self.is_hidden(it.schema) && (has_right(Privileges::SELECT) || has_right(Privileges::USAGE))
         };
         let readable: Vec<&Sequence> =
             self.catalog.sequences().map(|it| &**it).filter(|it| may_read(it)).collect();
-        let last_values = context::sequence::last_values(self.context, &readable).await?;
+        let last_values = context::sequence::last_values(self.context, &readable, time_left).await?;
         for it in self.catalog.sequences().filter(|it| !self.is_hidden(it.schema)) {
             row!(rows; schemaname: self.schema_name(it.schema), sequencename: it.name.as_str(),
                 sequenceowner: self.role_name(self.owner(it.oid)), data_type: it.ty.oid(), start_value: it.start,

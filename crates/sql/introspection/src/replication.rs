@@ -1,5 +1,7 @@
 //! The system tables and functions about publications, slots and their consumers.
 
+use std::time::Duration;
+
 use catalog::{Excerpt, Generated, IndexKind, Object, Oid, Publication, PublishedAction, Table};
 use context::failure::Outcome;
 use context::replication::{LogicalSlot, epoch_before, lsn_after};
@@ -90,9 +92,10 @@ impl CatalogView<'_> {
     }
 
     /// A slot that is not logical, such as a continuous backup's, is shown as a physical one.
-    pub(super) async fn pg_replication_slots(&self, rows: &mut Rows<'_>) -> Outcome<()> {
+    pub(super) async fn pg_replication_slots(&self, rows: &mut Rows<'_>, time_left: Duration) -> Outcome<()> {
         let services = &self.context.services;
-        let (slots, (uses, _)) = (services.database.slots().await?, services.slots_in_use().await);
+        let slots = services.within(time_left, async { Ok(services.database.slots().await?) }).await?;
+        let (uses, _) = services.slots_in_use().await;
         for (name, slot) in slots {
             let logical = LogicalSlot::from_topology(&name, &slot);
             let name = logical.as_ref().map_or(name, |logical| logical.name.clone());

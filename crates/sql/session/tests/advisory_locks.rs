@@ -1,7 +1,7 @@
 //! A session's advisory locks, which outlast its transactions.
 
-use crate::support::World;
 use crate::support::story::{tell, tell_at};
+use crate::support::{Connection, World};
 use futures_util::future::{join, join_all, select};
 use protocol::Role;
 use std::time::Duration;
@@ -192,4 +192,53 @@ fn a_statement_may_take_and_free_more_locks_than_a_session_can_hold() {
         |last| format!("SELECT count(*) FROM generate_series(1, {last}) n WHERE pg_try_advisory_lock(n)");
     assert_eq!(world.ask(&mut other, &take(1024)), "1024");
     assert_eq!(world.ask(&mut other, &take(1025)), "ERROR 54000");
+}
+
+/// The first session has unlocked lock 1 while storage was away, and its row is left.
+fn leave_a_row(world: &mut World) -> [Connection; 2] {
+    let (mut holder, rival) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut holder, "SELECT pg_advisory_lock(1)");
+    world.cluster.pause(Role::Storage);
+    assert_eq!(world.ask(&mut holder, "SELECT pg_advisory_unlock(1)"), "t");
+    world.cluster.resume(Role::Storage);
+    world.cluster.block_on(holder.wait(1000));
+    [holder, rival]
+}
+
+#[test]
+fn a_lock_that_is_unlocked_in_an_outage_is_free_after_it() {
+    let mut world = World::new();
+    let [holder, mut rival] = leave_a_row(&mut world);
+    assert_eq!(world.ask(&mut rival, "SELECT pg_try_advisory_xact_lock(1)"), "f");
+    world.tidy(&[&holder], 1);
+    assert_eq!(world.ask(&mut rival, "SELECT pg_try_advisory_xact_lock(1)"), "t");
+}
+
+/// The gateway looks at the row after 50 ms, and so before, during and after the taking.
+#[test]
+fn a_lock_that_is_taken_again_outlasts_the_removal_of_its_old_row() {
+    for micros in (40_000..56_000).step_by(250) {
+        let mut world = World::new();
+        let [mut holder, mut rival] = leave_a_row(&mut world);
+        let (clock, engine) = (world.cluster.clock(), holder.engine.clone());
+        let story = async {
+            clock.sleep(Duration::from_micros(micros)).await;
+            assert_eq!(holder.ask("SELECT pg_advisory_lock(1)").await, "");
+            holder.wait(200).await;
+            assert_eq!(rival.ask("SELECT pg_try_advisory_lock(1)").await, "f", "after {micros} microseconds");
+        };
+        world.cluster.block_on(select(Box::pin(engine.tidy()), Box::pin(story)));
+    }
+}
+
+#[test]
+fn a_lock_outlasts_fifteen_seconds_of_silence_that_begin_just_before_a_heartbeat() {
+    let mut world = World::new();
+    let (mut holder, mut rival) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut holder, "SELECT pg_advisory_lock(1)");
+    // Nobody renews its pulse, which was due after 3 s.
+    for (milliseconds, is_free) in [(2_900 + 15_000, "f"), (500, "t")] {
+        world.cluster.block_on(holder.wait(milliseconds));
+        assert_eq!(world.ask(&mut rival, "SELECT pg_try_advisory_xact_lock(1)"), is_free);
+    }
 }

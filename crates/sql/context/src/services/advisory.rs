@@ -18,16 +18,20 @@ use std::time::Duration;
 use catalog::{ADVISORY_LOCKS, Oid};
 use planner::expression::AdvisoryRequest as Request;
 use protocol::row::{self, Columns};
-use protocol::{Epoch, Key, Time};
+use protocol::{Epoch, Key, Time, timing};
 use transaction::{LockMode, Reading, Transaction, Wait};
 use types::{Error, Value, code};
 
 use super::Services;
 use crate::failure::{Failure, Outcome};
 
-/// An epoch is about a millisecond.
-const LEASE_EPOCHS: i128 = 15_000;
+/// How long a gateway may be out of touch.
+const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(3);
+/// It counts from the last heartbeat, and has room for the next one's commit.
+const LEASE: Duration = LONGEST_SILENCE.saturating_add(HEARTBEAT_EVERY).saturating_add(timing::STALL);
+/// An epoch is about a millisecond.
+const LEASE_EPOCHS: i128 = LEASE.as_millis() as i128;
 /// How often a waiter looks again, and a gateway looks for locks to give up.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// To hold one more is an error.
@@ -45,6 +49,8 @@ pub struct Locks {
     token: u64,
     /// Each lock whose row may name the session.
     entries: RefCell<BTreeMap<Key, Entry>>,
+    /// The locks that it has given up, and whose rows a failure may have left. Each has the time by which it would lapse.
+    leftovers: RefCell<BTreeMap<Key, Time>>,
     /// What the running statement does to the counts, once it is sure not to be run again.
     tally: RefCell<Vec<(Key, i64)>>,
     /// The locks that it has taken and then had to give up before its end, each with the epoch at which that was done.
@@ -98,6 +104,8 @@ enum Holder {
 enum Change {
     Renew,
     Remove,
+    /// Unless the session has begun to take the lock again.
+    RemoveLeftover,
 }
 
 /// Whose a lock is.
@@ -286,8 +294,7 @@ async fn acquire(
         };
         if let Err(failure) = taken.await {
             // Whoever has the lock grant now would wait for the row, and our next try would queue behind that one.
-            locks.change_ours(services, &keys[1..], Change::Remove).await;
-            locks.entries.borrow_mut().remove(key);
+            locks.remove_rows(services, &keys[1..], false).await;
             return Err(failure);
         }
         locks.edit(key, |entry| entry.is_taken = true);
@@ -508,6 +515,7 @@ impl Locks {
     async fn take(self: &Rc<Locks>, services: &Services, key: &Key) -> Outcome<()> {
         // Noted first, since the row may be written even if we never hear that it was.
         self.entries.borrow_mut().entry(key.clone()).or_default();
+        self.leftovers.borrow_mut().remove(key);
         services.lock_holders.borrow_mut().insert(self.token, self.clone());
         services.has_lock_holders.raise();
         let take = services.aside(async |transaction| {
@@ -548,7 +556,7 @@ impl Locks {
         Ok(())
     }
 
-    /// Removes the rows of the locks that are no longer held. After a failure, they lapse.
+    /// Removes the rows of the locks that are no longer held. After a failure, the gateway goes on trying.
     ///
     /// A transaction that `is_open` may have worked under them. It is let off only for those that have lasted until now.
     pub async fn give_up(&self, services: &Services, is_open: bool) {
@@ -562,15 +570,34 @@ impl Locks {
             return None;
         }
         // A caller that is dropped meanwhile leaves them to the gateway.
-        let (removed, epoch) = self.change_ours(services, keys, Change::Remove).await;
+        let changed = self.change_ours(services, keys, Change::Remove).await;
+        let has_failed = changed.is_err();
+        let (removed, epoch) = changed.unwrap_or_default();
         for key in keys {
             if is_open && self.entry(key).is_taken && !removed.contains(key) {
                 self.edit(key, |entry| entry.is_kept = true);
             } else {
-                self.entries.borrow_mut().remove(key);
+                let was_known = self.entries.borrow_mut().remove(key).is_some();
+                if was_known && has_failed {
+                    self.leftovers.borrow_mut().insert(key.clone(), services.database.now() + LEASE);
+                }
             }
         }
         epoch
+    }
+
+    /// Runs beside the session, which may take one of the locks again.
+    async fn remove_leftovers(&self, services: &Services) {
+        let tried = self.leftovers.borrow().clone();
+        if tried.is_empty() {
+            return;
+        }
+        let keys = Vec::from_iter(tried.keys().cloned());
+        let failure = self.change_ours(services, &keys, Change::RemoveLeftover).await.err();
+        let now = services.database.now();
+        // Epochs, and so leases, may stand still in an outage.
+        let stays = |lapse| failure.as_ref().is_some_and(|it| it.is_timeout() || now < lapse);
+        self.leftovers.borrow_mut().retain(|key, lapse| tried.get(key) != Some(lapse) || stays(*lapse));
     }
 
     /// Returns the keys for which it is known to have done so, and when.
@@ -579,7 +606,7 @@ impl Locks {
         services: &Services,
         keys: &[Key],
         change: Change,
-    ) -> (Vec<Key>, Option<Epoch>) {
+    ) -> Outcome<(Vec<Key>, Option<Epoch>)> {
         let changed = services.aside_with_epoch(async |transaction| {
             let mut ours = Vec::new();
             for key in keys {
@@ -593,13 +620,19 @@ impl Locks {
                     (Holder::Nobody, Change::Remove) if !self.entry(key).is_taken => {
                         remove(transaction, key)?
                     }
+                    // A taking that begins after this look commits after the snapshot, and so meets this write.
+                    (Holder::Us | Holder::Nobody, Change::RemoveLeftover)
+                        if self.leftovers.borrow().contains_key(key) =>
+                    {
+                        remove(transaction, key)?
+                    }
                     _ => {}
                 }
                 ours.extend((holder == Holder::Us).then(|| key.clone()));
             }
             Ok(ours)
         });
-        changed.await.unwrap_or_default()
+        changed.await
     }
 }
 
@@ -614,7 +647,9 @@ impl Services {
             last_heartbeat = if is_due { self.database.now() } else { last_heartbeat };
             let holders: Vec<_> = self.lock_holders.borrow().values().cloned().collect();
             futures_util::future::join_all(holders.iter().map(|locks| self.tend(locks, is_due))).await;
-            self.lock_holders.borrow_mut().retain(|_, locks| !locks.are_none());
+            self.lock_holders
+                .borrow_mut()
+                .retain(|_, locks| !locks.are_none() || !locks.leftovers.borrow().is_empty());
             if self.lock_holders.borrow().is_empty() {
                 self.has_lock_holders.lower();
             }
@@ -627,7 +662,8 @@ impl Services {
         }
         if renew {
             let keys: Vec<_> = locks.keys(|_| true);
-            locks.change_ours(self, &keys, Change::Renew).await;
+            _ = locks.change_ours(self, &keys, Change::Renew).await;
         }
+        locks.remove_leftovers(self).await;
     }
 }

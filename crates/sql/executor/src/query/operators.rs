@@ -43,7 +43,8 @@ impl Execution<'_> {
             Some(rows) => rows,
             None => {
                 let catalog = self.first_catalog.clone().unwrap_or_else(|| self.context.catalog());
-                std::rc::Rc::new(Box::pin(introspection::rows(table, self.context, catalog)).await?)
+                let rows = introspection::rows(table, self.context, catalog, self.transaction.time_left());
+                std::rc::Rc::new(Box::pin(rows).await?)
             }
         };
         self.system_rows.borrow_mut().insert(table.name, rows.clone());

@@ -226,9 +226,11 @@ impl Session {
         if !options.analyzes {
             let transaction = self.preview_catalog().await?;
             let program = self.plan_by_cost(call, &transaction).await?;
-            return self
-                .interruptible(explain::foresee(&self.context, &program, call.parameters, options))
-                .await;
+            let foresee = async |own: &_| {
+                explain::foresee(&self.context, own, &program, call.parameters, options).await
+            };
+            let own = self.context.services.database.begin_internal();
+            return self.interruptible(transaction.delegate(own, foresee)).await;
         }
         let (transaction, program) = self.plan(call).await?;
         self.run_portals_ahead().await?;
