@@ -1,7 +1,5 @@
 # A lock stayed taken after an undone demotion
 
-**This bug is open.**
-
 ## Who found it
 
 The tester that kept a record, a model.
@@ -12,12 +10,12 @@ On a demoted primary, `pg_advisory_unlock` returned true. After `demote --undo`,
 
 ## Cause
 
-Not traced. Probably the commit that deletes the lock's row gets 25006, and is not tried again at the undo.
+The commit that deletes the lock's row was refused, and was never tried again.
 
 ## Fix
 
-None was tried.
+That of [the same mistake in an outage](a-lock-stayed-taken-after-an-outage.md).
 
 ## Test
 
-`tests/bugs/locks/a_lock_that_is_unlocked_during_a_demotion_is_free_after_the_undo.py` is expected to fail, and is in the slow set.
+`tests/bugs/locks/a_lock_that_is_unlocked_during_a_demotion_is_free_after_the_undo.py`.
