@@ -8,4 +8,4 @@ Found by a tester of the fixes, a model. It came with [an earlier fix](a-caught-
 
 **Fix.** That part of the earlier fix is undone. PostgreSQL's answer depends on the order of its heap, which we do not have, so we cannot tell this case from one in which it does report the duplicate. The later row's error is at least always a real one.
 
-**Test.** `queries/a_caught_update_that_swaps_keys_reports_its_real_error.py`. What is open again is in `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py` and `queries/a_caught_update_reports_its_first_error_and_a_cursor_keeps_its_join.py`.
+**Test.** `queries/a_caught_update_that_swaps_keys_reports_its_real_error.py`. What this opened again has [a later fix](a-caught-update-missed-its-first-error.md).

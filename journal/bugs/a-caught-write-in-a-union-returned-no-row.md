@@ -8,8 +8,8 @@ Found by the author of [an earlier fix](a-caught-write-returned-unchecked-rows.m
 
 **Fix.** The branches of a `UNION ALL` run one after another. So if all readers are such branches, the first takes turns with the write, and keeps the rows for the others. A `LIMIT` that has enough rows ends the write below it, and a `UNION ALL` between them then begins no other branch. Both apply only to a `RETURN QUERY` under a handler.
 
-**What is left.** The write still runs whole if one of its readers joins, aggregates, or is a subquery or another write. A `LIMIT` on its first reader ends it before the second begins. In PostgreSQL any reader can resume the write. Here a running operator belongs to its reader and borrows the statement's state, so the statement cannot keep it for another. We did not try to change that ownership, on which every query depends.
+**What was left.** The write still ran whole if one of its readers aggregated or was a subquery, and a `LIMIT` on its first reader ended it before the second began. A running operator belongs to its reader and borrows the statement's state, so the statement could not keep it for another. [A later fix](a-limited-write-ends-too-early.md) found a way, and replaced this one.
 
 **Cost.** Each branch of any `UNION ALL` tests a flag. Rows were already kept for several readers.
 
-**Tests.** `queries/a_caught_write_with_several_readers_returns_its_earlier_rows.py` and `queries/a_caught_write_in_a_union_runs_once.py`. What is left is in `queries/a_caught_write_with_overlapping_readers_returns_its_earlier_rows.py`, and in [a related bug](a-limited-write-ends-too-early.md).
+**Tests.** `queries/a_caught_write_with_several_readers_returns_its_earlier_rows.py` and `queries/a_caught_write_in_a_union_runs_once.py`.

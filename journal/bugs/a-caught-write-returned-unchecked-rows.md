@@ -8,7 +8,7 @@ Found by a tester of the fixes, a model. The extra rows came with [an earlier fi
 
 **Fix.** After such a failure, the rows so far are written, which checks their keys, and are undone with the block. An earlier inserted row's error is the one reported. Under a handler, a write in `WITH` takes turns with its reader, also below a `UNION ALL` or a `LIMIT`. A `LIMIT` that has enough rows lets the write make the rest unseen.
 
-**What is left.** An update keeps the later row's error: [the fix of that was undone](a-caught-swap-of-keys-reported-a-duplicate.md). A write in `WITH` whose reader joins its rows still runs whole. There PostgreSQL's rows depend on its plan. Several readers have [their own page](a-caught-write-in-a-union-returned-no-row.md).
+**What is left.** Updates have [their own page](a-caught-update-missed-its-first-error.md). A write in `WITH` whose reader joins its rows still runs whole. There PostgreSQL's rows depend on its plan. Several readers have [their own page](a-caught-write-in-a-union-returned-no-row.md).
 
 **Cost.** A write that has failed under a handler may wait for its earlier rows' keys.
 

@@ -3,7 +3,6 @@
 Promise: D50. These are variants of the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py. Nothing wrong is stored.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 

@@ -4,7 +4,6 @@ Promise: D50. Nothing wrong is stored.
 Cause: a write cannot outlive its first reader, so it runs whole before that, or ends with it (crates/sql/executor/src/write/with_writes.rs).
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 WRITE = "WITH w AS (INSERT INTO t VALUES (5), (1) RETURNING id) "

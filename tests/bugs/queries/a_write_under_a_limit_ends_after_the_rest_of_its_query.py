@@ -4,7 +4,6 @@ Promise: D50. Nothing wrong is stored. It is of one kind with a_caught_write_wit
 Cause: PostgreSQL ends such a write after the whole query. Here the LIMIT ends it, or it runs whole (executor/src/write/with_writes.rs).
 Seen: in every run. The binary before d787fcb6 and 0.4.0 have it too. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 CASES = [(1, "(TABLE w LIMIT 1) UNION ALL SELECT 9", [5, 9, -1]), (1, "SELECT (TABLE w LIMIT 1)", [5, -1]),

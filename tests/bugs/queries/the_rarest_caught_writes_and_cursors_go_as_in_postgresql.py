@@ -5,7 +5,6 @@ Causes: a write in `WITH` runs whole unless its reader takes every row (crates/s
 at its end (`earliest_failure` in returned.rs there). A cursor keeps no table that PostgreSQL's plan might leave out (crates/sql/planner/src/plan/opened.rs).
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 WRITES = {"WITH w AS (INSERT INTO t VALUES (5), (1) RETURNING id) TABLE w LIMIT 9": [5, 23505],

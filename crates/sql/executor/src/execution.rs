@@ -203,11 +203,20 @@ impl<'a> Execution<'a> {
     }
 
     pub fn start(&self) -> Cursor<'_> {
+        if !self.program.ctes.is_empty()
+            && let Some(cursor) = self.start_with_resumable_writes()
+        {
+            return cursor;
+        }
         self.open(&self.program.plan)
     }
 
     /// The statement's outputs for the row that [`Self::start`]'s cursor is at.
     pub async fn output(&self, row: &mut Vec<Value>) -> Outcome<()> {
+        if let Some(resumable) = self.resumable() {
+            *row = resumable.output.take();
+            return Ok(());
+        }
         self.evaluate_all(&self.program.outputs, row).await
     }
 
@@ -281,6 +290,9 @@ impl<'a> Execution<'a> {
             }
             Node::CteScan { cte, slots, .. } if let Some(parts) = self.locked_in_parts(*cte, plan) => {
                 Box::pin(self.scan_in_parts(*cte, parts, slots))
+            }
+            Node::CteScan { cte, slots, .. } if self.resumable().is_some_and(|it| it.has(*cte)) => {
+                Box::pin(self.read_resumable_write(*cte, plan, slots))
             }
             Node::CteScan { cte, slots, .. } if self.writes_in_turns(*cte, plan) => {
                 Box::pin(self.write_in_turns(*cte, slots))

@@ -11,6 +11,7 @@ pub(crate) mod foreign;
 mod lost_entries;
 mod merge;
 pub(crate) mod mirror;
+pub(crate) mod resumable;
 pub(crate) mod returned;
 pub(crate) mod routing;
 pub(crate) mod row_order;
@@ -246,7 +247,7 @@ impl Execution<'_> {
         rows: &Spool<'_>,
         keys: Vec<Key>,
     ) -> Outcome<()> {
-        let mut new_rows = self.reservation();
+        let (mut new_rows, count) = (self.reservation(), keys.len());
         for (place, key) in keys.into_iter().enumerate() {
             pace(1);
             rows.restore(place);
@@ -258,7 +259,8 @@ impl Execution<'_> {
                 Box::pin(self.assign_in_vain(update, input)).await?;
             }
             let change = match update {
-                Some(update) => self.updated(write, operation, update, key, old).await?,
+                Some(update) => (self.updated(write, operation, update, key, old).await)
+                    .inspect_err(|failure| self.note_unreached(write, rows, place..count, failure))?,
                 None => self.deleted(operation, old).await?,
             };
             if let (true, Some(Change::Row { new, .. })) = (self.may_rewrite, &change) {

@@ -289,18 +289,12 @@ impl Execution<'_> {
             }
             place += 1;
         }
-        if self.returned().is_some() {
-            Box::pin(self.end_limited_write(input, cursor)).await?;
-        }
         Ok(())
     }
 
     pub(crate) async fn append(&self, union: &Union, inputs: &[Plan]) -> Outcome<()> {
         let mut row = Vec::new();
         for (input, branch) in inputs.iter().zip(&union.branches) {
-            if self.has_ended_limited_write() {
-                break;
-            }
             let mut cursor = self.open(input);
             while cursor.next().await? {
                 self.evaluate_all(branch, &mut row).await?;

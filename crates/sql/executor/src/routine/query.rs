@@ -502,7 +502,7 @@ impl<'a> Activation<'a> {
                     rows.push(row);
                 }
             }
-            Ok(())
+            execution.stop_early(&mut cursor).await
         }
         .await;
         drop(cursor);
@@ -513,7 +513,8 @@ impl<'a> Activation<'a> {
             failed => failed,
         };
         if wanted == Wanted::EvenIfItFails {
-            let is_kept = done.is_err() && (has_made_all || !sorts(&program.plan));
+            let has_given_all = has_made_all || execution.resumable().is_some_and(|it| it.is_ending.get());
+            let is_kept = done.is_err() && (has_given_all || !sorts(&program.plan));
             if let Some(returned) = returned.filter(|_| is_kept) {
                 rows.truncate(returned.before_failure(has_made_all));
             }
