@@ -62,7 +62,7 @@ struct Columns {
     primary_key: Vec<String>,
     /// Those of its replica identity, if that is an index.
     identity: Vec<String>,
-    /// The number, name and type of each, and a checksum of the labels of every enum within that type.
+    /// The number, name and type of each, and a checksum of the labels of every enum and the fields of every composite within that type.
     definitions: String,
 }
 
@@ -80,14 +80,17 @@ async fn columns(source: &mut Connection) -> Result<BTreeMap<String, Columns>> {
                 SELECT oid, greatest(typelem, typbasetype) FROM pg_type UNION ALL SELECT rngtypid, rngsubtype FROM pg_range
                 UNION ALL SELECT rngmultitypid, rngsubtype FROM pg_range
                 UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE reltype <> 0),
-              labels (holder, versions) AS (
+              members (holder, versions) AS (
                 SELECT enumtypid, hashtextextended(string_agg((xmin, enumlabel)::text, '' ORDER BY oid), 0) FROM pg_enum GROUP BY 1
-                UNION SELECT whole, versions FROM labels JOIN parts ON part = holder)
+                UNION SELECT reltype, hashtextextended(string_agg((attrelid, attnum, attname, atttypid, atttypmod)::text, '' ORDER BY attnum), 0)
+                        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+                       WHERE reltype <> 0 AND attnum > 0 AND {IS_USERS} GROUP BY 1
+                UNION SELECT whole, versions FROM members JOIN parts ON part = holder)
          SELECT c.oid, a.attname, a.attgenerated, a.attnum = ANY ((p.indkey::int2[])[0:p.indnkeyatts - 1]),
                 a.attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1]),
                 (a.attnum, a.attname, a.atttypid, a.atttypmod, a.attgenerated)::text || coalesce(l.versions::text, '')
            FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
-           LEFT JOIN (SELECT holder, sum(versions) FROM labels GROUP BY 1) l (holder, versions) ON l.holder = a.atttypid
+           LEFT JOIN (SELECT holder, sum(versions) FROM members GROUP BY 1) l (holder, versions) ON l.holder = a.atttypid
            LEFT JOIN pg_index p ON p.indrelid = c.oid AND p.indisprimary AND p.indimmediate
            LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
                  AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END

@@ -1,5 +1,6 @@
 //! The consumer's side of logical replication, with `pgoutput`'s first protocol version and values in text.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -50,6 +51,15 @@ pub struct Relation {
     pub has_full_identity: bool,
     /// Each column's name, and whether it identifies a row.
     pub columns: Vec<(String, bool)>,
+    /// By the name of the column.
+    pub types: BTreeMap<String, ColumnType>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ColumnType {
+    pub oid: u32,
+    /// As `atttypmod`, so -1 if there is none.
+    pub modifier: i32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -177,19 +187,17 @@ fn read_message(mut body: &[u8]) -> Option<Option<Message>> {
 fn read_relation(body: &mut &[u8]) -> Option<Relation> {
     let (id, schema, name) = (body.try_get_u32().ok()?, read_name(body)?, read_name(body)?);
     let (has_full_identity, count) = (body.try_get_u8().ok()? == b'f', body.try_get_u16().ok()?);
+    let mut types = BTreeMap::new();
     let column = |_| {
         let (flags, name) = (body.try_get_u8().ok()?, read_name(body)?);
-        // Its type and modifier.
-        body.split_off(..8)?;
+        types.insert(
+            name.clone(),
+            ColumnType { oid: body.try_get_u32().ok()?, modifier: body.try_get_i32().ok()? },
+        );
         Some((name, flags & 1 == 1))
     };
-    Some(Relation {
-        id,
-        schema,
-        name,
-        has_full_identity,
-        columns: (0..count).map(column).collect::<Option<_>>()?,
-    })
+    let columns = (0..count).map(column).collect::<Option<_>>()?;
+    Some(Relation { id, schema, name, has_full_identity, columns, types })
 }
 
 fn read_name(body: &mut &[u8]) -> Option<String> {

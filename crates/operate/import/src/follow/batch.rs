@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use client::Connection;
-use client::replication::{Field, Relation};
+use client::replication::{ColumnType, Field, Relation};
 
 use super::{Unapplied, size_bytes};
 use crate::sql::{self, identifier, literal};
@@ -30,6 +30,7 @@ pub struct Shape {
     /// The one that the source has given it since.
     pub new_name: Option<String>,
     columns: Vec<String>,
+    types: Vec<ColumnType>,
     /// The places of the columns that tell its rows apart. Empty if two rows may be alike in all.
     key: Vec<usize>,
 }
@@ -47,7 +48,8 @@ impl Shape {
         if relation.has_full_identity && key.len() < primary_key.len() {
             key.clear();
         }
-        Shape { table: table.into(), new_name: None, key, columns }
+        let types = relation.columns.iter().map(|(name, _)| relation.types[name]).collect();
+        Shape { table: table.into(), new_name: None, key, columns, types }
     }
 
     /// `name` is what the source calls the table.
@@ -206,6 +208,7 @@ impl Changes {
             self.remove_by_key(target, &types).await?;
             self.remove_by_value(target, &types).await?;
         }
+        self.require_room(target, &present).await?;
         self.added.values().try_for_each(|(row, _)| write_line(row, &mut rows))?;
         for (row, count) in &self.counts {
             (0..*count).try_for_each(|_| write_line(row, &mut rows))?;
@@ -213,6 +216,26 @@ impl Changes {
         if !rows.is_empty() {
             let (copy, rows) = present.copy(target, columns, &rows).await?;
             target.copy_in(&copy, &rows).await?;
+        }
+        Ok(())
+    }
+
+    /// The source may have widened a column without a rewrite. A COPY would round its values to fit, with no error.
+    async fn require_room(&self, target: &mut Connection, present: &Columns<'_>) -> Result<()> {
+        for (place, (column, &given)) in self.shape.columns.iter().zip(&self.shape.types).enumerate() {
+            let Some([own, unlimited]) = present.other_limit(column, given) else { continue };
+            let counted = self.counts.iter().filter(|(_, count)| **count > 0).map(|(row, _)| row);
+            let rows = self.added.values().map(|(row, _)| row).chain(counted);
+            for values in Vec::from_iter(rows.map(|row| constant(&row[place]))).chunks(KEYS_PER_STATEMENT) {
+                let is_rounded = format!(
+                    "EXISTS (SELECT FROM unnest(ARRAY[{}]::text[]) v WHERE v::{own} IS DISTINCT FROM v::{unlimited})",
+                    sql::list(values)
+                );
+                ensure!(
+                    !sql::is_true(target, &is_rounded).await?,
+                    "the source has a value of {column} that the target's {own} would round"
+                );
+            }
         }
         Ok(())
     }

@@ -7,38 +7,70 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 use client::Connection;
+use client::replication::ColumnType;
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
 
 use crate::sql::{self, identifier, literal};
 
 const HARMLESS_CALLS: [&str; 3] = ["now()", "clock_timestamp()", "gen_random_uuid()"];
+/// Types with lower oids are built in.
+const FIRST_USERS_OID: u32 = 16384;
 
 /// Names are quoted.
 pub struct Columns<'a> {
     table: &'a str,
-    /// The name and the type of each that is not generated.
-    stored: Vec<(String, String)>,
+    /// Those that are not generated.
+    stored: Vec<Column>,
+}
+
+struct Column {
+    name: String,
+    ty: String,
+    /// Its own or its domain's.
+    modifier: i32,
+    has_domain: bool,
+    /// Its type without those two.
+    unlimited: String,
 }
 
 impl<'a> Columns<'a> {
     pub async fn of(target: &mut Connection, table: &'a str) -> Result<Self> {
         let query = format!(
-            "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-              WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''",
+            "SELECT attname, format_type(atttypid, atttypmod), greatest(atttypmod, typtypmod), typbasetype <> 0,
+                    format_type(CASE typbasetype WHEN 0 THEN atttypid ELSE typbasetype END, -1)
+               FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+              WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum",
             literal(table)
         );
-        let rows = sql::rows(target, &query).await?;
-        Ok(Columns { table, stored: rows.into_iter().map(|[name, ty]| (identifier(&name), ty)).collect() })
+        let column = |[name, ty, modifier, has_domain, unlimited]: [String; 5]| {
+            let (name, has_domain) = (identifier(&name), has_domain == "t");
+            Ok(Column { name, ty, modifier: modifier.parse()?, has_domain, unlimited })
+        };
+        Ok(Columns {
+            table,
+            stored: sql::rows(target, &query).await?.into_iter().map(column).collect::<Result<_>>()?,
+        })
     }
 
     pub fn stored(&self) -> impl Iterator<Item = &String> {
-        self.stored.iter().map(|(name, _)| name)
+        self.stored.iter().map(|column| &column.name)
+    }
+
+    fn named(&self, name: &str) -> Option<&Column> {
+        self.stored.iter().find(|column| column.name == name)
+    }
+
+    /// If a column has a length or a precision that the source's `given` type does not: its type with and without that.
+    pub fn other_limit(&self, name: &str, given: ColumnType) -> Option<[&str; 2]> {
+        let column = self.named(name).filter(|column| column.modifier >= 0)?;
+        let is_same = given.modifier == column.modifier || column.has_domain && given.oid >= FIRST_USERS_OID;
+        (!is_same).then_some([&column.ty, &column.unlimited])
     }
 
     pub fn types(&self, columns: &[String]) -> Result<Vec<String>> {
-        let type_of = |column| {
-            let found = self.stored.iter().find(|(name, _)| name == column).map(|(_, ty)| ty.clone());
+        let type_of = |column: &String| {
+            let found = self.named(column).map(|it| it.ty.clone());
             found.with_context(|| {
                 format!(
                     "the source has a new column {column}. Add it to the target too, and resume the import"
