@@ -282,6 +282,11 @@ impl Binder<'_> {
 
     /// Puts named arguments in their places, for the few built-in functions that are much called with them.
     pub(super) fn positional_arguments(&mut self, name: &str, written: &[ast::Node]) -> Result<Vec<Expr>> {
+        if written.iter().any(|it| self.output_parameter(it).is_some()) {
+            let inputs =
+                Vec::from_iter(written.iter().filter(|it| self.output_parameter(it).is_none()).cloned());
+            return self.positional_arguments(name, &inputs);
+        }
         let first_named = written.iter().position(|argument| unpack!(argument, NamedArgExpr).is_ok());
         let (Some(first_named), Some(parameters)) = (first_named, named_parameters(name)) else {
             return self.expressions(written);

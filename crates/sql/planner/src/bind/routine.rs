@@ -34,7 +34,7 @@ impl Binder<'_> {
             return Ok(None);
         }
 
-        let (names, mut arguments) = self.named_arguments(&call.args)?;
+        let (names, mut arguments) = self.named_arguments(&call.args, is_procedure)?;
         let mut candidates: Vec<_> =
             overloads.into_iter().filter_map(|it| Candidate::of(it, &names, !call.func_variadic)).collect();
         // Of those that take the arguments as the same types, only the first schema's count.
@@ -185,9 +185,26 @@ impl Binder<'_> {
         Ok(Expr::new(Op::Routine(Rc::new(Callee { routine, columns, collation })), arguments, ty))
     }
 
-    fn named_arguments<'n>(&mut self, written: &'n [ast::Node]) -> Result<(Vec<Option<&'n str>>, Vec<Expr>)> {
+    /// The place of the parameter that `argument` is, if that has the type `void`. JDBC passes one for each output of a call.
+    pub(super) fn output_parameter(&self, argument: &ast::Node) -> Option<usize> {
+        let Some(parser::Syntax::ParamRef(parameter)) = &argument.node else { return None };
+        let place = usize::try_from(parameter.number).ok()?.checked_sub(1)?;
+        (self.scope.is_none() && self.parameters.get(place) == Some(&Type::VOID)).then_some(place)
+    }
+
+    fn named_arguments<'n>(
+        &mut self,
+        written: &'n [ast::Node],
+        is_procedure: bool,
+    ) -> Result<(Vec<Option<&'n str>>, Vec<Expr>)> {
         let (mut names, mut arguments) = (Vec::new(), Vec::new());
         for node in written {
+            match self.output_parameter(node) {
+                // Only a procedure is given an argument for each output.
+                Some(place) if is_procedure => self.parameters[place] = Type::UNKNOWN,
+                Some(_) => continue,
+                None => {}
+            }
             let named = unpack!(node, NamedArgExpr).ok();
             let name = named.map(|named| named.name.as_str());
             match name {
