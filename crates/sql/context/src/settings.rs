@@ -378,6 +378,13 @@ impl Settings {
         Ok(Settings { for_plans, is_only_for_literals: true, ..settings })
     }
 
+    /// Those under which to plan a statement whose names mean what they did along an earlier `search_path`.
+    pub fn for_names_along(&self, search_path: Rc<[String]>) -> Result<Settings> {
+        let mut settings = Settings { search_path, ..self.clone() };
+        settings.derive_key_for_plans()?;
+        Ok(settings)
+    }
+
     /// Whether a date or a time means the same under both.
     #[inline]
     pub fn read_literals_as(&self, other: &Settings) -> bool {
@@ -535,6 +542,10 @@ impl Settings {
             _ => {}
         }
         self.values.insert(name, value);
+        self.derive_key_for_plans()
+    }
+
+    fn derive_key_for_plans(&mut self) -> Result<()> {
         self.for_plans = format!(
             "{}\0{}\0{}\0{:?}\0{}",
             self.current_user(),

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use context::Context;
 use context::failure::Outcome;
 use parser::{Syntax, ast};
 use transaction::Past;
@@ -20,6 +21,8 @@ use crate::{Client, Completion, Formats};
 pub struct Portal {
     pub name: Text,
     pub prepared: Rc<Prepared>,
+    /// As it was at its Bind.
+    pub search_path: Rc<[String]>,
     pub formats: Formats,
     pub progress: Progress,
     /// Its transaction has gone on to write while its query had to wait for its Execute.
@@ -57,6 +60,15 @@ pub enum Progress {
 }
 
 impl Portal {
+    /// Its statement, in which names mean what they did at its Bind, although it is planned later.
+    pub fn as_bound(&self, context: &Context) -> Rc<Prepared> {
+        let path = context.settings().search_path();
+        if Rc::ptr_eq(&path, &self.search_path) || path == self.search_path {
+            return self.prepared.clone();
+        }
+        Rc::new(Prepared { search_path: Some(self.search_path.clone()), ..Prepared::clone(&self.prepared) })
+    }
+
     /// Whether a write of the transaction could make a difference to the rows that are left.
     pub fn minds_writes(&self) -> bool {
         self.is_unstarted_query()
@@ -96,6 +108,7 @@ impl HeldCursors {
         let copy = |portal: &Portal| Portal {
             name: portal.name.clone(),
             prepared: portal.prepared.clone(),
+            search_path: portal.search_path.clone(),
             formats: portal.formats.clone(),
             progress: match &portal.progress {
                 Progress::Fetching(rest, completion) => Progress::Fetching(rest.copy_of_held(), *completion),
@@ -147,6 +160,7 @@ impl Session {
         self.portals.push(Portal {
             name,
             prepared,
+            search_path: self.context.settings().search_path(),
             formats,
             progress,
             overtaken: None,
@@ -224,7 +238,7 @@ impl Session {
     ) -> Outcome<()> {
         self.load_names_for(name).await?;
         let place = self.find_portal(name)?;
-        let prepared = self.portals[place].prepared.clone();
+        let prepared = self.portals[place].as_bound(&self.context);
         let statement = prepared.statement.as_ref().expect("an empty query is never run");
         let progress = std::mem::replace(&mut self.portals[place].progress, Progress::Running);
         let done = async {
@@ -291,7 +305,7 @@ impl Session {
         if portal.is_running() {
             return Err(cannot_be_run(name).into());
         }
-        let prepared = portal.prepared.clone();
+        let prepared = portal.as_bound(&self.context);
         let (progress, mut count) = (std::mem::replace(&mut portal.progress, Progress::Running), 0);
         let done = async {
             let (mut rest, completion) = match progress {

@@ -411,7 +411,8 @@ impl Session {
             let Some(statement) = prepared.statement.as_ref().filter(|_| portal.is_unstarted_query()) else {
                 continue;
             };
-            let call = Call { statement, prepared: Some(prepared), parameters, is_last: false };
+            let prepared = portal.as_bound(&self.context);
+            let call = Call { statement, prepared: Some(&prepared), parameters, is_last: false };
             let planned = self.program(call).and_then(|program| {
                 prepared.check_columns(program.columns.as_ref())?;
                 Ok(program)

@@ -425,6 +425,7 @@ impl Session {
         let prepared = Rc::new(Prepared {
             is_deferred: false,
             literal_types: Vec::new(),
+            search_path: None,
             statement: Some(Statement::copy_of(&call.statement.syntax, call.statement.fingerprint)),
             parameters: Vec::new(),
             columns,
