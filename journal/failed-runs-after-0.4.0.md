@@ -109,4 +109,7 @@ The other 96 of those 99 held. So did 55 tests that judge a time, on 637ade83 wi
 ## 7fb1b125
 
 73 of 74 parts passed. `the_backup_of_every_release_is_restored` ran all scripts in one session, and the new script of 0.4.1 ends in another database, so the first check found no tables.
-I had committed that recording without running the test that reads it. Each script now begins with a new connection, on both sides of the comparison.
+I had committed that recording without running the test that reads it. The checks now begin with a new connection, on both sides of the comparison.
+
+My first repair, b0ff4fa2, reconnected before every script, and failed the same test at 0.3-95cb781. One check lists `pg_publication_tables` with no `ORDER BY`, and its rows came in another order.
+By reading, each thread of a gateway has its own block of oids, so two sessions' objects need not be numbered in the order of their creation. The scripts share one session again, and that check now orders its rows, since backups are recorded with a session for each script.

@@ -203,11 +203,8 @@ fn the_backup_of_every_release_is_restored() {
     assert!(releases.len() >= 2, "{releases:?}");
     let size = "--journals 1 --subscribers 3";
     for (count, release) in (1..).zip(&releases) {
-        // Each script begins in a new session, wherever the one before it has ended.
-        let scripts = |suffix| {
-            let script = |it| format!(r" -c '\connect ledgerline ledgerline' -f {it}{suffix}.sql");
-            String::from_iter(releases[..count].iter().map(script))
-        };
+        let scripts =
+            |suffix| String::from_iter(releases[..count].iter().map(|it| format!(" -f {it}{suffix}.sql")));
         // The scripts cannot be repeated, so if a busy machine fails one, all begins again in a new directory.
         let answers = |prepare: &dyn Fn(&Path), scripts: String| {
             eventually("a run without 40001", || {
@@ -224,7 +221,9 @@ fn the_backup_of_every_release_is_restored() {
             Command::new("tar").arg("-xf").arg(archive).current_dir(directory).succeeds();
             ledgerline(&format!("restore --from backup --dir data {size}")).current_dir(directory).succeeds();
         };
-        let expected = answers(&|_| (), scripts("") + &scripts("-check"));
+        // The checks begin in a new session on both sides, wherever the last script has ended.
+        let reconnect = r" -c '\connect ledgerline ledgerline'";
+        let expected = answers(&|_| (), scripts("") + reconnect + &scripts("-check"));
         assert!(expected.contains("200|Fän200@Example.org|calm|100.00|200.00|NL"), "{expected}");
         let found = answers(&restore, scripts("-check"));
         let difference = found.lines().zip(expected.lines()).find(|(found, expected)| found != expected);
