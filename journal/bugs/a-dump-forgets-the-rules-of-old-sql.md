@@ -1,13 +1,25 @@
 # A dump forgets the rules of old SQL
 
-Found by the tester of the operator's tools, a model. **It is open.**
+Found by the tester of the operator's tools, a model. **A part of it is open.**
 
 **How it showed.** A database came from 0.4.0 with checks, a domain, a policy and a routine whose SQL now means something else. Its dump restored with three tables empty, and with other answers from the policy and the routine.
 
-**Cause.** Such objects keep `Rules::OfVersion8`, but are printed as they were written. The restore reads them by the new rules, and one row that only the old check admits fails its table's `COPY`.
+**Cause.** Such objects keep `Rules::OfVersion8`, but are printed as they were written. The restore reads them by the new rules.
 
-**Fix.** None has been tried, for lack of time. The printed text would have to spell out each old meaning, also within the bodies of routines.
+**Fix.**
 
-**Test.** `backup/a_dump_of_an_upgraded_database_restores_its_rows_and_meaning.py` is expected to fail.
+- `upgrade` [renews the checks](a-misread-check-emptied-a-restored-table.md).
+- It binds each view, policy, default and trigger's condition by both sets of rules, subqueries included. Where they differ it stores the new rules, in one transaction for each database. No row rests on those, so nothing is validated. To renew them all would have been simpler, but would fail the open writers of every table with a default.
+- An old routine's `E'\v'` is shown as `E'\013'`, which every release and PostgreSQL read alike. To renew that would make a function that trims white space trim the letter v.
 
-The checks have [since been mended](a-misread-check-emptied-a-restored-table.md).
+**What is left.** A routine with one of the other misread forms keeps its old answer until it is created again, as by a restore. So do a parameter's default and [a partition key](an-upgrade-passed-over-domains-columns-and-keys.md). For routines we weighed three ways:
+
+| way | why not |
+|---|---|
+| Compare both readings | PL/pgSQL is bound only as it runs, by types that are known only then |
+| Renew them all | Index entries and checked rows rest on some. The old rules are also the only mark of [a body that may be a standard one](an-old-standard-body-followed-its-caller.md), whose guard would be lost |
+| Print the old meaning | No SQL spells the old `~*`, and the types in an `IN` list are unknown for the same reason |
+
+**Cost.** None for a commit or a read. The open writers of a table that `upgrade` names may get 40001.
+
+**Tests.** `backup/a_dump_of_an_upgraded_database_restores_its_rows_and_meaning.py` and `backup/an_upgrade_renews_the_views_and_policies_that_0_4_0_misread.py`. `backup/an_old_routine_answers_as_its_restored_dump_does.py` is marked.

@@ -21,7 +21,7 @@ Its second counted a row in the source that it had added after the dump.
 
 ## What is left
 
-- Routines and policies keep their old meaning until a dump is restored, so `a_dump_of_an_upgraded_database_restores_its_rows_and_meaning.py` stays marked. [To print the old meaning](a-dump-forgets-the-rules-of-old-sql.md) was not tried. No SQL spells the old `~*`, and the rest would carry a bug into PostgreSQL.
+- Routines and policies have [their own page](a-dump-forgets-the-rules-of-old-sql.md).
 - A dump of an old table that is partitioned by a `tsquery` is refused with 0A000. That was not tried either. It is marked, and in the changelog.
 
 ## Cost

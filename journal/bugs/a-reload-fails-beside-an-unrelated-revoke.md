@@ -1,23 +1,25 @@
-# A reload fails beside an unrelated `REVOKE`
+# A reload failed beside an unrelated `REVOKE`
 
 Found by the tester of the fixes of rights, a model.
 
 ## How it showed
 
-An ordinary role's `TRUNCATE` and reload gets 40001 if a function is meanwhile revoked from `PUBLIC`. It commits on 0.4.0.
+An ordinary role's `TRUNCATE` and reload got 40001 if a function was meanwhile revoked from `PUBLIC`. It commits on 0.4.0.
 
 ## Cause
 
-It is our regression. [The check of a change's authors](a-change-outlives-its-authors-membership.md) counts every right that they lose, used or not.
+It was our regression. [The check of a change's authors](a-change-outlives-its-authors-membership.md) counted every right that they lost, used or not.
 
 ## Fix
 
-None has been tried. It needs a record of the rights that each change has used. To exempt `TRUNCATE` would let it commit after that very right was revoked, which is worse than a retry.
+A change may say which objects it rests on, and a `TRUNCATE` does: its tables, their ancestors and sequences, the schemas of those, and the database. While all of a transaction's changes have said so, only rights on these count, beside memberships and attributes.
+
+Any other change still counts every right, as [the documents say](../../docs/sql/roles.md). It may evaluate a query or a default, and nothing records the rights that those use.
 
 ## Cost
 
-None so far.
+None.
 
-## Test
+## Tests
 
-`access/a_reload_goes_on_beside_an_unrelated_revoke.py`, which is marked.
+`access/a_reload_goes_on_beside_an_unrelated_revoke.py`, and `access/a_reload_does_not_outlive_its_own_rights.py` for what must still fail.

@@ -13,7 +13,7 @@ So `DROP TRIGGER IF EXISTS`, `DROP POLICY IF EXISTS`, `ALTER DOMAIN` and a type'
 
 ## Fix
 
-`CREATE INDEX IF NOT EXISTS` shares the turn of the index's name. Whatever takes the index away needs that turn, and no other change of the table does.
+`CREATE INDEX IF NOT EXISTS` shares the turn of the index's name. Whatever takes the index away needs that turn, and no other change of the table does. It has since got [a turn that lets renames pass](two-migrations-that-rename-a-found-index-deadlock.md).
 
 `DROP`, `ALTER DOMAIN`, `COMMENT`, the `REVOKE` of a role, and `OWNER TO` of anything but a relation wait for their turn and then give it back. A rival that comes afterwards counts as the later of the two.
 

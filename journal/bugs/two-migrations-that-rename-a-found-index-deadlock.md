@@ -1,23 +1,25 @@
-# Two migrations that find an index and rename it deadlock
+# Two migrations that found an index and renamed it deadlocked
 
 Found by the tester of the fixes of rights, a model.
 
 ## How it showed
 
-Each runs `CREATE INDEX IF NOT EXISTS` for an existing index, and then renames it. One gets 40P01. Both commit on 0.4.0.
+Each ran `CREATE INDEX IF NOT EXISTS` for an existing index, and then renamed it. One got 40P01. Both commit on 0.4.0.
 
 ## Cause
 
-It is our regression. [The first statement keeps the name's turn shared](two-idle-migrations-deadlock.md), and both then want it exclusively.
+It was our regression. [The first statement kept the name's turn shared](two-idle-migrations-deadlock.md), and both then wanted it exclusively.
 
 ## Fix
 
-None has been tried. An exclusive turn would bring the earlier deadlock back, and a brief one would let a `DROP INDEX` pass the open migration. A rename needs another turn than a drop.
+An index has a turn of its own, which only its drop takes exclusively. Whoever finds the index shares that one. So a rename passes, as in PostgreSQL, and a drop waits.
+
+The turn goes by the index's oid. One by its name would miss a transaction that renames the index and then drops it.
 
 ## Cost
 
-None so far.
+None.
 
-## Test
+## Tests
 
-`schema/two_migrations_that_find_an_index_and_rename_it_do_not_deadlock.py`, which is marked.
+`schema/two_migrations_that_find_an_index_and_rename_it_do_not_deadlock.py` and `schema/a_found_index_holds_up_its_drop_but_no_rename.py`.

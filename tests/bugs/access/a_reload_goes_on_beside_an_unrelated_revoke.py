@@ -5,7 +5,6 @@ for a change of schema whose role has lost "any right". No fault. A regression: 
 Cause: `loses_rights` in rights/authors.rs counts every right of PUBLIC, used or not, also once the snapshot has moved.
 Seen every time. It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

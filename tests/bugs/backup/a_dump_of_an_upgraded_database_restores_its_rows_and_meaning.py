@@ -5,7 +5,6 @@ Cause: it keeps `Rules::OfVersion8`, but is printed as written, so the restore r
 The cases of checks, whose tables were restored empty, now hold. See journal/bugs/a-misread-check-emptied-a-restored-table.md.
 Seen 3 of 3 times. 0.4.0 does not have it: with CONTROL=1 it dumps and restores by itself. LEDGERLINE_0_4_0 names its binary.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import rig
 from _dump import restored

@@ -4,7 +4,6 @@ Promises: D143 and D144. The changelog warns of 2BP01 in general.
 Cause: the body looks like a standard one, and the guard of its meaning counts the new temporary table.
 0.4.0 does not have it. With CONTROL=1 this release makes the routine. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
-# Expected to fail until its bug is fixed.
 import os
 
 import rig

@@ -4,7 +4,6 @@ Promise: D50. Nothing wrong is stored, and a retry works.
 Cause, by reading: a comment counts as a new definition, and since d498e79c a view's definition counts as a read.
 Seen: in every run. It is a regression: 0.4.0 holds, though there a comment on a table does the same. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 SALE = "UPDATE stock SET sold = sold + 1 WHERE id = 1 RETURNING sold > 0"

@@ -4,7 +4,6 @@ Promise: D50. Nothing wrong is stored, and a retry works. PostgreSQL commits bot
 Cause, by reading: `save` in ddl/src/lib.rs guards the table below, and since d498e79c the views on the way, whether or not the block has read them.
 Seen: in every run. It is a regression: 0.4.0 holds. Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:
@@ -14,5 +13,5 @@ with server() as s:
             one.must("CREATE TABLE orders (id int)", "CREATE VIEW latest AS TABLE orders", "CREATE VIEW report AS TABLE latest", "BEGIN", change)
             other.must("SET lock_timeout = 20000", below)
             cases.append((f"{change} beside {below}", one("COMMIT"), -1))
-            one.must("DROP TABLE orders CASCADE")
+            one.must("DROP VIEW IF EXISTS report", "DROP TABLE orders CASCADE")
     expect_all(*cases)

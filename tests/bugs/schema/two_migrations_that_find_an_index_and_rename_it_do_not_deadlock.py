@@ -4,7 +4,6 @@ Promise: D50. No fault. A regression: both commit on 0.4.0. Just before dc46a5fe
 Cause: `IdleTurn::Namesake` keeps the name's turn shared, and both then want it exclusively.
 Seen every time. It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 FIND = "BEGIN; CREATE INDEX IF NOT EXISTS by_n ON t (n)"

@@ -1,14 +1,17 @@
-//! Renews the indexes and checks whose text means something else by the cluster's newest [`Rules`].
+//! Renews the indexes, checks and [other stored SQL](in_place) whose text means something else by the cluster's newest [`Rules`].
 //!
 //! Until then such an index serves no query that reads its text the new way, and its uniqueness holds for the wrong rows.
 //! Such a check admits rows that its text forbids, and so fails its table's restore from a dump.
+
+mod in_place;
 
 use crate::own_session::{self, Loader};
 use crate::schema::{Schema, living_catalog, plain};
 use anyhow::{Result, ensure};
 use backup::Cluster;
-use catalog::{Catalog, Check, Definition, Oid, Rules, Table};
+use catalog::{Catalog, Check, Definition, Holder, KeySource, Object, Oid, Rules, Table};
 use context::stale::{are_alike, compute_alike};
+use in_place::Renewed;
 use planner::bind::Binder;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -34,7 +37,7 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
             let outcome = session.map_err(|error| error.to_string())?.simple(sql, &mut client).await;
             outcome.map_err(|error| format!("{error}. {}", error.detail.as_deref().unwrap_or_default()))
         };
-        let Outdated { indexes, checks } = Outdated::of(&schema)?;
+        let Outdated { indexes, checks, partitioned } = Outdated::of(&schema)?;
         for index in indexes {
             let described = format!("the index {index} in the database {database_name}");
             tell(format!("Rebuilding {described}, which an older release misread."))?;
@@ -58,16 +61,30 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
                 tell(format!("It binds new rows, and is NOT VALID until you validate it: {error}"))?;
             }
         }
+        for Renewed { object, generated } in in_place::renew(database, schema.catalog.database).await? {
+            let described = format!("{object} in the database {database_name}");
+            tell(format!("Renewed SQL of {described}, which an older release misread."))?;
+            for column in generated {
+                tell(format!(
+                    "Its old rows keep their values of {column} until you update that to DEFAULT."
+                ))?;
+            }
+        }
+        for table in partitioned {
+            tell(format!(
+                "An older release misread the partition key of {table} in the database {database_name}, and it keeps that \
+                 meaning. Copy its rows into a new table, or dump it with --load-via-partition-root."
+            ))?;
+        }
     }
     ensure!(failures.is_empty(), "mend the rows, and run `ledgerline upgrade`:\n{}", failures.join("\n"));
     Ok(())
 }
 
-/// One transaction that replaces a check by what a dump would make of it, as `NOT VALID`.
+/// One transaction that replaces a check by what a dump would make of it, as `NOT VALID`. It needs an empty search path.
 fn added_again(check: Oid) -> String {
     format!(
         "DO $$ DECLARE k record; BEGIN
-           PERFORM set_config('search_path', '', true);
            FOR k IN SELECT conname, pg_get_constraintdef(oid) AS definition, convalidated,
                            obj_description(oid, 'pg_constraint') AS comment,
                            CASE WHEN contypid = 0 THEN 'TABLE' END AS kind,
@@ -88,6 +105,8 @@ fn added_again(check: Oid) -> String {
 struct Outdated {
     indexes: Vec<String>,
     checks: BTreeMap<Oid, Constraint>,
+    /// The tables whose keys cannot be renewed, since rows would have to move.
+    partitioned: Vec<String>,
 }
 
 /// Its names are quoted.
@@ -107,6 +126,9 @@ impl Outdated {
             |catalog, table: &Rc<Table>| Binder::new(schema, catalog).layout(table).map_err(plain);
         let newer = with_renewed_domains(catalog);
         for table in catalog.tables().filter(|it| !catalog.is_temporary(it.schema)) {
+            if has_misread_key(schema, table) {
+                outdated.partitioned.push(qualified(catalog, table.schema, &table.name));
+            }
             let mut renewed = Table::clone(table);
             if table.partitioning.is_none() {
                 renewed.indexes.iter_mut().for_each(|index| index.read_by(Rules::NEWEST));
@@ -130,8 +152,45 @@ impl Outdated {
                 }
             }
         }
+        // A domain that only temporary tables have is not found by way of its checks' copies.
+        for (ty, domain) in catalog.user_types().filter_map(|ty| Some((ty, ty.domain()?))) {
+            let (Some(old), Some(new)) = (catalog.get(ty.oid), newer.get(ty.oid)) else { continue };
+            if catalog.is_temporary(ty.schema) || !in_place::is_in_use(catalog, ty.oid) {
+                continue;
+            }
+            for check in
+                domain.checks.iter().filter(|it| is_misread(schema, [old, new], Holder::Check(it.oid)))
+            {
+                let (holder, name) = (qualified(catalog, ty.schema, &ty.name), quote_identifier(&check.name));
+                let found = Constraint {
+                    kind: "DOMAIN",
+                    holder,
+                    name,
+                    was_validated: check.validated,
+                    is_renewed: false,
+                };
+                outdated.checks.entry(check.oid).or_insert(found);
+            }
+        }
         Ok(outdated)
     }
+}
+
+/// Whether a part of an object computes something else in its renewed form, which is the second.
+fn is_misread(schema: &Schema, forms: [&Object; 2], holder: Holder) -> bool {
+    let readings = forms.map(|object| Binder::new(schema, &schema.catalog).reading_of(object, holder));
+    matches!(readings, [Ok(was), Ok(is)] if !compute_alike(&was, &is, &|_, _| false))
+}
+
+fn has_misread_key(schema: &Schema, table: &Rc<Table>) -> bool {
+    let mut renewed = Table::clone(table);
+    for key in renewed.partitioning.iter_mut().flat_map(|it| &mut it.keys) {
+        if let KeySource::Expression(sql) = key {
+            sql.read_by(Rules::NEWEST);
+        }
+    }
+    renewed != **table
+        && is_misread(schema, [&Object::Table(table.clone()), &renewed.into()], Holder::PartitionKey)
 }
 
 fn with_renewed_domains(catalog: &Catalog) -> Catalog {

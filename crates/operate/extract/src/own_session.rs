@@ -22,9 +22,9 @@ pub async fn open(database: &Database, database_name: &str, client: &mut Loader)
     let mut session = Session::new(engine, 1, &startup).map_err(plain)?;
     session.withhold_default_privileges();
     session.enter_database(&startup, None).await?;
-    // Whatever defaults the database has are meant for applications.
+    // Whatever defaults the database has are meant for applications. By a path, its owner could hide a built-in name.
     let settings = "SET ROLE NONE; SET statement_timeout = 0; SET statement_time_limit = 0; \
-                    SET default_transaction_read_only = off";
+                    SET default_transaction_read_only = off; SET search_path = ''";
     session.simple(settings, client).await?;
     Ok(session)
 }

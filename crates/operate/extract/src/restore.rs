@@ -12,7 +12,7 @@ use crate::own_session::{self, Loader, Piece};
 use crate::schema::{Schema, decode, living_catalog, plain, storage_of};
 use anyhow::{Context, Result};
 use backup::{Cluster, Rows, Snapshot, TIMEOUT};
-use catalog::{CATALOG, Column, Table};
+use catalog::{CATALOG, Catalog, Column, FOUNDER, FOUNDER_NAME, Table};
 use definition::Catalogs;
 use parser::split_identifiers;
 use std::time::{Duration, Instant};
@@ -51,8 +51,14 @@ pub fn restore_table(
         let is_same_cluster = snapshot.cluster() == cluster.topology.cluster;
         let catalogs = Catalogs { old: &schema.catalog, living: &living, is_same_cluster };
         table.visible().try_for_each(|(_, column)| catalogs.check_type_of(column))?;
-        let script =
-            ["BEGIN".to_owned(), catalogs.definition(&table, &name), format!("COPY {name} FROM STDIN")];
+        let home = (parts.len() == 1).then(|| default_schema(&living)).flatten();
+        let full_name =
+            home.map_or_else(|| name.clone(), |home| format!("{}.{name}", quote_identifier(&home)));
+        let script = [
+            "BEGIN".to_owned(),
+            catalogs.definition(&table, &full_name),
+            format!("COPY {full_name} FROM STDIN"),
+        ];
         let schema = catalogs.with_living_labels(&table)?;
         let error = match try_once(cluster, snapshot, database, &schema, &table, &script) {
             Ok(rows) => return Ok((name, rows)),
@@ -65,6 +71,14 @@ pub fn restore_table(
         }
         std::thread::sleep(RETRY_PAUSE);
     }
+}
+
+/// Where the first superuser would create a table of a bare name. Our own session has no search path.
+fn default_schema(catalog: &Catalog) -> Option<String> {
+    let setting = catalog.defaults(FOUNDER, catalog.database).filter(|it| it.0 == "search_path").last();
+    let path = split_identifiers(setting.map_or("\"$user\", public", |it| &it.1), ',');
+    let mut names = path.into_iter().map(|name| if name == "$user" { FOUNDER_NAME.to_owned() } else { name });
+    names.find(|name| catalog.schema_oid(name).is_ok())
 }
 
 /// Runs `script` with the rows of `table`, and returns their number.

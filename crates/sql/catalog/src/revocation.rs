@@ -32,10 +32,15 @@ impl Catalog {
         self.role_loses_rights_on(role, later, |oid| self.is_lasting(oid))
     }
 
-    /// The same, but for rights on what is dropped by then. Those are tidied away some time after the drop.
-    pub fn role_loses_usable_rights_in(&self, role: Oid, later: &Catalog) -> bool {
+    /// The same, on an object that `counts`. Not on one that is dropped by then, whose rights are tidied away some time later.
+    pub fn role_loses_usable_rights_in(
+        &self,
+        role: Oid,
+        later: &Catalog,
+        counts: impl Fn(Oid) -> bool,
+    ) -> bool {
         let is_dropped = |oid| self.exists(oid) && !later.exists(oid);
-        self.role_loses_rights_on(role, later, |oid| self.is_lasting(oid) && !is_dropped(oid))
+        self.role_loses_rights_on(role, later, |oid| counts(oid) && self.is_lasting(oid) && !is_dropped(oid))
     }
 
     fn role_loses_rights_on(&self, role: Oid, later: &Catalog, counts: impl Fn(Oid) -> bool) -> bool {

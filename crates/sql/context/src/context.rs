@@ -152,7 +152,7 @@ pub struct Staged {
     pub own_incarnations: BTreeSet<u64>,
     /// The storage that it has taken from tables, each after its table. Its earlier statements may have read there.
     pub former_storage: BTreeSet<(Oid, Oid)>,
-    /// The objects that it has created.
+    /// The objects and indexes that it has created.
     pub own_objects: BTreeSet<Oid>,
     pub(crate) authors: rights::Authors,
     /// The labels that it has added, each by its enum and its rank.

@@ -70,11 +70,34 @@ impl Editor<'_> {
         may.then_some(()).ok_or_else(|| denied(format!("must be superuser to {action}")))
     }
 
+    /// If the statement is a `TRUNCATE`: all on which it may have needed a right. Its triggers' statements answer for themselves.
+    fn grounds_of_truncate(&self, before: &Catalog) -> Option<BTreeSet<Oid>> {
+        if self.truncated.is_empty() {
+            return None;
+        }
+        let changed =
+            before.objects().filter(|old| self.catalog.get(old.oid()) != Some(old)).map(Object::oid);
+        let mut grounds = BTreeSet::from([before.database]);
+        for oid in changed.chain(self.truncated.keys().copied()) {
+            match before.get(oid)? {
+                // A refresh also runs a query.
+                Object::Table(table) if table.materialized.is_none() => {
+                    let lineage = table.ancestors.iter().chain([&oid]);
+                    grounds.extend(lineage.flat_map(|&it| [it, before.table(it).schema]));
+                }
+                Object::Sequence(sequence) => grounds.extend([oid, sequence.schema]),
+                _ => return None,
+            }
+        }
+        Some(grounds)
+    }
+
     /// Checks the edits so far, and gives each new object an owner. Roles and databases are checked as they are made.
     pub(super) fn authorize(&mut self) -> Result<()> {
         let (actor, before) = self.actor();
         // The checks below, and those of each statement, go by the roles at the snapshot.
-        self.context.admit_author(before.has_lasting_change_in(&self.catalog))?;
+        self.context
+            .admit_author(before.has_lasting_change_in(&self.catalog), self.grounds_of_truncate(&before))?;
         self.context.require_standing()?;
         let is_ordinary = |object: &&Object| !object.is_shared();
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))

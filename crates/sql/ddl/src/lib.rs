@@ -493,11 +493,9 @@ impl<'a> Editor<'a> {
                 if self.transaction.isolation() != transaction::Isolation::ReadCommitted {
                     self.require_reads_of(before, &table, view.oid);
                 }
-                self.guard_family(before, &table, &difference);
+                self.guard_way_once_read(before, &table, &way, &difference);
                 self.require_reads_left_behind(before, &table)?;
-                // A rival may point any of them at another table.
                 for oid in way {
-                    self.guard_definition(oid, &difference);
                     self.transaction.require_reads_left_behind(TableId(oid), std::iter::empty(), &[])?;
                 }
             }
@@ -540,17 +538,27 @@ impl<'a> Editor<'a> {
     /// storage, whose rows no required read covers. Under READ COMMITTED, the reads left behind and the lock see to that.
     fn guard_family(&self, before: &Catalog, table: &Table, difference: &Difference) {
         for member in governor::paced(before.family(table.oid)).filter(|it| !before.is_temporary(it.schema)) {
-            self.guard_definition(member.oid, difference);
+            if self.needs_guard(member.oid, difference) {
+                self.transaction.guard_schema(TableId(member.oid));
+            }
         }
     }
 
-    fn guard_definition(&self, oid: Oid, difference: &Difference) {
-        let is_safe = self.transaction.isolation() == transaction::Isolation::ReadCommitted
-            || self.context.state.borrow().staged.own_objects.contains(&oid)
-            || difference.redefined.contains(&oid);
-        if !is_safe {
-            self.transaction.guard_schema(TableId(oid));
-        }
+    /// The same for a change of a view, whose writes go by `way` of views to `table`. A rival may also point any of those
+    /// at another table. A transaction that reads none of all this has no copy to turn to.
+    fn guard_way_once_read(&self, before: &Catalog, table: &Table, way: &[Oid], difference: &Difference) {
+        let family = before.family(table.oid).into_iter().filter(|it| !before.is_temporary(it.schema));
+        let all = Vec::from_iter(family.map(|it| it.oid).chain(way.iter().copied()));
+        let guarded = governor::paced(&all).filter(|&&oid| self.needs_guard(oid, difference));
+        let guarded = Vec::from_iter(guarded.copied().map(TableId));
+        let readable = all.iter().chain(&table.ancestors).copied().map(TableId);
+        self.transaction.guard_schemas_once_used(guarded, readable.collect());
+    }
+
+    fn needs_guard(&self, oid: Oid, difference: &Difference) -> bool {
+        self.transaction.isolation() != transaction::Isolation::ReadCommitted
+            && !self.context.state.borrow().staged.own_objects.contains(&oid)
+            && !difference.redefined.contains(&oid)
     }
 
     /// Lets a later change of the table require what was read by an index that this one drops or rebuilds.

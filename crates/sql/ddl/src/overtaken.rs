@@ -9,7 +9,7 @@ use std::rc::Rc;
 use catalog::{Catalog, Object, Oid, Table};
 use context::catalog_store::{name_key, object_key, rights_key};
 use context::failure::Outcome;
-use executor::catalog_change::difference::{key_of_name, turn_key};
+use executor::catalog_change::difference::{key_of_name, turn_key, turn_to_drop};
 use parser::{Name, Syntax, required};
 use protocol::Key;
 use transaction::{Isolation, LockMode, Transaction};
@@ -22,7 +22,7 @@ pub(super) enum IdleTurn {
     Kept,
     /// Its subjects, until their open changes have ended.
     Brief,
-    /// Only the name that it has found taken, shared, if that is the actor's.
+    /// Only the turn to drop what it has found under its name, shared, if that is the actor's.
     Namesake(Option<Key>),
 }
 
@@ -40,15 +40,24 @@ impl Editor<'_> {
             IndexStmt(create) => {
                 let (actor, before) = self.actor();
                 let table = self.find(Name::of(required(&create.relation)?));
-                let schema = table.map(|it| it.identity().1).filter(|&schema| {
-                    let namesake = before.named(schema, &create.idxname);
-                    namesake.is_some_and(|it| before.require_ownership(actor, it).is_ok())
-                });
-                IdleTurn::Namesake(schema.map(|schema| name_key(schema, &create.idxname)))
+                let namesake = table.and_then(|it| before.named(it.identity().1, &create.idxname));
+                let namesake = namesake.filter(|it| before.require_ownership(actor, it).is_ok());
+                IdleTurn::Namesake(namesake.and_then(|it| self.turn_of_namesake(it, &create.idxname)))
             }
             DropStmt(_) | AlterDomainStmt(_) | AlterOwnerStmt(_) | CommentStmt(_) => IdleTurn::Brief,
             _ => IdleTurn::Kept,
         })
+    }
+
+    /// `holder` has that `name` itself, or has an index of that name. `None` for an index that nobody else knows of.
+    fn turn_of_namesake(&self, holder: &Object, name: &str) -> Option<Key> {
+        if let Object::Table(table) = holder
+            && let Some(index) = table.indexes.iter().find(|index| index.name == name)
+        {
+            let is_own = self.context.state.borrow().staged.own_objects.contains(&index.oid);
+            return (!is_own).then(|| turn_to_drop(index.oid));
+        }
+        Some(turn_key(&name_key(holder.identity().1, name)))
     }
 
     /// If the statement changes nothing, it still waits for open changes of what it was to change.
@@ -64,8 +73,8 @@ impl Editor<'_> {
             IdleTurn::Kept => self.lock_subjects().await,
             IdleTurn::Brief => transaction.with_brief_hints(self.lock_subjects()).await,
             // A table that is the transaction's own may be in a schema that gets another oid in each run.
-            IdleTurn::Namesake(Some(name)) if !self.all_subjects().is_empty() => {
-                self.take_turns(&[], &[turn_key(name)]).await
+            IdleTurn::Namesake(Some(turn)) if !self.all_subjects().is_empty() => {
+                self.take_turns(&[], std::slice::from_ref(turn)).await
             }
             IdleTurn::Namesake(_) => Ok(()),
         }

@@ -33,6 +33,10 @@ pub fn make_current(context: &Context, mut catalog: Catalog) {
     state.staged.own_incarnations.extend(incarnations.filter(|it| !known.contains(it)));
     let objects = catalog.objects().map(Object::oid);
     state.staged.own_objects.extend(objects.filter(|&oid| state.catalog.get(oid).is_none()));
+    let indexes_of = |catalog: &Catalog| -> HashSet<Oid> {
+        catalog.tables().flat_map(|table| &table.indexes).map(|index| index.oid).collect()
+    };
+    state.staged.own_objects.extend(indexes_of(&catalog).difference(&indexes_of(&state.catalog)));
     catalog.is_private = true;
     state.catalog = Rc::new(catalog);
 }

@@ -2,7 +2,7 @@
 
 use catalog::{Event, FOUNDER, Language, Mode, Oid, Parameter, Privileges, Routine, Table, Timing, Trigger};
 use parser::{Name, split_identifiers};
-use planner::bind::Subject;
+use planner::bind::{Subject, shown_body};
 use types::{NO_MODIFIER, Type, Value, Volatility, quote_identifier, quote_literal};
 
 use super::{CatalogView, Rows, row};
@@ -67,7 +67,7 @@ impl CatalogView<'_> {
             prorettype: routine.result_domain.unwrap_or(routine.row_of.map_or(routine.result, Type::composite).oid()),
             provariadic: all().find(|it| it.is_variadic).map_or(0, |it| it.ty.element_or_self().oid()),
             pronargdefaults: all().filter(|it| it.default.is_some()).count() as i64,
-            prosrc: routine.body.as_str(), prosqlbody: self.standard_body(routine),
+            prosrc: &*shown_body(routine), prosqlbody: self.standard_body(routine),
             proacl: self.routine_access_list(routine.oid));
         if routine.outputs().next().is_some() || all().any(|it| it.is_variadic) {
             row!(rows + proallargtypes: Value::from_iter(all().map(|it| it.domain.unwrap_or(it.ty.oid()))),
@@ -120,7 +120,7 @@ impl CatalogView<'_> {
         row!(rows; specific_catalog: database, specific_schema: schema, routine_catalog: database,
             specific_name: format!("{}_{}", routine.name, routine.oid), routine_schema: schema,
             routine_name: routine.name.as_str(), routine_type: routine.kind().to_uppercase(),
-            data_type: (!routine.is_procedure).then_some(data_type), routine_definition: self.owns(routine.oid).then_some(routine.body.as_str()),
+            data_type: (!routine.is_procedure).then_some(data_type), routine_definition: self.owns(routine.oid).then_some(&*shown_body(routine)),
             external_language: routine.language.name().to_uppercase());
     }
 
@@ -254,7 +254,7 @@ impl CatalogView<'_> {
         while routine.body.contains(&quote) {
             quote.push('x');
         }
-        format!("{}\nAS {quote}${}{quote}$\n", lines.join("\n"), routine.body)
+        format!("{}\nAS {quote}${}{quote}$\n", lines.join("\n"), shown_body(routine))
     }
 
     fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Option<String> {

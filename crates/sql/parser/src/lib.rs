@@ -19,7 +19,7 @@ use types::{Error, Result, code};
 
 pub use pg_query::NodeEnum as Syntax;
 pub use pg_query::protobuf as ast;
-pub use version_15::with_vertical_tabs;
+pub use version_15::{with_octal_vertical_tabs, with_vertical_tabs};
 pub use walk::walk;
 
 pub use self::printing::{print, print_without_strings, without_strings};

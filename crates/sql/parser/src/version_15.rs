@@ -44,14 +44,18 @@ pub fn with_vertical_tabs(text: &str) -> Option<String> {
     with_escape_as(text, "\x0b")
 }
 
+/// The same again, in a spelling that every release reads alike. Tokens may move.
+pub fn with_octal_vertical_tabs(text: &str) -> Option<String> {
+    with_escape_as(text, r"\013")
+}
+
 fn with_escape_as(text: &str, meaning: &str) -> Option<String> {
     let text = Some(text).filter(|text| text.contains(r"\v"))?;
     edit_tokens(text, |kind, string| {
         let parts = string.split(r"\\").map(|part| part.replace(r"\v", meaning));
         let plain = Vec::from_iter(parts).join(r"\\");
-        let padding = " ".repeat(string.len() - plain.len());
-        (kind == Token::Sconst && string.starts_with(['e', 'E']) && !padding.is_empty())
-            .then(|| plain + &padding)
+        let padding = " ".repeat(string.len().saturating_sub(plain.len()));
+        (kind == Token::Sconst && string.starts_with(['e', 'E']) && plain != string).then(|| plain + &padding)
     })
 }
 

@@ -32,6 +32,7 @@ mod partition;
 mod policy;
 mod print;
 mod query;
+mod reading;
 mod reference;
 mod resolve;
 mod rewrite;
@@ -58,7 +59,7 @@ use catalog::{Among, Catalog, Conditions, Oid, Privileges, Routine};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
-pub use self::body::{input_variables, source_of};
+pub use self::body::{input_variables, shown_body, source_of};
 pub use self::call::is_callable;
 pub use self::dry_run::DryRun;
 pub use self::print::Subject;

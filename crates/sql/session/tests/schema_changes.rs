@@ -556,3 +556,16 @@ fn a_swap_of_a_view_misses_no_reload_of_its_table() {
         a CREATE OR REPLACE VIEW sold AS TABLE fresh; COMMIT  => ERROR 40001",
     );
 }
+
+#[test]
+fn a_view_that_is_dropped_before_its_table_is_copied_misses_no_turn_below() {
+    crate::support::story::tell_at(
+        "REPEATABLE READ",
+        "CREATE TABLE first (id int); CREATE TABLE second (id int);
+        CREATE VIEW latest AS TABLE first; CREATE VIEW sold AS TABLE latest",
+        "
+        a BEGIN; DROP VIEW sold
+        b CREATE OR REPLACE VIEW latest AS TABLE second; INSERT INTO sold VALUES (1)
+        a CREATE TABLE sold AS TABLE first; COMMIT  => ERROR 40001",
+    );
+}

@@ -253,6 +253,7 @@ impl State {
     }
 
     pub(crate) fn guarded_tables(&self, validated: bool) -> impl Iterator<Item = TableId> {
-        self.schema.guards.iter().filter(move |guard| validated || guard.required).map(|guard| guard.table)
+        let guards = self.schema.guards.iter().filter(move |guard| validated || guard.required);
+        guards.map(|guard| guard.table).chain(self.schema.conditionally_guarded())
     }
 }

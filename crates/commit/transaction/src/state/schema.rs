@@ -14,6 +14,7 @@ use crate::state::State;
 use crate::{Database, Error, Result, Transaction};
 use protocol::{Epoch, Key, TableId};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A routine that makes up a new name each time would otherwise be run again without end.
@@ -25,6 +26,7 @@ pub(crate) struct SchemaUse {
     /// The epoch of the caller's catalog, if a refresh has moved the snapshot on from there.
     pub catalog_epoch: Option<Epoch>,
     pub guards: SmallVec<[Guard; 4]>,
+    conditional: Vec<ConditionalGuards>,
     /// A table was used by a definition that it no longer has, so the transaction can only fail.
     is_outdated: bool,
     /// How many guards are required.
@@ -42,11 +44,28 @@ pub(crate) struct Guard {
     pub table: TableId,
     /// Every commit validates it. Otherwise it is validated whenever reads are.
     pub required: bool,
+    /// See [`Transaction::use_view`].
+    is_of_view: bool,
     /// How many others were required before it.
     rank: u32,
 }
 
+/// See [`Transaction::guard_schemas_once_used`].
+struct ConditionalGuards {
+    tables: Vec<TableId>,
+    once_used: BTreeSet<TableId>,
+    /// As that of a [`Guard`].
+    rank: u32,
+}
+
 impl SchemaUse {
+    /// The tables of the conditional guards that have come into force.
+    pub fn conditionally_guarded(&self) -> impl Iterator<Item = TableId> {
+        let is_in_force =
+            |it: &&ConditionalGuards| self.guards.iter().any(|guard| it.once_used.contains(&guard.table));
+        self.conditional.iter().filter(is_in_force).flat_map(|it| it.tables.iter().copied())
+    }
+
     pub fn begin_statement(&mut self) {
         self.idle_catch_ups = 0;
         self.required_before_statement = (!self.is_outdated).then_some(self.required);
@@ -55,6 +74,7 @@ impl SchemaUse {
     /// For an undo of all writes and locks since only `count` guards were required.
     pub fn require_only_first(&mut self, count: u32) {
         self.guards.iter_mut().for_each(|guard| guard.required &= guard.rank < count);
+        self.conditional.retain(|it| it.rank < count);
         self.required = self.required.min(count);
     }
 
@@ -87,12 +107,38 @@ impl Transaction {
 
     /// Must come before reading `table`. Its definition then counts as one of the transaction's reads.
     pub fn use_schema(&self, table: TableId) {
-        self.guard(table, false);
+        self.guard(table, false, false);
+    }
+
+    /// As [`Self::use_schema`], for a view that is only read. No row is stored by its definition, so the commit need not heed that.
+    pub fn use_view(&self, view: TableId) {
+        self.guard(view, false, true);
+    }
+
+    /// Due once the last statement has read all that it will. A change of schema may be the swap of a view for its copy.
+    pub(crate) fn release_views(&self) {
+        let State { isolation, schema, .. } = &mut *self.state();
+        if *isolation == crate::Isolation::Snapshot && !schema.has_own_changes {
+            schema.guards.retain(|guard| !guard.is_of_view);
+        }
     }
 
     /// Must go with writing or locking rows of `table`. At any isolation level, the commit fails if its definition changes.
     pub fn guard_schema(&self, table: TableId) {
-        self.guard(table, true);
+        self.guard(table, true, false);
+    }
+
+    /// As [`Self::guard_schema`] for all of `tables`, but only if the transaction uses one of `once_used`, earlier or later.
+    /// Either way the snapshot passes no change of them.
+    pub fn guard_schemas_once_used(&self, tables: Vec<TableId>, once_used: BTreeSet<TableId>) {
+        let is_used = self.state().schema.guards.iter().any(|guard| once_used.contains(&guard.table));
+        if is_used || tables.iter().any(|&table| self.has_outrun_definition(table)) {
+            tables.into_iter().for_each(|table| self.guard_schema(table));
+        } else if !tables.is_empty() {
+            let schema = &mut self.state().schema;
+            schema.conditional.push(ConditionalGuards { tables, once_used, rank: schema.required });
+            schema.required += 1;
+        }
     }
 
     /// The tables whose definitions it has used, and for each whether that was to write or lock.
@@ -107,14 +153,14 @@ impl Transaction {
         epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to))
     }
 
-    fn guard(&self, table: TableId, required: bool) {
+    fn guard(&self, table: TableId, required: bool, is_of_view: bool) {
         let State { snapshot, schema, statements, .. } = &mut *self.state();
         // The snapshot will go on to the newest that it has been at, with no further look at the guards.
         let snapshot = statements.newest.filter(|_| required).or(*snapshot);
         if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {
             schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
         }
-        let new = Guard { table, required, rank: schema.required };
+        let new = Guard { table, required, is_of_view, rank: schema.required };
         match schema.guards.iter_mut().find(|guard| guard.table == table) {
             Some(guard) if guard.required => return,
             Some(guard) => *guard = new,
@@ -192,7 +238,9 @@ impl Transaction {
     /// Fails if a table that the transaction has used changed between `from` and `to`.
     pub(super) fn check_guards(&self, from: Epoch, to: Epoch) -> Result<()> {
         self.state().check_may_go_on()?;
-        self.check_tables(self.state().guarded_tables(true), from, to)
+        let state = self.state();
+        let conditional = state.schema.conditional.iter().flat_map(|it| it.tables.iter().copied());
+        self.check_tables(state.guarded_tables(true).chain(conditional), from, to)
     }
 
     /// The same, but for the tables that it has only read.

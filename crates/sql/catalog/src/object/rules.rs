@@ -1,8 +1,9 @@
 //! Which rules stored text is read by.
 //!
-//! Invariant: an upgrade changes the meaning of nothing that is stored, since index entries and checked rows rest on it.
+//! Invariant: a new binary changes the meaning of nothing that is stored, since index entries and checked rows rest on it.
 //! So a fix that gives valid SQL another meaning needs a new variant here, and applies only from that one on.
 //! An index takes the cluster's rules whenever it is copied or rebuilt, and `ledgerline upgrade` rebuilds those that differ.
+//! It also renews checks, and the SQL of views, policies, defaults, generated columns and triggers.
 
 use protocol::ClusterVersion;
 use serde::{Deserialize, Serialize};

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, FIRST_OID, Object, Oid, Rights, Sql, Table};
+use catalog::{Catalog, Column, FIRST_OID, Index, Object, Oid, Rights, Sql, Table, View};
 use context::catalog_store::{
     self, name_key, object_key, retire, retire_position, retire_rights, rights_key,
 };
@@ -50,6 +50,8 @@ pub struct Difference {
     glanced_at: BTreeSet<Key>,
     /// The tables, views, enums, sequences and routines whose users must notice.
     pub redefined: BTreeSet<Oid>,
+    /// See [`turn_to_drop`].
+    dropped_indexes: BTreeSet<Oid>,
     retired: Vec<Oid>,
     /// The incarnations of sequences that have been dropped or replaced.
     ended: Vec<u64>,
@@ -134,19 +136,29 @@ impl Difference {
                 if let Object::Routine(routine) = old {
                     self.altered.insert(name_key(routine.schema, &routine.name));
                 }
-                self.redefined.extend(
-                    matches!(
-                        old,
-                        Object::Table(_)
-                            | Object::View(_)
-                            | Object::Type(_)
-                            | Object::Sequence(_)
-                            | Object::Routine(_)
-                    )
-                    .then_some(oid),
-                );
+                if let Object::Table(table) = old {
+                    self.note_dropped_indexes(table, after);
+                }
+                let is_redefined = match (old, after.get(oid)) {
+                    (Object::View(old), Some(Object::View(new))) => {
+                        without_comments(old) != without_comments(new)
+                    }
+                    (Object::Publication(_), _) => false,
+                    _ => true,
+                };
+                self.redefined.extend(is_redefined.then_some(oid));
             }
         }
+    }
+
+    /// One that is renamed, or that is rebuilt under its name, is not dropped.
+    fn note_dropped_indexes(&mut self, old: &Table, after: &Catalog) {
+        let left = match after.get(old.oid) {
+            Some(Object::Table(new)) => &new.indexes[..],
+            _ => &[],
+        };
+        let is_gone = |index: &&Index| left.iter().all(|it| it.oid != index.oid && it.name != index.name);
+        self.dropped_indexes.extend(old.indexes.iter().filter(is_gone).map(|index| index.oid));
     }
 
     /// Redefines the relatives of a changed table whose writers must notice, although their own definitions stay.
@@ -343,7 +355,9 @@ impl Difference {
             |key: &&Key| key.columns().first_chunk().is_none_or(|oid| !is_own(Oid::from_be_bytes(*oid)));
         let role_rows = self.role_rows.iter().filter(|_| is_superuser);
         let rows = self.contested_rows.iter().chain(role_rows).filter(is_open).cloned();
-        let exclusive: Vec<_> = self.altered.iter().filter(is_open).map(turn_key).chain(rows).collect();
+        let drops = self.dropped_indexes.iter().copied().filter(|&it| !is_own(it)).map(turn_to_drop);
+        let exclusive: Vec<_> =
+            self.altered.iter().filter(is_open).map(turn_key).chain(rows).chain(drops).collect();
         let shared: Vec<_> = self.relied_on.difference(&self.altered).filter(is_open).map(turn_key).collect();
         let held = transaction.locks_held();
         transaction.hint(&exclusive, LockMode::Write, wait).await?;
@@ -401,6 +415,16 @@ pub fn turn_key(name: &Key) -> Key {
     let mut key = name.clone();
     key.extend(b"turn");
     key
+}
+
+/// Shared by whoever has found `index` there instead of creating it. Unlike its name's turn, this holds up no rename.
+pub fn turn_to_drop(index: Oid) -> Key {
+    turn_key(&name_key(index, "\0index"))
+}
+
+fn without_comments(view: &View) -> View {
+    let columns = view.columns.iter().map(|column| Column { comment: None, ..column.clone() }).collect();
+    View { columns, comment: None, ..view.clone() }
 }
 
 /// Mentioned by whoever adds a table, a schema or a whole database to a publication. No object's name has a NUL.

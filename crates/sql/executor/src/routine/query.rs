@@ -411,7 +411,8 @@ impl<'a> Activation<'a> {
             rarely(|| table_locks::lock_for_statement(context, transaction, program)).await?;
         }
         let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
-        let views = program.nesting.guarded_views.iter().map(|&view| protocol::TableId(view));
+        let views = program.nesting.views.iter().chain(&program.nesting.guarded_views);
+        let views = views.map(|&view| protocol::TableId(view));
         if self.caller.needs_newer_catalog(definitions.copied().chain(views)) {
             rarely(|| transaction.catch_up_with_sharers_of_rows()).await?;
         }

@@ -51,6 +51,12 @@ pub fn source_of(routine: &Routine) -> std::borrow::Cow<'_, str> {
     text.and_then(parser::with_vertical_tabs).map_or(routine.source().into(), Into::into)
 }
 
+/// The body in quotes of a routine, spelled so that it means the same if it is defined again.
+pub fn shown_body(routine: &Routine) -> std::borrow::Cow<'_, str> {
+    let text = Some(&*routine.body).filter(|_| routine.rules == catalog::Rules::OfVersion8);
+    text.and_then(parser::with_octal_vertical_tabs).map_or((&routine.body).into(), Into::into)
+}
+
 impl<'a> Scope<'a> {
     /// That of the statements of a routine in SQL.
     pub fn of_body(routine: &'a Routine, variables: &'a [Variable]) -> Scope<'a> {

@@ -79,7 +79,11 @@ fn own_path(routine: &Routine) -> Option<&str> {
 }
 
 fn with_temporary_schema_last(path: &[String]) -> Rc<[String]> {
-    path.iter().cloned().chain([TEMPORARY_SCHEMA.into()]).collect()
+    path.iter()
+        .filter(|schema| *schema != TEMPORARY_SCHEMA)
+        .cloned()
+        .chain([TEMPORARY_SCHEMA.into()])
+        .collect()
 }
 
 impl Binder<'_> {
@@ -98,6 +102,9 @@ impl Binder<'_> {
     /// difference, either guess could write to the wrong table.
     fn own_path_for_body(&self, routine: &Routine) -> Result<Rc<[String]>> {
         let path = self.search_path.clone();
+        if self.is_surely_in_quotes(routine, &path)? {
+            return Ok(path);
+        }
         let Some(standard) = self.read_along(routine, with_temporary_schema_last(&path))? else {
             return Ok(path);
         };
@@ -113,6 +120,12 @@ impl Binder<'_> {
             .with_hint("After `ledgerline upgrade`, define it again with CREATE OR REPLACE."))
     }
 
+    /// A standard body that needed a path was given one with the temporary schema last, whatever it had asked for.
+    fn is_surely_in_quotes(&self, routine: &Routine, own_path: &[String]) -> Result<bool> {
+        Ok(own_path.iter().rev().skip(1).any(|schema| schema == TEMPORARY_SCHEMA)
+            && self.read_along(routine, self.catalog.path_of([]))?.is_none())
+    }
+
     /// `None` unless the body is doubtful, and can be bound. `split` reads the value of a `search_path`.
     pub fn read_doubtful_body(
         &self,
@@ -121,6 +134,7 @@ impl Binder<'_> {
     ) -> Result<Option<Reading>> {
         match own_path(routine) {
             _ if !looks_standard(routine) => Ok(None),
+            Some(path) if self.is_surely_in_quotes(routine, &split(path)?)? => Ok(None),
             Some(path) => self.read_along(routine, with_temporary_schema_last(&split(path)?)),
             None => self.read_without_path(routine),
         }

@@ -2,39 +2,53 @@
 //!
 //! Invariant: it does not commit if one of them has lost a right, or if the session could no longer become one of them.
 //! That holds whoever the session is by then, and however far its snapshot has moved.
+//! Rights on all objects count, unless each change has said which objects it rests on.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, FOUNDER};
+use catalog::{Catalog, FOUNDER, Oid};
 use types::{Error, Result, code};
 
 use crate::Context;
 use crate::settings::Identity;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Authors {
     identities: Vec<Identity>,
     /// The committed catalog at their last change. None while they have changed only what is temporary.
     judged_by: Option<Rc<Catalog>>,
+    /// The objects on which their rights count. `None` for all.
+    objects: Option<BTreeSet<Oid>>,
 }
 
 impl Authors {
-    pub(crate) const NONE: Authors = Authors { identities: Vec::new(), judged_by: None };
+    pub(crate) const NONE: Authors =
+        Authors { identities: Vec::new(), judged_by: None, objects: Some(BTreeSet::new()) };
+}
+
+impl Default for Authors {
+    fn default() -> Self {
+        Authors::NONE
+    }
 }
 
 impl Context {
     /// Due for each change of schema. Fails if this author or an earlier one has lost a right.
-    pub fn admit_author(&self, is_lasting: bool) -> Result<()> {
+    /// `rests_on` has every object on which the change may have needed a right, if that is known.
+    pub fn admit_author(&self, is_lasting: bool, rests_on: Option<BTreeSet<Oid>>) -> Result<()> {
         let identity = self.settings().identity;
+        // What was lost before this snapshot is a loss only to the earlier changes.
+        self.require_no_loss_until_snapshot()?;
+        self.judge_authors_from_snapshot(is_lasting);
+        {
+            let objects = &mut self.state.borrow_mut().staged.authors.objects;
+            *objects = objects.take().zip(rests_on).map(|(known, further)| &known | &further);
+        }
         if !self.state.borrow().staged.authors.identities.contains(&identity) {
-            // What a newcomer has lost before this snapshot is no loss to its change.
-            self.require_no_lost_right()?;
-            self.judge_authors_from_snapshot(is_lasting);
             self.state.borrow_mut().staged.authors.identities.push(identity);
         }
-        self.require_no_lost_right()?;
-        self.judge_authors_from_snapshot(is_lasting);
-        Ok(())
+        self.require_no_lost_right()
     }
 
     fn judge_authors_from_snapshot(&self, is_lasting: bool) {
@@ -81,7 +95,9 @@ impl Context {
         let (own, role) = (self.catalog(), author.current);
         // The transaction may have made the role, or put it in more groups.
         let joined = &own.memberships(role) - &then.memberships(role);
-        let loses = |role| then.role_loses_usable_rights_in(role, now);
+        let objects = self.state.borrow().staged.authors.objects.clone();
+        let counts = |oid| objects.as_ref().is_none_or(|it| it.contains(&oid));
+        let loses = |role| then.role_loses_usable_rights_in(role, now, counts);
         self.may_be(author, then) && !self.may_be(author, now)
             || loses(role)
             || !own.is_superuser(role) && joined.into_iter().any(loses)
