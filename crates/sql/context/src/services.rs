@@ -250,9 +250,9 @@ impl Services {
         }
     }
 
-    /// Runs a short `read` that does not go through the statement's transaction, in the `time_left` to that statement.
-    pub async fn within<T>(&self, time_left: Duration, read: impl Future<Output = Outcome<T>>) -> Outcome<T> {
-        match select(pin!(read), pin!(self.database.sleep(time_left))).await {
+    /// Runs short `work` that does not go through the statement's transaction, in the `time_left` to that statement.
+    pub async fn within<T>(&self, time_left: Duration, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        match select(pin!(work), pin!(self.database.sleep(time_left))).await {
             Either::Left((done, _)) => done,
             Either::Right(_) => Err(transaction::Error::Unavailable("the cluster").into()),
         }

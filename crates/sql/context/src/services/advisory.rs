@@ -294,7 +294,7 @@ async fn acquire(
         };
         if let Err(failure) = taken.await {
             // Whoever has the lock grant now would wait for the row, and our next try would queue behind that one.
-            locks.remove_rows(services, &keys[1..], false).await;
+            locks.remove_rows(services, &keys[1..], false, Some(timing::FAILURE_TIMEOUT)).await;
             return Err(failure);
         }
         locks.edit(key, |entry| entry.is_taken = true);
@@ -505,7 +505,7 @@ impl Locks {
             return Err(too_many());
         }
         let spare = self.keys(|entry| entry.count == 0 && !entry.is_held());
-        if let Some(epoch) = self.remove_rows(services, &spare, true).await {
+        if let Some(epoch) = self.remove_rows(services, &spare, true, None).await {
             self.freed.borrow_mut().extend(spare.into_iter().map(|key| (key, epoch)));
         }
         Ok(())
@@ -559,18 +559,29 @@ impl Locks {
     /// Removes the rows of the locks that are no longer held. After a failure, the gateway goes on trying.
     ///
     /// A transaction that `is_open` may have worked under them. It is let off only for those that have lasted until now.
-    pub async fn give_up(&self, services: &Services, is_open: bool) {
+    /// The caller waits for no longer than its `patience`.
+    pub async fn give_up(&self, services: &Services, is_open: bool, patience: Option<Duration>) {
         let keys = self.keys(|entry| entry.count == 0 && !entry.binds_transaction());
-        self.remove_rows(services, &keys, is_open).await;
+        self.remove_rows(services, &keys, is_open, patience).await;
     }
 
     /// Returns the epoch of the removal, if there was one.
-    async fn remove_rows(&self, services: &Services, keys: &[Key], is_open: bool) -> Option<Epoch> {
+    async fn remove_rows(
+        &self,
+        services: &Services,
+        keys: &[Key],
+        is_open: bool,
+        patience: Option<Duration>,
+    ) -> Option<Epoch> {
         if keys.is_empty() {
             return None;
         }
         // A caller that is dropped meanwhile leaves them to the gateway.
-        let changed = self.change_ours(services, keys, Change::Remove).await;
+        let removal = self.change_ours(services, keys, Change::Remove);
+        let changed = match patience {
+            Some(patience) => services.within(patience, removal).await,
+            None => removal.await,
+        };
         let has_failed = changed.is_err();
         let (removed, epoch) = changed.unwrap_or_default();
         for key in keys {
@@ -658,7 +669,7 @@ impl Services {
 
     async fn tend(&self, locks: &Locks, renew: bool) {
         if locks.is_abandoned.get() {
-            locks.give_up(self, false).await;
+            locks.give_up(self, false, None).await;
         }
         if renew {
             let keys: Vec<_> = locks.keys(|_| true);

@@ -57,13 +57,14 @@ impl Session {
         let is_unavailable = |error: &transaction::Error| matches!(error, transaction::Error::Unavailable(_));
         let is_late = matches!(&done, Err(Failure::Transaction(error)) if is_unavailable(error));
         let done = self.conclude(done);
+        let patience = if is_late { timing::JITTER } else { timing::FAILURE_TIMEOUT };
         if !self.context.locks.are_none() {
-            rarely(|| self.settle_advisory_locks(is_undone)).await;
+            let patience = done.is_err().then_some(patience);
+            rarely(|| self.settle_advisory_locks(is_undone, patience)).await;
         }
         // Such an error has used up its statement's time. The end of its block can wait in its place.
         self.has_failed_late = (self.has_failed_late || is_late) && self.status == Status::Failed;
         if !self.has_failed_late && std::mem::take(&mut self.has_released_locks) {
-            let patience = if is_late { timing::JITTER } else { timing::FAILURE_TIMEOUT };
             rarely(|| self.context.services.database.await_releases(patience)).await;
         }
         if has_lost {
