@@ -235,13 +235,18 @@ impl Services {
             let (uses, true) = self.slots_in_use().await else { continue };
             let is_abandoned = |slot: &&LogicalSlot| uses.iter().all(|used| used.slot != slot.name);
             let abandoned: Vec<_> = temporary.iter().filter(is_abandoned).map(|slot| slot.id).collect();
-            // One that was being created may have become permanent meanwhile.
-            let stays = |name: &String, slot: &mut Slot| {
-                !abandoned.contains(&slot.id)
-                    || LogicalSlot::from_topology(name, slot).is_none_or(|slot| !slot.state.is_temporary)
-            };
-            _ = self.database.change_slots(|slots| slots.retain(stays)).await;
+            _ = self.drop_abandoned(&abandoned).await;
         }
+    }
+
+    /// Returns the slots that are left.
+    async fn drop_abandoned(&self, abandoned: &[AttemptId]) -> Outcome<BTreeMap<String, Slot>> {
+        // One that was being created may have become permanent meanwhile.
+        let stays = |name: &String, slot: &mut Slot| {
+            !abandoned.contains(&slot.id)
+                || LogicalSlot::from_topology(name, slot).is_none_or(|slot| !slot.state.is_temporary)
+        };
+        Ok(self.database.change_slots(|slots| slots.retain(stays)).await?)
     }
 }
 
@@ -288,7 +293,12 @@ impl Context {
                 .into());
         }
         let services = &self.services;
-        let existing = services.logical_slots().await?;
+        let mut existing = services.logical_slots().await?;
+        if let Some(place) = existing.iter().position(|slot| slot.name == name && slot.state.is_temporary)
+            && self.reap_namesake(&existing[place]).await?
+        {
+            existing.remove(place);
+        }
         let exists =
             || Error::new(code::DUPLICATE_OBJECT, format!("replication slot \"{name}\" already exists"));
         if existing.iter().any(|slot| slot.name == name) {
@@ -318,6 +328,15 @@ impl Context {
         services.edit_slot(&slot, finish).await?;
         mark.is_kept |= is_temporary;
         Ok((start, snapshot))
+    }
+
+    /// Drops a temporary slot that no session uses, such as a failed creation leaves. Returns whether it is gone.
+    async fn reap_namesake(&self, slot: &LogicalSlot) -> Outcome<bool> {
+        let (uses, is_complete) = self.services.slots_in_use().await;
+        if !is_complete || uses.iter().any(|used| used.slot == slot.name) {
+            return Ok(false);
+        }
+        Ok(self.services.drop_abandoned(&[slot.id]).await?.values().all(|it| it.id != slot.id))
     }
 
     /// Takes a slot of this session's database, in order to read or advance it.

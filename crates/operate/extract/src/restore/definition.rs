@@ -51,8 +51,8 @@ impl Catalogs<'_> {
         let is_namesake = |it: &Table| {
             it.name == table.name && self.living.schema_name(it.schema) == self.old.schema_name(table.schema)
         };
-        let living =
-            self.living.tables().filter(|it| is_namesake(it) || self.is_same_cluster && it.oid == table.oid);
+        // A promoted standby or a restored cluster is another cluster, with the same oids. So in doubt, the rows are hidden.
+        let living = self.living.tables().filter(|it| is_namesake(it) || it.oid == table.oid);
         let mut all = living.flat_map(|it| self.living.family(it.oid)).chain(self.old.family(table.oid));
         all.any(|it| it.row_security.is_enabled)
     }
