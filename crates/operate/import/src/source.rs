@@ -340,6 +340,11 @@ pub async fn read_only_statement(connection: &mut Connection, is_read_only: bool
     Ok(format!("ALTER DATABASE {database} {change}"))
 }
 
+/// Tells one run of the server from another.
+pub async fn time_of_start(source: &mut Connection) -> Result<String> {
+    sql::value(source, "SELECT extract(epoch FROM pg_postmaster_start_time())").await
+}
+
 pub async fn end_of_log(source: &mut Connection) -> Result<Lsn> {
     Ok(sql::value(source, "SELECT pg_current_wal_flush_lsn()").await?.parse()?)
 }

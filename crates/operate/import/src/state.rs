@@ -25,6 +25,9 @@ const TABLES: &str = "
     CREATE TABLE ledgerline_import.copied (first_page bigint, part text, PRIMARY KEY (first_page, part));
     CREATE TABLE ledgerline_import.source_schema (checksum text PRIMARY KEY, summary text NOT NULL);
     CREATE TABLE ledgerline_import.statements (number int PRIMARY KEY, is_at_switch bool NOT NULL, text text NOT NULL)";
+/// An import that 0.4.0 began lacks it.
+const SOURCE_START: &str =
+    "CREATE TABLE ledgerline_import.source_start (is_the_one bool PRIMARY KEY, started text NOT NULL)";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Phase {
@@ -177,7 +180,11 @@ impl State {
     pub async fn create(&self, target: &mut Connection) -> Result<()> {
         let (name, source) = (literal(&self.name), literal(&self.source));
         let progress = format!("({name}, {source}, {}, 'Copying', NULL, '0/0', NULL)", self.follows);
-        target.run(&format!("{TABLES}; INSERT INTO ledgerline_import.progress VALUES {progress}")).await?;
+        target
+            .run(&format!(
+                "{TABLES}; {SOURCE_START}; INSERT INTO ledgerline_import.progress VALUES {progress}"
+            ))
+            .await?;
         for name in &self.skipped_tables {
             save_table(target, name, None).await?;
         }
@@ -382,4 +389,20 @@ pub async fn statements(target: &mut Connection, are_at_switch: bool) -> Result<
         "SELECT text FROM ledgerline_import.statements WHERE is_at_switch = {are_at_switch} ORDER BY number"
     );
     Ok(sql::rows(target, &query).await?.into_iter().map(|[text]| text).collect())
+}
+
+/// When the source's server had started, as it was last followed.
+pub async fn source_start(target: &mut Connection) -> Result<Option<String>> {
+    if !sql::has_relation(target, "ledgerline_import.source_start").await? {
+        target.run(SOURCE_START).await?;
+    }
+    Ok(sql::rows(target, "SELECT started FROM ledgerline_import.source_start").await?.pop().map(|[it]| it))
+}
+
+pub async fn save_source_start(target: &mut Connection, started: &str) -> Result<()> {
+    let insert = format!("INSERT INTO ledgerline_import.source_start VALUES (true, {})", literal(started));
+    target
+        .run(&format!("{insert} ON CONFLICT (is_the_one) DO UPDATE SET started = excluded.started"))
+        .await?;
+    Ok(())
 }

@@ -183,8 +183,12 @@ impl<'a> Import<'a> {
             let start = source::start_of_slot(&mut self.source, &state.name).await?;
             // The slot is told only of positions that the target has committed, so it is read first.
             *state = State::reload(&mut self.target).await?;
+            self.allow_for_restart(state, start).await?;
             let reason = if start > state.position {
                 "the source's slot is ahead of the target, as after a restore".into()
+            } else if source::end_of_log(&mut self.source).await? < state.position {
+                "the source has lost transactions that the target has, as after a failover or a restore"
+                    .into()
             } else if publication::hides_partitions(&mut self.source, &state.name).await? {
                 "an earlier release has left the truncations of partitions out of the stream".into()
             } else {
@@ -204,6 +208,25 @@ impl<'a> Import<'a> {
             state.copy_again(&mut self.target).await?;
         }
         Ok(())
+    }
+
+    /// A source that has started anew may have lost the end of its log, and have written other transactions in its place.
+    /// The stream would pass over those. Only up to the `start` of its slot is its log known to be the one that was applied.
+    async fn allow_for_restart(&mut self, state: &mut State, start: Lsn) -> Result<()> {
+        let started = source::time_of_start(&mut self.source).await?;
+        if state::source_start(&mut self.target).await?.as_ref() == Some(&started) {
+            return Ok(());
+        }
+        if start < state.position {
+            eprintln!(
+                "The source has restarted, and may have lost transactions. The cut-over will compare every table."
+            );
+            for name in state.tables.keys() {
+                state::note_altered(&mut self.target, name).await?;
+            }
+            *state = State::reload(&mut self.target).await?;
+        }
+        state::save_source_start(&mut self.target, &started).await
     }
 
     /// Reports what cannot be carried over. Then, unless that is all that was asked for, creates the schema.
