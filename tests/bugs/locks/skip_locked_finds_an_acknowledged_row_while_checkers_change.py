@@ -3,7 +3,6 @@
 Promise: D37. Cause: see journal/bugs/skip-locked-passed-a-row-during-a-scale.md.
 Control: with CONTROL=1 nothing is scaled.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import itertools
 import os

@@ -47,8 +47,12 @@ impl Checker {
         self.gained.retain(|(_, epoch)| self.history.position() < *epoch);
         let gained = ranges.iter().filter(|range| !self.ranges.iter().any(|had| had.covers(range)));
         self.gained.extend(gained.map(|range| (range.clone(), self.generation.first_epoch())));
+        let has_ceded = !self.ranges.iter().all(|had| ranges.iter().any(|range| range.covers(had)));
         self.ranges = ranges;
         self.lock_table.keep_only(&self.ranges, context);
+        if has_ceded {
+            self.doubt_locks_of_committers(context);
+        }
         self.expect_locks(&old, &topology, context);
         if self.ranges.iter().all(|range| self.followed.iter().any(|followed| followed.covers(range))) {
             // Narrowing the subscription takes a round trip, and just now commits are waiting for the stream.

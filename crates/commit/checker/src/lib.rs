@@ -28,7 +28,9 @@ use keys::{Keys, ReadWriteSet};
 use lock_table::{LockRequest, LockTable};
 use lock_transfer::{Incoming, Outgoing};
 use protocol::message::admin::Admin;
-use protocol::message::check::{Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker};
+use protocol::message::check::{
+    self, Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker, WaitLimit,
+};
 use protocol::message::detour::Detour;
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
@@ -460,6 +462,14 @@ impl Checker {
             && unread.any(|(range, _)| question.locked_keys().iter().any(|key| range.contains(key)))
     }
 
+    fn is_to_await_doubt(&mut self, request: &check::LockRequest, now: Time) -> bool {
+        if !self.lock_table.may_have_doubts(now) || self.put_off.len() >= self.config.max_pending {
+            return false;
+        }
+        let request = LockRequest::look_up(request, &mut self.keys);
+        self.lock_table.make_way_for(&request) && self.lock_table.meets_doubted_lock(&request, now)
+    }
+
     fn answer(&mut self, from: NodeId, id: u64, question: Question, context: &mut Context) {
         let reply = match question {
             Question::Refresh { read_write_set, to } => {
@@ -477,6 +487,12 @@ impl Checker {
                 Reply::Moved
             }
             question if self.would_grant_unread(&question) => return self.put_off.push((from, id, question)),
+            // Its client would be told that the row is locked.
+            Question::Lock { ref request, wait: WaitLimit::None, .. }
+                if request.passes_hints && self.is_to_await_doubt(request, context.now) =>
+            {
+                return self.put_off.push((from, id, question));
+            }
             Question::Lock { request, wait, check } => {
                 self.meter(request.keys.iter(), context);
                 let mut request = LockRequest::look_up(&request, &mut self.keys);
@@ -492,6 +508,7 @@ impl Checker {
                 let request = LockRequest::look_up(request, &mut self.keys);
                 let has_room = self.lock_table.make_way_for(&request);
                 let is_too_soon = request.may_meet_stale_locks(&self.history)
+                    || self.lock_table.meets_doubted_lock(&request, context.now)
                     || request.awaits_forecasts(eligible, want, &self.intents, context);
                 match (has_room, is_too_soon) {
                     (true, false) => {
@@ -503,11 +520,11 @@ impl Checker {
                     _ => Reply::Moved,
                 }
             }
-            Question::Holds { transaction, lease_id, keys } => Reply::Held(self.lock_table.confirm(
-                transaction,
-                lease_id,
-                keys.iter().map(|key| self.keys.slot(key)),
-            )),
+            Question::Holds { transaction, lease_id, keys } => {
+                self.progressed |= keys.is_empty() && self.lock_table.end_doubt(transaction);
+                let slots = keys.iter().map(|key| self.keys.slot(key));
+                Reply::Held(self.lock_table.confirm(transaction, lease_id, slots))
+            }
             Question::Fates { keys, from: since, to } if self.history.position() >= to => {
                 let fate = |(key, since)| self.history.fate(key, since, to, &mut self.keys);
                 Reply::Fates(keys.iter().zip(since).map(fate).collect())
@@ -579,7 +596,10 @@ impl Node for Checker {
             ToChecker::Release { transaction, after, .. }
             | ToChecker::Downgrade { transaction, after, .. }
                 if self.lock_table.has_requested_after(transaction, after) => {}
-            ToChecker::Release { transaction, keys, .. } => self.release(transaction, keys),
+            ToChecker::Release { transaction, keys, .. } => {
+                self.progressed |= self.lock_table.is_doubted(transaction, context.now);
+                self.release(transaction, keys)
+            }
             ToChecker::Preview { holder, waiter, id, preview } => {
                 self.lock_table.pass_on(holder, waiter, id, preview, context)
             }
@@ -587,7 +607,7 @@ impl Node for Checker {
             ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
             ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
             ToChecker::Sequence(message) => self.answer_as_owner(from, message, context),
-            ToChecker::Renew(leases) => self.lock_table.renew(leases, context.now),
+            ToChecker::Renew(leases) => self.progressed |= self.lock_table.renew(leases, context.now),
         }
     }
 

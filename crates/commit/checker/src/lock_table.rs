@@ -5,6 +5,7 @@
 //! [`Queue::put_hints_last`], [`Queue::advance_sharer`] and [`slow_gateways`]. A queue entry goes when its gateway gives it back, or else as
 //! [`lease_id`] says.
 
+mod doubts;
 mod lease_id;
 mod slow_gateways;
 pub mod tables;
@@ -64,6 +65,8 @@ pub struct LockTable {
     /// Checks whose lock requests have just been granted, for the owner to take at once.
     pub due_checks: Vec<Check>,
     next_sweep: Time,
+    /// No lock is [doubted](doubts) after this.
+    doubts_until: Time,
     /// The [weight](Requester::weight) at the last sweep of those who have many queue entries, if it calls for grace.
     pub entries_in_bulk: u32,
     pub waits: u64,
@@ -121,6 +124,8 @@ struct Requester {
     waiting: Option<Box<(u64, LockRequest, WaitLimit)>>,
     /// It has been told that the lock is its own once the holder commits, which it may see before we do.
     is_heir: bool,
+    /// See [`doubts`].
+    doubted_since: Option<Time>,
 }
 
 impl Queue {
@@ -501,6 +506,7 @@ impl LockTable {
             stirred,
             due_checks: Vec::new(),
             next_sweep: Time::ZERO,
+            doubts_until: Time::ZERO,
             entries_in_bulk: 0,
             waits: 0,
             tickets: Rc::default(),
@@ -741,14 +747,18 @@ impl LockTable {
         }
     }
 
-    pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) {
+    /// Returns whether that has ended any [doubt](doubts).
+    pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) -> bool {
+        let mut has_ended_doubt = false;
         for (transaction, chain) in leases {
             if let Some(requester) = self.requesters.get_mut(&transaction) {
                 self.slow_gateways.renew(transaction, requester, now);
                 requester.chain = chain;
+                has_ended_doubt |= requester.end_doubt_by_renewal(now);
                 self.silent.remove(&transaction);
             }
         }
+        has_ended_doubt
     }
 
     /// Sends the replies that are due, and returns when to look for lapsed leases.

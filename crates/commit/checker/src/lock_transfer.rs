@@ -103,7 +103,7 @@ impl Checker {
             }
         }
         for (heir, queues) in transfers {
-            tell_gateways(&queues, heir, context);
+            tell_gateways(transactions_in(&queues), heir, context);
             let transfer = LockTransfer { generation: new.generation, queues };
             if transfer.queues.len() <= MOST_KEPT {
                 let awaited_until = context.now + timing::LINGER + new.succession.grace;
@@ -122,6 +122,12 @@ impl Checker {
                 context.send(heir, ToChecker::InheritedHistory(inherited));
             }
         }
+    }
+
+    /// A commit may show only at keys that have gone, and then would not free the locks that have stayed.
+    pub(crate) fn doubt_locks_of_committers(&mut self, context: &mut Context) {
+        let (committers, now) = (self.intents.iter().map(|intent| intent.transaction), context.now);
+        tell_gateways(committers.filter(|&it| self.lock_table.doubt(it, now)), context.me, context);
     }
 
     /// What was on its way to `peer` may be lost. The peer may also be dead, so the next try follows a pause.
@@ -194,7 +200,7 @@ impl Checker {
         let is_answered = |it: &mut Awaited| it.from == from && it.generation == transfer.generation;
         let answered: Vec<Awaited> = self.incoming.awaited.extract_if(.., is_answered).collect();
         transfer.queues.retain(|(key, _)| answered.iter().any(|it| tables::concerns(key, &it.range)));
-        tell_gateways(&transfer.queues, context.me, context);
+        tell_gateways(transactions_in(&transfer.queues), context.me, context);
         self.lock_table.adopt(transfer.queues, &mut self.keys, context.now);
         self.progressed = true;
     }
@@ -209,11 +215,15 @@ impl Checker {
     }
 }
 
-/// Tells the gateway of each transaction in `queues` that its locks are now at `to`.
-fn tell_gateways(queues: &[(Key, LockQueue)], to: NodeId, context: &mut Context) {
+fn transactions_in(queues: &[(Key, LockQueue)]) -> impl Iterator<Item = TransactionId> {
+    queues.iter().flat_map(|(_, queue)| &queue.entries).map(|entry| entry.0)
+}
+
+/// Tells the gateway of each transaction that its locks are now at `to`.
+fn tell_gateways(transactions: impl Iterator<Item = TransactionId>, to: NodeId, context: &mut Context) {
     let mut by_gateway = BTreeMap::<NodeId, BTreeSet<TransactionId>>::new();
-    for (transaction, ..) in queues.iter().flat_map(|(_, queue)| &queue.entries) {
-        by_gateway.entry(transaction.gateway).or_default().insert(*transaction);
+    for transaction in transactions {
+        by_gateway.entry(transaction.gateway).or_default().insert(transaction);
     }
     for (gateway, transactions) in by_gateway {
         context.send(gateway, FromChecker::Transferred { to, transactions: Vec::from_iter(transactions) });

@@ -21,6 +21,7 @@
 //! | `resize p` | the checker's partition now has just the keys before `p` |
 //! | `cede p` | the same, and another checker has the rest; with `inherit` they come back, since that is hard to reach |
 //! | `transfer a x` | that other checker says that `a` held `x` |
+//! | `vouch a` | the gateway answers that news, and `renew a` renews its lease |
 //! | `miss` | a later generation leaves the partitions as they are, and the checker has missed one in between |
 //! | `prepare z` | it may be about to get those before `z` |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
@@ -717,6 +718,39 @@ fn a_lock_that_is_handed_over_in_time_keeps_its_holder() {
 }
 
 #[test]
+fn a_lock_that_was_handed_over_refuses_nobody_until_its_gateway_has_spoken() {
+    for end in [
+        "release a => b [Taken], c blocked by b",
+        "vouch a => a holds under 10, b [Busy], c blocked by a",
+        "wait 100 => \n renew a => b [Busy], c blocked by a",
+    ] {
+        check(&format!(
+            "
+            cede p                  =>
+            inherit                 =>
+            transfer a x            => a is transferred
+            pick b@10 x             =>
+            try c@10 x              =>
+            renew a                 =>
+            {end}"
+        ));
+    }
+}
+
+#[test]
+fn a_commit_that_shows_only_at_keys_that_have_gone_leaves_no_lock_in_the_way() {
+    check(
+        "
+        claim a@10 o            => a turn
+        check a@10 write:x      => a granted
+        cede p                  => a is transferred
+        pick b@10 o             =>
+        release a               => b [Taken]
+    ",
+    );
+}
+
+#[test]
 fn locks_are_sent_again_if_their_connection_breaks_while_the_heir_may_be_waiting() {
     let mut world = World::new(Config::default());
     world.tell("claim a@10 x => a turn \n cede p => a is transferred");
@@ -1038,6 +1072,14 @@ impl World {
                     question: Question::Holds { transaction, lease_id, keys },
                 }
             }
+            "vouch" => {
+                let (lease_id, keys) = Default::default();
+                ToChecker::Ask {
+                    id: attempt.number,
+                    question: Question::Holds { transaction, lease_id, keys },
+                }
+            }
+            "renew" => ToChecker::Renew(vec![(transaction, Vec::new())]),
             "release" => ToChecker::Release { transaction, keys: None, after: attempt.number },
             "overtaken" => ToChecker::Release { transaction, keys: None, after: 0 },
             "refresh" => {

@@ -25,7 +25,7 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use governor::Pace;
 use protocol::message::check::QueueMode;
-use protocol::{Epoch, Key, NodeId, Operation, TableId, rarely};
+use protocol::{Epoch, Key, NodeId, Operation, TableId, rarely, timing};
 use std::future::poll_fn;
 use std::task::{self, Poll};
 
@@ -271,9 +271,13 @@ impl Transaction {
         self.state().queue_entries.set_committing(matches!(fate, Fate::Committed(_) | Fate::Unknown));
         if let Fate::Committed(epoch) = fate {
             self.state().queue_entries.committed = Some(epoch);
-            // These see the commit in their streams, and free its locks unasked.
-            self.database
-                .checkers(|checkers| checkers.end_lease(transaction, |checker| asked.contains(&checker)));
+            // These see the commit in their streams, and free its locks unasked, unless those have moved.
+            let have_moved = self.database.checkers(|checkers| checkers.have_locks_moved(transaction));
+            let knows = |checker| !have_moved && asked.contains(&checker);
+            self.database.checkers(|checkers| checkers.end_lease(transaction, knows));
+            if have_moved {
+                rarely(|| self.database.await_releases(timing::FAILURE_TIMEOUT)).await;
+            }
         }
         Ok(fate)
     }

@@ -665,7 +665,7 @@ impl Node for Database {
                 parts.checkers.receive(from, id, reply, context.now)
             }
             Message::FromChecker(FromChecker::Transferred { to, transactions }) => {
-                parts.checkers.note_transfer(to, transactions)
+                parts.checkers.note_transfer(to, transactions, parts.stream.topology())
             }
             Message::FromChecker(FromChecker::Sequence(reply)) => {
                 parts.owners.receive(reply, parts.stream.newest_generation(), self.config(), context.now)

@@ -3,7 +3,7 @@
 use crate::support::story::{tell, tell_at};
 use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select, select_all};
-use protocol::{PartitionOwner, RangeMap, Role, Slot, SlotScope, Topology};
+use protocol::{NodeId, PartitionOwner, RangeMap, Role, Slot, SlotScope, Topology};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
 use transaction::Isolation;
@@ -17,10 +17,16 @@ const READ_COMMITTED: &str = "ALTER DATABASE ledgerline SET ledgerline.read_comm
 const TRY: &str = "SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT";
 const FREE: &str = "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED";
 
-fn disturb(world: &mut World, from: Vec<protocol::NodeId>, effect: Effect, millis: u64) {
+fn disturb(world: &mut World, from: Vec<NodeId>, effect: Effect, millis: u64) {
     let to = world.cluster.topology().nodes_in(Role::Checker).collect();
     let until = world.cluster.clock().now() + Duration::from_millis(millis);
     world.cluster.world.network.disturb(Disturbance { from, to, effect, until });
+}
+
+fn hold(world: &mut World, from: &[NodeId], to: &[NodeId], millis: u64) {
+    let (from, to) = (from.to_vec(), to.to_vec());
+    let until = world.cluster.clock().now() + Duration::from_millis(millis);
+    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
 }
 
 /// What the gateway of `connection` says to checkers meets with `effect` for a while.
@@ -478,6 +484,88 @@ fn a_row_is_not_skipped_for_a_lock_that_has_ended() {
         assert!(!world.ask(&mut holder, end).starts_with("ERROR"));
         assert_eq!(world.ask(&mut next, FREE), "1; 2", "after {work}; {end}");
     }
+}
+
+/// The last shard's routers are late, so that the checker hears of a new topology before it sees any commit.
+fn delay_stream(world: &mut World, checker: NodeId) {
+    let late = world.cluster.topology().shards.values().last().unwrap().clone();
+    hold(world, &late, &[checker], 100);
+}
+
+/// The holder says `end` just as its keys go to another checker, and hears of that 60 ms late. Returns the answer to `next`.
+fn after_a_move_at(work: &str, end: &str, next: &str) -> String {
+    let mut world = World::new();
+    let (mut holder, mut other) = (world.set_up(SETUP), world.connect());
+    world.cluster.rearrange(give_all_keys_to_checker(0));
+    world.cluster.block_on(other.wait(1000));
+    world.ask(&mut other, "TABLE jobs");
+    assert!(!world.ask(&mut holder, &format!("BEGIN; {work}")).starts_with("ERROR"));
+    world.cluster.block_on(holder.wait(20));
+    let probe = holder.database.begin(Isolation::Snapshot);
+    world.cluster.block_on(probe.snapshot()).unwrap();
+    let checkers = Vec::from_iter(world.cluster.topology().nodes_in(Role::Checker));
+    let gateway = [probe.id().gateway];
+    if end == "COMMIT" {
+        // The old checker hears of the move before it sees the commit.
+        delay_stream(&mut world, checkers[0]);
+        assert_eq!(world.ask(&mut holder, end), "COMMIT");
+        hold(&mut world, &checkers, &gateway, 120);
+        world.cluster.rearrange(give_all_keys_to_checker(1));
+    } else {
+        // It reads the release after it has sent the locks on.
+        hold(&mut world, &checkers, &gateway, 60);
+        world.cluster.rearrange(give_all_keys_to_checker(1));
+        world.cluster.block_on(other.wait(10));
+        assert!(!world.ask(&mut holder, end).starts_with("ERROR"));
+    }
+    world.ask(&mut other, next)
+}
+
+#[test]
+fn a_lock_that_ends_as_it_is_handed_over_keeps_nobody_from_its_row() {
+    let (update, share) =
+        ("UPDATE jobs SET note = 'x' WHERE id = 1", "SELECT id FROM jobs WHERE id = 1 FOR SHARE");
+    let second = "SELECT FROM jobs WHERE id = 2 FOR UPDATE";
+    let cases = [
+        (update.to_string(), "COMMIT", FREE, "1; 2"),
+        (update.to_string(), "COMMIT", TRY, "1"),
+        (update.to_string(), "ROLLBACK", FREE, "1; 2"),
+        (update.to_string(), "ROLLBACK", TRY, "1"),
+        (format!("{second}; SAVEPOINT s; {TRY}"), "ROLLBACK TO s", FREE, "1"),
+        (format!("{share}; SAVEPOINT s; {TRY}"), "ROLLBACK TO s", &format!("{share} NOWAIT"), "1"),
+        (format!("{share}; SAVEPOINT s; {TRY}"), "ROLLBACK TO s", FREE, "2"),
+        (format!("{second}; SAVEPOINT s; {TRY}; ROLLBACK TO s; {TRY}"), "SELECT 1", FREE, ""),
+        (update.to_string(), "SELECT 1", TRY, "ERROR 55P03"),
+    ];
+    let answers = cases.each_ref().map(|(work, end, next, _)| after_a_move_at(work, end, next));
+    assert_eq!(answers, cases.map(|case| case.3));
+}
+
+/// The commit is ordered before the move, and acknowledged after its gateway has vouched for the lock.
+#[test]
+fn a_commit_whose_lock_has_moved_is_acknowledged_once_that_is_free() {
+    let mut world = World::new();
+    let (mut holder, mut other) = (world.set_up(SETUP), world.connect());
+    world.cluster.rearrange(give_all_keys_to_checker(0));
+    world.cluster.block_on(other.wait(1000));
+    world.ask(&mut other, "TABLE jobs");
+    world.ask(&mut holder, "BEGIN; UPDATE jobs SET note = 'x' WHERE id = 1");
+    let probe = holder.database.begin(Isolation::Snapshot);
+    world.cluster.block_on(probe.snapshot()).unwrap();
+    let gateway = vec![probe.id().gateway];
+    let [checkers, journals] =
+        [Role::Checker, Role::Journal].map(|role| Vec::from_iter(world.cluster.topology().nodes_in(role)));
+    delay_stream(&mut world, checkers[0]);
+    hold(&mut world, &journals, &gateway, 160);
+    let mut commit = Box::pin(holder.ask("COMMIT"));
+    world.cluster.block_on(select(commit.as_mut(), Box::pin(other.wait(25))));
+    world.cluster.rearrange(give_all_keys_to_checker(1));
+    let early = world.cluster.block_on(select(commit.as_mut(), Box::pin(other.wait(100))));
+    assert!(matches!(early, Either::Right(_)), "the commit was acknowledged too soon");
+    drop(early);
+    disturb(&mut world, gateway, Effect::Hold, 120);
+    assert_eq!(world.cluster.block_on(commit), "COMMIT");
+    assert_eq!(world.ask(&mut other, FREE), "1; 2");
 }
 
 #[test]

@@ -372,6 +372,7 @@ pub enum Question {
     /// Its reply shows that every earlier question has been read.
     Ping,
     /// Has the transaction held these locks without a break since it was granted them, under `lease_id`?
+    /// With no keys, it answers [`FromChecker::Transferred`]: the transaction lives, and will release its locks here.
     Holds { transaction: TransactionId, lease_id: LockLeaseId, keys: Vec<Key> },
     /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered once the stream has reached `to`.
     Fates { keys: Vec<Key>, from: Vec<Epoch>, to: Epoch },

@@ -152,6 +152,7 @@ impl LockTable {
                     requester.add_slot(&slot);
                 }
                 slot.queue.borrow_mut().entries.push_back((transaction, mode));
+                self.doubt(transaction, now);
             }
         }
     }

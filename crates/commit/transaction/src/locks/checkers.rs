@@ -4,12 +4,15 @@ use crate::Config;
 use crate::admission::backlog::Backlog;
 use crate::admission::{self, limiter};
 use crate::locks::hand_over::{self, Asked, Previews};
-use crate::oneshot::Sender;
+use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
+use crate::oneshot::{self, Sender};
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
 use protocol::message::check::{LockLeaseId, Preview, Question, QueueMode, Reply, ToChecker, Waiter};
 use protocol::message::cut::Cut;
-use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId};
+use protocol::{
+    Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId, limits,
+};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +20,10 @@ use std::rc::Weak;
 
 /// A holder gives previews to this many waiters at most. The rest hear from their checker.
 const MOST_WAITERS: usize = 8;
+
+/// A lease remembers this many keys that were given back, and then starts afresh. One that is forgotten while its queue is
+/// being transferred stays locked until its transaction ends.
+const MOST_GIVEN_BACK: usize = limits::LONG_QUEUE;
 
 /// Everything here belongs to a checker or to a transaction that lives or has just ended, which bounds it.
 #[derive(Default)]
@@ -49,6 +56,9 @@ struct Lease {
     checkers: SmallVec<[NodeId; 4]>,
     /// Some of its locks have been transferred, so it no longer knows which of the checkers has which.
     has_moved: bool,
+    /// The keys that it has left, or kept only in this mode, and has not asked for since. Their queues may have been
+    /// transferred before that was read.
+    given_back: BTreeMap<Key, Option<QueueMode>>,
     /// Whom it waits for. Passed on to those who wait for it, this is how a deadlock is found.
     chain: Vec<TransactionId>,
     /// Those who wait for it, and at which checker.
@@ -67,6 +77,10 @@ pub struct Lapse {
     pub has_lapsed: Weak<Cell<bool>>,
 }
 
+pub fn is_assigned(checker: NodeId, topology: &Topology) -> bool {
+    topology.checkers.values().flatten().any(|owner| owner.node == checker)
+}
+
 impl Checkers {
     pub fn new(config: &Config) -> Checkers {
         Checkers { admission: config.admission.clone(), ..Checkers::default() }
@@ -83,6 +97,11 @@ impl Checkers {
 
     /// Returns the question's number.
     pub fn ask(&mut self, checker: NodeId, question: Question, sender: Sender<Reply>) -> u64 {
+        if let Question::Lock { request, .. } | Question::Pick { request, .. } = &question
+            && let Some(lease) = self.leases.get_mut(&request.transaction)
+        {
+            request.keys.iter().for_each(|key| _ = lease.given_back.remove(key));
+        }
         let id = self.backlog(checker).next_question();
         self.outbox.push((checker, ToChecker::Ask { id, question }));
         self.unstamped.push(((checker, id), sender));
@@ -186,6 +205,7 @@ impl Checkers {
     }
 
     pub fn release(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<Key>) {
+        self.note_given_back(transaction, keys.iter().map(|key| (key.clone(), None)));
         self.tell_of_locks(transaction, checker, |after| ToChecker::Release {
             transaction,
             keys: Some(keys.clone()),
@@ -194,11 +214,37 @@ impl Checkers {
     }
 
     pub fn downgrade(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<(Key, QueueMode)>) {
+        self.note_given_back(transaction, keys.iter().map(|(key, mode)| (key.clone(), Some(*mode))));
         self.tell_of_locks(transaction, checker, |after| ToChecker::Downgrade {
             transaction,
             keys: keys.clone(),
             after,
         });
+    }
+
+    fn note_given_back(
+        &mut self,
+        transaction: TransactionId,
+        keys: impl Iterator<Item = (Key, Option<QueueMode>)>,
+    ) {
+        let Some(Lease { given_back, .. }) = self.leases.get_mut(&transaction) else { return };
+        if given_back.len() >= MOST_GIVEN_BACK {
+            given_back.clear();
+        }
+        given_back.extend(keys);
+    }
+
+    fn give_back_again(&mut self, transaction: TransactionId, checker: NodeId) {
+        let given_back = Vec::from_iter(self.leases[&transaction].given_back.clone());
+        for some in given_back.chunks(MOST_KEYS_AT_ONCE) {
+            let after = self.backlog(checker).note_release();
+            let left = some.iter().filter(|(_, mode)| mode.is_none()).map(|(key, _)| key.clone()).collect();
+            let kept = Vec::from_iter(some.iter().filter_map(|(key, mode)| Some((key.clone(), (*mode)?))));
+            self.send(checker, ToChecker::Release { transaction, keys: Some(left), after });
+            if !kept.is_empty() {
+                self.send(checker, ToChecker::Downgrade { transaction, keys: kept, after });
+            }
+        }
     }
 
     /// Sends `message` to the checker that granted some locks, and to any that may have them now.
@@ -227,12 +273,23 @@ impl Checkers {
     }
 
     /// `checker` has taken over locks of these transactions, some of which may have ended meanwhile.
-    pub fn note_transfer(&mut self, checker: NodeId, transactions: Vec<TransactionId>) {
+    /// It refuses nobody a row for them until it has been told which.
+    pub fn note_transfer(&mut self, checker: NodeId, transactions: Vec<TransactionId>, topology: &Topology) {
         for transaction in transactions {
             match self.leases.get_mut(&transaction) {
                 Some(lease) => {
                     lease.has_moved = true;
                     self.lease(transaction, checker);
+                    self.give_back_again(transaction, checker);
+                    // Nobody would wait for a checker to read a release before it is known to have a partition.
+                    if is_assigned(checker, topology) {
+                        let (lease_id, keys) = Default::default();
+                        self.ask(
+                            checker,
+                            Question::Holds { transaction, lease_id, keys },
+                            oneshot::channel().0,
+                        );
+                    }
                 }
                 None => self.release_all(transaction, checker),
             }
@@ -259,6 +316,10 @@ impl Checkers {
             }
         }
         self.lapses.front().map_or(Time::NEVER, |lapse| lapse.time)
+    }
+
+    pub fn have_locks_moved(&self, transaction: TransactionId) -> bool {
+        self.leases.get(&transaction).is_some_and(|lease| lease.has_moved)
     }
 
     /// Gives back all locks, but for those at checkers that already `know`.
@@ -310,8 +371,7 @@ impl Checkers {
 
     /// A checker that has lost its partitions may be dead, and then would never say that the keys have moved.
     fn answer_for_unassigned(&mut self, topology: &Topology) {
-        let is_assigned = |checker| topology.checkers.values().flatten().any(|owner| owner.node == checker);
-        for (_, (_, sender)) in self.asked.extract_if(|(checker, _), _| !is_assigned(*checker)) {
+        for (_, (_, sender)) in self.asked.extract_if(|(checker, _), _| !is_assigned(*checker, topology)) {
             sender.send(Reply::Moved);
         }
     }

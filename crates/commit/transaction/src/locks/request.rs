@@ -4,6 +4,7 @@
 //! only puts it further behind. So the longer a question has waited the less often it is repeated,
 //! and a late reply is as good as a prompt one.
 
+use crate::locks::checkers::is_assigned;
 use crate::oneshot::{self, Receiver};
 use crate::{Config, Database, Error, Result};
 use flow::Backoff;
@@ -116,15 +117,13 @@ impl Database {
     /// Returns once the locks that this thread has given back are free for everybody, or else after `patience`.
     pub async fn await_releases(&self, patience: Duration) {
         let topology = self.topology();
-        let is_assigned =
-            |checker: &NodeId| topology.checkers.values().flatten().any(|owner| owner.node == *checker);
         let ping = async |checker| {
             let mut pending = PendingRequest::default();
             pending.ask(self, checker, Question::Ping);
             pending.reply_within(self, patience).await
         };
         let checkers = self.checkers(|checkers| checkers.with_unread_releases());
-        join_all(checkers.into_iter().filter(is_assigned).map(ping)).await;
+        join_all(checkers.into_iter().filter(|&checker| is_assigned(checker, &topology)).map(ping)).await;
     }
 
     /// For operators: who holds or waits for each of `keys`, in order. A checker that does not answer is left out.

@@ -1,0 +1,53 @@
+//! Locks that may have outlived their transactions, because keys have moved.
+//!
+//! A lock ends when its checker sees the commit that it has granted, or reads a release. One that has been handed over
+//! gets neither until its gateway has heard where it went, and by then the client may have been answered.
+//!
+//! Invariant: nobody is refused a row for such a lock until its gateway has vouched for it, or has had time to give it back.
+//! A gateway that has vouched answers its client only once the release has been read here.
+
+use super::{LockRequest, LockTable, Requester};
+use protocol::{Time, TransactionId, timing};
+
+impl LockTable {
+    /// Returns whether the transaction has any queue entry here. If so, its gateway must be told.
+    pub fn doubt(&mut self, transaction: TransactionId, now: Time) -> bool {
+        let Some(requester) = self.requesters.get_mut(&transaction) else { return false };
+        requester.doubted_since = Some(now);
+        // A gateway that is silent for longer loses its locks.
+        self.doubts_until = now + self.lease;
+        true
+    }
+
+    pub fn may_have_doubts(&self, now: Time) -> bool {
+        now < self.doubts_until
+    }
+
+    pub fn is_doubted(&self, transaction: TransactionId, now: Time) -> bool {
+        self.may_have_doubts(now)
+            && self.requesters.get(&transaction).is_some_and(|it| it.doubted_since.is_some())
+    }
+
+    /// Returns whether there was any.
+    pub fn end_doubt(&mut self, transaction: TransactionId) -> bool {
+        self.requesters.get_mut(&transaction).and_then(|it| it.doubted_since.take()).is_some()
+    }
+
+    /// Whether a lock that may have ended stands in the request's way.
+    pub fn meets_doubted_lock(&self, request: &LockRequest, now: Time) -> bool {
+        self.may_have_doubts(now)
+            && request.slots.iter().any(|slot| {
+                let queue = slot.queue.borrow();
+                queue
+                    .blockers(request.transaction, request.mode)
+                    .any(|(other, _)| self.is_doubted(other, now))
+            })
+    }
+}
+
+impl Requester {
+    /// A gateway of 0.4.0 does not vouch, so a renewal stands in for that. An early one may have crossed the news of the move.
+    pub(super) fn end_doubt_by_renewal(&mut self, now: Time) -> bool {
+        self.doubted_since.take_if(|since| now - *since >= timing::STALL).is_some()
+    }
+}
