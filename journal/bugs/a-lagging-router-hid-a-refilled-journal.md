@@ -25,6 +25,14 @@ The alarm comes too late for the lagging router's stores. In the story they stil
 
 To close both, a router would have to check each cut's entries against a digest before it merges them. Every message with a cut, and every answer to a fetch, would need a second form. That was not built.
 
+**We tried to do without new forms.** A router that had a cut before its entries took them only from its peer, and no longer from the journal. That mended the story as it then was, and failed in two ways:
+
+- `a_router_that_lost_a_window_of_slices_can_still_serve_alone` stood still. A stalled router and the loss of its peer would stop a shard, which is far likelier than this bug.
+- A second story still gave two stores different rows. There the router is cut off from the sequencer too, and gets the new entry first and then the cut, as it does for any commit.
+
+That story shows that no rule of the router's own can work. The journal and the cut tell it just what they would have, had the new entry been the first. Only the peer and the sequencer know better.
+So it would have to hear from one of them about every cut before it merges that, by the new forms above. The attempt was taken out, and the test has both stories.
+
 ## Cost
 
 For a tail of a router that lags, the leader reads and hashes one batch more, and may send each replica of the sequencer a few bytes. No commit waits for it.

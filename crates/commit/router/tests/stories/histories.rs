@@ -130,11 +130,12 @@ fn a_refilled_journal_is_noticed_by_a_tail_alone() {
     assert!(has_alarm(&cluster));
 }
 
-/// The routers that had the lost commit are frozen. The others have its cut, and never got its entry.
-fn refilled_behind_lagging_routers() -> Cluster {
+/// The routers that had the lost commit are frozen. The others never got its entry. They have its cut, unless that
+/// is to come after the new entry, in the usual order.
+fn refilled_behind_lagging_routers(is_cut_last: bool) -> Cluster {
     let [mut cluster, image] = with_image();
     let (witnesses, laggards) = (SHARDS.map(|shard| shard[0]), SHARDS.map(|shard| shard[1]));
-    let sources = JOURNALS[0].iter().chain(&witnesses);
+    let sources = JOURNALS[0].iter().chain(&witnesses).chain(SEQUENCERS.iter().filter(|_| is_cut_last));
     cluster.severed.extend(sources.flat_map(|from| laggards.map(|to| (*from, to))));
     cluster.severed.extend(witnesses.map(|from| (from, STORAGE[1])));
     cluster.write(0, &[b"lost"]);
@@ -146,6 +147,11 @@ fn refilled_behind_lagging_routers() -> Cluster {
         cluster.write(0, &[b"other"]);
         cluster.run_for(4);
     }
+    if is_cut_last {
+        cluster.severed.retain(|(from, to)| !(JOURNALS[0].contains(from) && laggards.contains(to)));
+        cluster.write(0, &[b"other"]);
+        cluster.run_for(50);
+    }
     cluster.severed.clear();
     cluster.run_for(3000);
     cluster
@@ -153,16 +159,18 @@ fn refilled_behind_lagging_routers() -> Cluster {
 
 #[test]
 fn a_refilled_journal_is_noticed_although_the_routers_missed_its_lost_entries() {
-    assert!(has_alarm(&refilled_behind_lagging_routers()));
+    assert!(has_alarm(&refilled_behind_lagging_routers(false)));
 }
 
 #[test]
 #[ignore = "an open bug, which tests/bugs/cluster runs"]
 fn a_lagging_router_streams_nothing_of_a_refilled_journal() {
-    let mut cluster = refilled_behind_lagging_routers();
-    let [first, second] = [0, 1].map(|store| cluster.listener(STORAGE[store]).keys.clone());
-    let difference = first.iter().zip(&second).find(|(first, second)| first != second);
-    assert_eq!(difference, None, "two stores were streamed different rows");
+    let differences = [false, true].map(|is_cut_last| {
+        let mut cluster = refilled_behind_lagging_routers(is_cut_last);
+        let [first, second] = [0, 1].map(|store| cluster.listener(STORAGE[store]).keys.clone());
+        first.into_iter().zip(second).find(|(first, second)| first != second)
+    });
+    assert_eq!(differences, [None, None], "two stores were streamed different rows");
 }
 
 #[test]
