@@ -23,7 +23,7 @@ Each course had eight cores to itself, and kept them 83 to 95% busy. **None lost
 | `wide` | 931909818 | 3 | 167,384 | none |
 | `--model --seconds 200` | 77102 | | 280,254 | D23: 1 of 37,987 |
 
-The late reads and the gaps were not traced, and have no test but the recorder.
+[The late reads](bugs/a-read-left-no-time-for-its-error.md) and [the gaps](bugs/gaps-on-busy-machines.md) were looked into later.
 
 **The breach of D23 was the judge's mistake.** A serializable writer was told 40003 and committed afterwards, as the 20,408th commit. The judge compared its `total` only with the snapshots before the client's answer, 20,376 to 20,390, and so had none for the moment of the commit.
 It now compares the total with the rows just before the commit, as it does every other read, and the same record passes. Two new planted breaches, a stale total with and without a 40003, are caught.

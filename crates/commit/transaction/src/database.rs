@@ -118,7 +118,8 @@ impl Default for Config {
             most_patience: timing::LONGEST_BEAT,
             least_patience: Duration::ZERO,
             longest_nap: Duration::ZERO,
-            read_timeout: timing::MAX_DELAY - timing::HEARTBEAT,
+            // The client counts its own wait. The request, the timer and the error may each meet a stall.
+            read_timeout: timing::MAX_DELAY - 3 * timing::STALL,
             hedge_after: timing::JITTER,
             ask_again_after: timing::STALL,
             retry_after: timing::RESOLUTION,

@@ -927,8 +927,11 @@ impl Transaction {
         if !state.statement_is_writing && !state.reads_patiently {
             return false;
         }
-        state.waited = Duration::ZERO;
-        now < *give_up.get_or_insert(now + config.commit_timeout)
+        let give_up = *give_up.get_or_insert(now + config.commit_timeout + config.read_timeout / 2);
+        // The last try gets only what is left.
+        state.waited =
+            if now < give_up { config.read_timeout.saturating_sub(give_up - now) } else { Duration::ZERO };
+        now < give_up
     }
 
     /// The commit fails, at any isolation level, if the row at `key` is [retired](Self::retire) first. Any other
