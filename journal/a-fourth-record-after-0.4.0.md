@@ -7,7 +7,7 @@ Three testers, models that wrote none of the code, tried e411ae9c for about 50 m
 
 ## The recorders
 
-`check` is tests/promises/check, unchanged. `own` is [recorder/own.py](recorder/own.py) with `own_judge.py`: the machines and faults of `check`, with my clients and judge.
+`check` is tests/promises/check, unchanged. `own` has the machines and faults of `check`, with my clients and judge.
 
 - A sale by an ordinary role in two databases, one for each meaning of READ COMMITTED: blocks at three levels, a function, `DO` with commits, a writing `WITH`, pipelines and query strings; refunds, moves between partitions, a trigger and notifications.
 - 25 kinds of migration that keep the meaning, on the sale's own tables. Five ways to take a guest's rights and give them back.
