@@ -1,11 +1,25 @@
-# A lateral subquery gives a changed row a new partner
+# A subquery gave a changed row a new partner
 
-Found by the tester of the fixes to waiting joins, a model. **It is open.**
+**This bug is open for a function that PostgreSQL inlines, and for the `ON` of a join within a `LATERAL` subquery,** and otherwise fixed.
+
+Found by the tester of the fixes to waiting joins, a model. Its fixer, a model, found the forms without `LATERAL`.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, a locking join with `LATERAL (… LIMIT 1)` waited for its outer row, and then joined it anew. The result is that of running after the rival. 0.4.0 has it.
+So did `UPDATE … FROM (SELECT … GROUP BY …)`, a join with a view that computes a column, `unnest` of the row's array, and an `EXISTS` with a join in it.
 
-**Cause, by reading.** `is_new_pair` does not look through a limit or a lock.
+**Cause.** A loop join has its conditions pushed into its right input. `is_new_pair` could find them again only in a bare table.
 
-**Fix.** None was tried, since the release's last checks had begun.
+**Fix.** The planner gives such a join a copy of the conditions that PostgreSQL would test again (`optimize/second_test.rs`). The right input runs for the row as it was found, and each pair is put through the copy with the row as it is (`locking/kept_partners.rs`).
+If the right input's own rows are to be locked, both may have changed. Then the pairs are made as they are, and the copy tests them as they were.
 
-**Test.** `locks/a_changed_row_keeps_its_partner_from_a_lateral_subquery.py` is marked.
+**Tries.**
+
+- The first had no copy, and tested the filters at the top of the right input again. That was right for a limit, a lock and a function. It could not help where a condition had gone below a `GROUP BY` or into a scan.
+- For an inlined function, a partner could be kept if the function gives it for both the old row and the new. That was not built: it would lose each partner whose columns are computed from the changed value, which is right today.
+
+702 statements with joins, each after a wait, were compared with PostgreSQL 15. Before this fix and those of `MERGE` and outer joins, 361 differed, and after them 30.
+Three of those have an inlined function. In 12, a row changes its partition, for which PostgreSQL gives 40001. The other 15 join a `UNION ALL`, where PostgreSQL 15 breaks its own rule: it repeats one row in place of the others, or finds a new partner.
+
+**Cost.** A statement that locks or writes keeps the columns of such a join's condition a little longer. The copy is evaluated only for a changed row.
+
+**Test.** In `tests/bugs/locks`, `a_changed_row_keeps_its_partner_from_a_lateral_subquery.py` and `a_changed_row_gets_no_new_partner_from_a_subquery.py`. `a_changed_row_gets_no_new_partner_from_an_inlined_function.py` is marked.

@@ -1,11 +1,11 @@
-# A left join counts its lost partners once
+# A left join counted its lost partners once
 
-Found by the tester of the fixes to waiting joins, a model. **It is open.**
+Found by the tester of the fixes to waiting joins, a model.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, a left join that lost two partners in a wait gave one null row, where PostgreSQL gives two. The result is that of running after the rival. 0.4.0 has it.
 
-**Cause, by reading.** The join runs again, where PostgreSQL tests each pair again.
+**Cause.** The join ran again, where PostgreSQL tests each pair again.
 
-**Fix.** None was tried, since the release's last checks had begun.
+**Fix.** Every method of join now seeks a changed row's partners for the row as it was found, and [tests each pair again](a-lateral-subquery-gives-a-new-partner.md). Each that fails gives a null row. Lookups still go in batches.
 
-**Test.** `locks/a_left_join_that_waited_gives_a_null_row_for_each_lost_partner.py` is marked.
+**Test.** `locks/a_left_join_that_waited_gives_a_null_row_for_each_lost_partner.py`

@@ -14,7 +14,7 @@ The row was judged as it was found, but the function read at a fresh snapshot.
 
 ## Fix
 
-If any clause's condition is volatile, rows are judged only as they are now, as in 0.4.0. So the earlier bug stays open for such a statement.
+At first, such a statement judged rows only as they are now, as 0.4.0 does. It now [keeps its verdicts](a-merge-with-a-volatile-condition-acts-on-a-changed-row.md) on the rows that it waits for.
 
 ## Test
 

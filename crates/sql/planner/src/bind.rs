@@ -227,6 +227,8 @@ struct SlotInfo {
     is_cast_to_modifier: bool,
     /// The table and attribute number that it is read from.
     origin: (Oid, i16),
+    /// The same of the outermost view that shows it. A client is told this in place of its origin.
+    view_column: Option<(Oid, i16)>,
     domain: Option<Oid>,
     collation: collation::Derived,
     /// Its fields, if it is a record of a known shape.
@@ -408,7 +410,7 @@ impl<'a> Binder<'a> {
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             may_find_rows_again: false,
-            is_calm_merge: false,
+            merges_same_source: false,
             targets: Vec::new(),
             shared_keys: Vec::new(),
             calls_volatile,
@@ -476,7 +478,8 @@ impl<'a> Binder<'a> {
     }
 
     fn describe(&self, output: &Output) -> OutputColumn {
-        let (table, attribute) = output.value.as_slot().map_or((0, 0), |slot| self.slots[slot].origin);
+        let slot = output.value.as_slot().map(|slot| &self.slots[slot]);
+        let (table, attribute) = slot.map_or((0, 0), |slot| slot.view_column.unwrap_or(slot.origin));
         let (domain, derived) =
             (self.domain_of(&output.value), self.derive(&output.value).unwrap_or_default());
         let of_domain = self.catalog.domains(domain).next().map(|(_, domain)| domain.base.modifier);
@@ -498,6 +501,7 @@ impl<'a> Binder<'a> {
             modifier: NO_MODIFIER,
             is_cast_to_modifier: false,
             origin: (0, 0),
+            view_column: None,
             domain: None,
             collation: Default::default(),
             fields: &[],
@@ -522,6 +526,7 @@ impl<'a> Binder<'a> {
         if let Some(source) = output.value.as_slot() {
             (self.slots[slot].origin, self.slots[slot].fields) =
                 (self.slots[source].origin, self.slots[source].fields);
+            self.slots[slot].view_column = self.slots[source].view_column;
         }
         slot
     }

@@ -19,6 +19,7 @@ mod postpone;
 mod read_in_part;
 mod rivals;
 mod row_by_row;
+mod second_test;
 mod semi_join;
 mod window;
 
@@ -78,9 +79,11 @@ pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Ca
 pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
     liveness::prune(program);
     let (mut may_join, only_reads) = (false, !program.writes);
+    let targets = if only_reads { Vec::new() } else { row_by_row::targets(program) };
     each_operator(program, &mut |plan| {
         if let Node::Scan(scan) = &mut plan.node {
             scan.may_join_sets = only_reads;
+            scan.is_target = targets.iter().any(|target| target.1 == scan.first);
         }
         may_join |= match &plan.node {
             Node::Filter(conjuncts) => conjuncts.iter().any(Expr::waits),

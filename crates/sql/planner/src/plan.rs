@@ -353,6 +353,8 @@ pub struct Scan {
     pub is_by_key: bool,
     /// Its statement neither writes nor locks, so an `IN` among its conditions may become a join.
     pub may_join_sets: bool,
+    /// Its statement is to lock or change the rows that it finds.
+    pub is_target: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -413,8 +415,19 @@ pub struct Join {
     pub seeks_lone_rows: bool,
     /// It is an anti-join that PostgreSQL makes too. There a changed row keeps the verdict that it had when it was found.
     pub judges_once: bool,
+    /// Present for an outer join, or a loop over a subquery or a function, whose left rows are to be locked or written.
+    pub second_test: Option<SecondTest>,
     /// The id of the EXISTS from which it was made.
     pub subquery: Option<usize>,
+}
+
+/// What tells whether two rows are a pair both before and after a rival's change of the left one.
+#[derive(Clone, Debug)]
+pub struct SecondTest {
+    /// Copies of filters and projections, in order. Only a changed row meets them.
+    pub steps: Vec<Node>,
+    /// The right rows may have changed too. So the pairs are made as they are, and it is these that look back.
+    pub looks_back: bool,
 }
 
 impl Join {
@@ -425,6 +438,7 @@ impl Join {
             method,
             seeks_lone_rows: kind == JoinKind::Anti,
             judges_once: false,
+            second_test: None,
             subquery: None,
         }
     }
@@ -774,6 +788,7 @@ impl Plan {
             wants_statistics: false,
             is_by_key: false,
             may_join_sets: false,
+            is_target: false,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

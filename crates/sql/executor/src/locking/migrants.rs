@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use context::failure::Outcome;
-use planner::plan::{Partitions, Plan};
+use planner::plan::{Family, Partitions, Plan};
 use protocol::{HashMap, Key};
 
 use super::row_in_turn::Retested;
@@ -26,6 +26,20 @@ pub(super) struct Migrant {
 
 /// By the keys at which they were found.
 pub(super) type Migrants = Rc<RefCell<HashMap<Key, Migrant>>>;
+
+/// For a row that has gone from `found_at` to `key`: the place of its new leaf, and how that would have stored it
+/// `as_found`. `None` if it has left the `family`.
+pub(super) fn in_new_leaf(
+    family: &Family,
+    found_at: &Key,
+    key: &Key,
+    as_found: &[u8],
+) -> Outcome<Option<(usize, Bytes)>> {
+    let Some(place) = family.place_at(key) else { return Ok(None) };
+    let (from, to) = (family.leaf_at(found_at), &family.leaves[place]);
+    let row = to.own_row(&family.shared_row(from, &from.layout.decode_all(as_found)?));
+    Ok(Some((place, to.layout.encode(&row, &mut Vec::new()))))
+}
 
 impl Execution<'_> {
     #[inline]
@@ -46,15 +60,14 @@ impl Execution<'_> {
         else {
             return Ok(true);
         };
-        let (family, frame) = (&node.family, self.frame.borrow().clone());
-        let (from, to) = (family.leaf_at(&found_at), family.leaf_at(&key));
-        let as_found = to.own_row(&family.shared_row(from, &from.layout.decode_all(&as_found)?));
-        let as_found = to.layout.encode(&as_found, &mut Vec::new());
+        let Some((place, as_found)) = in_new_leaf(&node.family, &found_at, &key, &as_found)? else {
+            return Ok(false);
+        };
+        let (to, frame) = (&node.family.leaves[place], self.frame.borrow().clone());
         let mut changed = self.swap_rows_as_found(HashMap::default());
         changed.insert(key.clone(), as_found);
         self.swap_rows_as_found(changed);
 
-        let place = family.leaves.iter().position(|leaf| std::ptr::eq(leaf, to)).expect("it is one of them");
         // As it was, it has passed already, and the new leaf's indexes may have no entry for that.
         self.retested.replace(vec![Retested { first: node.first, key, as_found: now.clone(), now }]);
         let (join_filters, rescans) = (self.join_filters.take(), self.rescans.take());

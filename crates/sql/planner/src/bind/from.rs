@@ -272,8 +272,11 @@ impl<'a> Binder<'a> {
         } else if view.security.is_barrier {
             query.plan = query.plan.behind_barrier();
         }
-        for (output, column) in query.outputs.iter_mut().zip(&view.columns) {
+        for ((output, column), number) in query.outputs.iter_mut().zip(&view.columns).zip(1..=i16::MAX) {
             output.name = column.name.as_str().into();
+            if let Some(slot) = output.value.as_slot() {
+                self.slots[slot].view_column = Some((view.oid, number));
+            }
         }
         Ok(query)
     }

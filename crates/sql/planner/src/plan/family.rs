@@ -112,10 +112,12 @@ impl Family {
 
     /// The one that stores rows under such a key.
     pub fn leaf_at(&self, key: &Key) -> &Leaf {
-        self.leaves
-            .iter()
-            .find(|leaf| key.table() == Some(leaf.layout.indexes[0].storage))
-            .expect("the key is a leaf's")
+        &self.leaves[self.place_at(key).expect("the key is a leaf's")]
+    }
+
+    /// The place of that leaf, unless the key is of another table.
+    pub fn place_at(&self, key: &Key) -> Option<usize> {
+        self.leaves.iter().position(|leaf| key.table() == Some(leaf.layout.indexes[0].storage))
     }
 
     #[cold]

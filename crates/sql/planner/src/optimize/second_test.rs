@@ -1,0 +1,89 @@
+//! What a join must test again if its left row has changed while the statement waited to lock it.
+//!
+//! PostgreSQL merges a plain subquery into its query, and tests each pair again by all the conditions of both. Any other
+//! subquery, and a function, keeps the row that it gave, and only the conditions outside it are tested again.
+
+use super::join::reads;
+use crate::plan::expression::{Expr, Op};
+use crate::plan::{JoinKind, Node, Plan, SecondTest, Slots};
+
+/// See [`Join::second_test`](crate::plan::Join::second_test). `right` has not been optimized, so it lacks the `condition`.
+pub(super) fn of(
+    kind: JoinKind,
+    left: &mut Plan,
+    right: &mut Plan,
+    condition: &[Expr],
+) -> Option<SecondTest> {
+    let is_table = matches!(right.node, Node::Scan(_) | Node::Partitions(_));
+    if kind == JoinKind::Anti || is_table && kind != JoinKind::Left || !has_target(left) {
+        return None;
+    }
+    let (mut steps, mut base, mut changing) = (Vec::new(), right, left.written());
+    while let Node::Filter(_) | Node::Project(_) | Node::With { .. } = base.node {
+        governor::work(1);
+        steps.push(base.node.clone());
+        base = &mut base.inputs[0];
+    }
+    let mut looks_back = false;
+    if !stands_apart(base) {
+        looks_back = has_target(base);
+        // A condition within it would be out of reach.
+        if !base.free(&[]).is_disjoint(&changing) || looks_back && kind != JoinKind::Inner {
+            return None;
+        }
+    } else if kind == JoinKind::Semi {
+        // PostgreSQL may make no join of such an EXISTS.
+        return None;
+    } else if !matches!(base.node, Node::Functions { .. } | Node::Values { .. })
+        && let Some(own_select_list) = steps.iter().rposition(|step| matches!(step, Node::Project(_)))
+    {
+        steps.truncate(own_select_list);
+    }
+    let steps = steps.into_iter().rev().chain([Node::Filter(condition.to_vec())]);
+    let needed = steps.filter_map(|step| match step {
+        Node::Filter(mut conjuncts) => {
+            conjuncts.retain(|conjunct| reads(conjunct, &changing));
+            Some(Node::Filter(conjuncts))
+        }
+        Node::Project(mut values) => {
+            values.retain(|(_, value)| (looks_back || reads(value, &changing)) && !value.is_volatile());
+            changing.extend(values.iter().map(|value| value.0).collect::<Slots>());
+            Some(Node::Project(values))
+        }
+        _ => None,
+    });
+    Some(SecondTest { steps: needed.collect(), looks_back })
+}
+
+fn has_target(plan: &mut Plan) -> bool {
+    let mut found = false;
+    plan.walk(&mut |plan| found |= matches!(&plan.node, Node::Scan(scan) if scan.is_target));
+    found
+}
+
+/// Whether PostgreSQL cannot merge a subquery or a function with this operator at its top into the query.
+fn stands_apart(plan: &Plan) -> bool {
+    let is_select_list = |plan: &Plan| matches!(&plan.node, Node::Functions { calls, .. } if calls.iter().any(|it| it.is_in_select_list));
+    match &plan.node {
+        Node::Limit(limit) => !limit.is_barrier(),
+        Node::Values { rows, .. } => rows.len() > 1,
+        Node::Join(_) => is_select_list(&plan.inputs[1]),
+        Node::Functions { calls, ordinality } => match &calls[..] {
+            [only] if ordinality.is_none() && !only.is_in_select_list => !may_be_inlined(&only.call),
+            _ => true,
+        },
+        Node::Aggregate { .. } | Node::Distinct(_) | Node::Window(_) | Node::Sort { .. } => true,
+        Node::Lock(_) | Node::Compare { .. } | Node::Recursive { .. } => true,
+        _ => false,
+    }
+}
+
+/// Whether PostgreSQL may put the function's query in place of this call in FROM.
+fn may_be_inlined(call: &Expr) -> bool {
+    let Op::Routine(callee) = &call.op else { return false };
+    let routine = &callee.routine;
+    routine.language == catalog::Language::Sql
+        && routine.returns_set
+        && routine.settings.is_empty()
+        && !(routine.is_volatile() || routine.strict || routine.security_definer)
+}
