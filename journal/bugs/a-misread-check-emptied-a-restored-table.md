@@ -22,7 +22,7 @@ Its second counted a row in the source that it had added after the dump.
 ## What is left
 
 - Routines and policies have [their own page](a-dump-forgets-the-rules-of-old-sql.md).
-- A dump of an old table that is partitioned by a `tsquery` is refused with 0A000. That was not tried either. It is marked, and in the changelog.
+- A dump of an old table that is partitioned by a `tsquery` is refused with 0A000. It is [still open](a-table-keyed-by-a-text-query-does-not-restore.md).
 
 ## Cost
 
