@@ -1,18 +1,17 @@
-# A routine that had waited failed at a replaced view
+# A routine that has waited fails at a replaced view
 
-Found by the tester of [the fix to swaps of views](a-swap-missed-a-turn-of-the-view-below.md), a model. That fix caused it, so it was in no release.
+Found by the tester of [the fix to swaps of views](a-swap-missed-a-turn-of-the-view-below.md), a model. That fix caused it. **It is open at the default level.**
 
 **How it showed.** A block's routine updated a contested row and read a view. The view was replaced, and the block got 40001.
 
-**Cause.** There were two.
+**Cause.** There are two.
 
 - At PostgreSQL's READ COMMITTED, a routine that had waited asked for a newer catalog only on account of the views that it writes through.
-- At the default level it did not wait at all, since its update became a delta. The commit of a delta validates what was read, and so the view's definition. Mending the first cause alone left the reproduction failing.
+- At the default level it does not wait at all, since its update becomes a delta. A delta passes a rival's write of its row only if all that was read is unchanged, and the view is not.
 
-**Fix.** The routine asks about every view that it reads. Under snapshot isolation, a commit lets go of the views that were only read, unless the transaction has changed the schema, as a swap does.
+**Fix.** For the first, the routine asks about every view that it reads.
 
-**What is left.** Between statements, the snapshot still passes no change of a view that was read, or the transaction could see half of a migration. So a later wait for a row can end in 40001, as it does after a read of an altered table.
+**What failed.** For the second, a commit let go of the views that were only read. The tester of that fix, a model, then added a view's price in cents to a total that the same migration had turned into dollars, and both committed. 0.4.0 does that too.
+The commit cannot tell that history from the harmless one: in both, the view and the row have changed. So we undid it, and the 40001 stays.
 
-**Cost.** One pass over the guards at a commit.
-
-**Tests.** `schema/a_routine_that_waited_reads_a_view_that_was_replaced.py` and `schema/a_routine_at_read_committed_follows_a_view_that_was_replaced.py`.
+**Tests.** `schema/a_routine_at_read_committed_follows_a_view_that_was_replaced.py` and `isolation/a_delta_does_not_land_on_half_of_a_migration_of_its_view.py`. `schema/a_routine_that_waited_reads_a_view_that_was_replaced.py` is marked.

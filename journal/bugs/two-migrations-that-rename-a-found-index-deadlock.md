@@ -16,10 +16,12 @@ An index has a turn of its own, which only its drop takes exclusively. Whoever f
 
 The turn goes by the index's oid. One by its name would miss a transaction that renames the index and then drops it.
 
+At first a rename or a move of the table passed too. The tester of this fix, a model, showed that a table which was swapped in then got no index. So a table that gives up its name takes the turns of all its indexes.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`schema/two_migrations_that_find_an_index_and_rename_it_do_not_deadlock.py` and `schema/a_found_index_holds_up_its_drop_but_no_rename.py`.
+`schema/two_migrations_that_find_an_index_and_rename_it_do_not_deadlock.py`, `schema/an_index_is_not_found_on_a_table_that_is_being_swapped_out.py` and `schema/a_found_index_holds_up_its_drop_but_no_rename.py`.

@@ -5,6 +5,7 @@ Cause, by reading: since d498e79c a view's definition counts as a read, and the 
 `begin` in executor/src/routine/query.rs asks `needs_newer_catalog` about `guarded_views`, but not `views`.
 Seen: in every run. It is a regression: 0.4.0 holds, though there an altered table does the same. Control: it holds with ON_POSTGRES=1.
 """
+# Expected to fail until its bug is fixed.
 import time
 
 from rig import Session, expect, meanwhile, server

@@ -127,7 +127,6 @@ impl Transaction {
     ) -> Result<Option<Epoch>> {
         self.state().check_may_go_on()?;
         self.state().forget_searches();
-        self.release_views();
         if self.should_renew_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }

@@ -150,7 +150,7 @@ impl<'a> Execution<'a> {
         program: &'a Program,
         parameters: &'a [Value],
     ) -> Self {
-        program.nesting.views.iter().for_each(|&view| transaction.use_view(protocol::TableId(view)));
+        program.nesting.views.iter().for_each(|&view| transaction.use_schema(protocol::TableId(view)));
         Execution {
             context,
             transaction,

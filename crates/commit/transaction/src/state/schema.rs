@@ -44,8 +44,6 @@ pub(crate) struct Guard {
     pub table: TableId,
     /// Every commit validates it. Otherwise it is validated whenever reads are.
     pub required: bool,
-    /// See [`Transaction::use_view`].
-    is_of_view: bool,
     /// How many others were required before it.
     rank: u32,
 }
@@ -107,25 +105,12 @@ impl Transaction {
 
     /// Must come before reading `table`. Its definition then counts as one of the transaction's reads.
     pub fn use_schema(&self, table: TableId) {
-        self.guard(table, false, false);
-    }
-
-    /// As [`Self::use_schema`], for a view that is only read. No row is stored by its definition, so the commit need not heed that.
-    pub fn use_view(&self, view: TableId) {
-        self.guard(view, false, true);
-    }
-
-    /// Due once the last statement has read all that it will. A change of schema may be the swap of a view for its copy.
-    pub(crate) fn release_views(&self) {
-        let State { isolation, schema, .. } = &mut *self.state();
-        if *isolation == crate::Isolation::Snapshot && !schema.has_own_changes {
-            schema.guards.retain(|guard| !guard.is_of_view);
-        }
+        self.guard(table, false);
     }
 
     /// Must go with writing or locking rows of `table`. At any isolation level, the commit fails if its definition changes.
     pub fn guard_schema(&self, table: TableId) {
-        self.guard(table, true, false);
+        self.guard(table, true);
     }
 
     /// As [`Self::guard_schema`] for all of `tables`, but only if the transaction uses one of `once_used`, earlier or later.
@@ -153,14 +138,14 @@ impl Transaction {
         epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to))
     }
 
-    fn guard(&self, table: TableId, required: bool, is_of_view: bool) {
+    fn guard(&self, table: TableId, required: bool) {
         let State { snapshot, schema, statements, .. } = &mut *self.state();
         // The snapshot will go on to the newest that it has been at, with no further look at the guards.
         let snapshot = statements.newest.filter(|_| required).or(*snapshot);
         if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {
             schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
         }
-        let new = Guard { table, required, is_of_view, rank: schema.required };
+        let new = Guard { table, required, rank: schema.required };
         match schema.guards.iter_mut().find(|guard| guard.table == table) {
             Some(guard) if guard.required => return,
             Some(guard) => *guard = new,

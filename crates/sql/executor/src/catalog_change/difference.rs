@@ -151,10 +151,12 @@ impl Difference {
         }
     }
 
-    /// One that is renamed, or that is rebuilt under its name, is not dropped.
+    /// One that is renamed, or rebuilt under its name, is not dropped. All go with a table that gives up its name.
     fn note_dropped_indexes(&mut self, old: &Table, after: &Catalog) {
         let left = match after.get(old.oid) {
-            Some(Object::Table(new)) => &new.indexes[..],
+            Some(Object::Table(new)) if (new.schema, &new.name) == (old.schema, &old.name) => {
+                &new.indexes[..]
+            }
             _ => &[],
         };
         let is_gone = |index: &&Index| left.iter().all(|it| it.oid != index.oid && it.name != index.name);
