@@ -271,16 +271,19 @@ fn a_join_that_waited_finds_no_new_partner_in_a_partition() {
         ("e.id BETWEEN o.n AND o.n + 1", 1),
         ("e.id = o.event AND e.n < o.n", 0),
         ("e.n - o.n = 0", 0),
+        ("e.id IN (o.event, o.event + 1) AND e.n - o.n = 0", 0),
+        ("e.id BETWEEN o.event AND o.event + 1 AND e.n - o.n = 0", 0),
         ("e.id = o.event AND (SELECT e.n < o.n)", 0),
     ] {
         // Without a first partner, an inner join has no row to wait for.
-        for join in if condition.contains('<') { &["LEFT JOIN"][..] } else { &["JOIN", "LEFT JOIN"] } {
+        let joins = [("LEFT JOIN", ""), ("JOIN", "WHERE o.id = 1")];
+        for (join, only) in joins.into_iter().take(if condition.contains('<') { 1 } else { 2 }) {
             tell(
             EVENTS,
             &format!(
                 "
                     a BEGIN; UPDATE orders SET n = 8
-                    b SELECT count(id) FROM (SELECT e.id FROM orders o {join} parted e ON {condition} FOR UPDATE OF o) pairs => …
+                    b SELECT count(id) FROM (SELECT e.id FROM orders o {join} parted e ON {condition} {only} FOR UPDATE OF o) pairs => …
                     a COMMIT
                     b … => {partners}"
             ),
@@ -347,17 +350,17 @@ fn a_changed_row_keeps_to_its_partners_in_a_subquery() {
         (format!("{computed} FOR UPDATE OF o"), 0),
         (format!("{computed} FOR UPDATE"), 0),
         (
-            ", LATERAL (SELECT id FROM plain WHERE id = o.n LIMIT 1) e WHERE e.id = 7 FOR UPDATE OF o".into(),
+            ", LATERAL (SELECT id, n next FROM plain WHERE id = o.n LIMIT 1) e WHERE e.id = 7 FOR UPDATE OF o".into(),
             1,
         ),
-        ("LEFT JOIN plain e ON e.id BETWEEN o.n - 1 AND o.n FOR UPDATE OF o".into(), 2),
+        ("LEFT JOIN plain e (id, next) ON e.id BETWEEN o.n - 1 AND o.n FOR UPDATE OF o".into(), 2),
     ] {
         tell(
             EVENTS,
             &format!(
                 "
                 a BEGIN; UPDATE orders SET n = 8
-                b SELECT count(*) FROM (SELECT e.* FROM orders o {rest}) pairs => …
+                b SELECT count(coalesce(next, 0)) FROM (SELECT e.* FROM orders o {rest}) pairs => …
                 a COMMIT
                 b … => {count}"
             ),
