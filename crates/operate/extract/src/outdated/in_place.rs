@@ -1,10 +1,10 @@
 //! Renews the stored SQL that needs only new rules, and nothing built or validated: views, policies, defaults, generated
-//! columns, the conditions of triggers, and the checks of a domain that no table has.
+//! columns, row filters, the conditions of triggers, and the checks of a domain that no table has.
 
 use crate::schema::Schema;
 use anyhow::{Result, anyhow};
 use backup::persist;
-use catalog::{Catalog, Definition, Generated, Holder, Object, Oid, Rules};
+use catalog::{Catalog, Definition, Generated, Holder, Object, Oid, Publication, Rules};
 use context::catalog_store;
 use context::failure::{Failure, Outcome};
 use context::stale::compute_alike;
@@ -12,7 +12,7 @@ use executor::catalog_change::difference::Difference;
 use planner::bind::Binder;
 use std::rc::Rc;
 use transaction::{Database, Isolation, Transaction};
-use types::quote_identifier;
+use types::{Volatility, quote_identifier};
 
 /// An object whose meaning has changed.
 pub struct Renewed {
@@ -37,6 +37,11 @@ async fn renew_in(transaction: Transaction, database: Oid) -> Outcome<Vec<Renewe
     let schema = Schema { catalog: catalog_store::load(&transaction, database).await?, names_objects: false };
     let (before, mut after, mut renewed) = (&schema.catalog, Catalog::clone(&schema.catalog), Vec::new());
     for old in before.objects().filter(|it| !before.is_temporary(it.identity().1)) {
+        if let Some(new) = with_renewed_filters(&schema, old) {
+            let object = format!("the publication {}", quote_identifier(&new.name));
+            renewed.push(Renewed { object, generated: Vec::new() });
+            after.put(new);
+        }
         let new = by_newest_rules(before, old);
         let Some(parts) = misread_parts(&schema, old, &new) else { continue };
         if !parts.is_empty() {
@@ -73,6 +78,42 @@ pub fn is_in_use(catalog: &Catalog, domain: Oid) -> bool {
     columns.any(|column| catalog.domains(column.domain).any(|(ty, _)| ty.oid == domain))
 }
 
+/// Whether a checked row or an index entry may rest on a cast to `domain`, or to one that is based on it.
+fn is_cast_to(catalog: &Catalog, domain: Oid) -> bool {
+    let is_based_on_it = |oid| catalog.domains(Some(oid)).any(|(ty, _)| ty.oid == domain);
+    let names = Vec::from_iter(
+        catalog.user_types().filter(|ty| is_based_on_it(ty.oid)).map(|ty| ty.name.to_lowercase()),
+    );
+    catalog.objects().any(|object| match object {
+        Object::Table(_) | Object::Type(_) => object.named_in_sql().into_iter().any(is_based_on_it),
+        Object::Routine(routine) if routine.volatility == Volatility::Immutable => {
+            let body = routine.source().to_lowercase();
+            names.iter().any(|name| body.contains(name))
+        }
+        _ => false,
+    })
+}
+
+/// `None` unless `object` is a publication with a row filter that the newest rules read otherwise.
+fn with_renewed_filters(schema: &Schema, object: &Object) -> Option<Publication> {
+    let Object::Publication(old) = object else { return None };
+    let (binder, mut new) = (Binder::new(schema, &schema.catalog), Publication::clone(old));
+    for (&oid, excerpt) in &mut new.excerpts {
+        let (Some(Object::Table(table)), Some(filter)) = (schema.catalog.get(oid), &mut excerpt.filter)
+        else {
+            continue;
+        };
+        let mut renewed = filter.clone();
+        renewed.read_by(Rules::NEWEST);
+        if let [Ok(was), Ok(is)] = [&*filter, &renewed].map(|sql| binder.publication_filter(table, sql))
+            && !compute_alike(&[was], &[is], &|_, _| false)
+        {
+            *filter = renewed;
+        }
+    }
+    (new != **old).then_some(new)
+}
+
 fn by_newest_rules(catalog: &Catalog, object: &Object) -> Object {
     let mut object = object.clone();
     match &mut object {
@@ -90,7 +131,7 @@ fn by_newest_rules(catalog: &Catalog, object: &Object) -> Object {
                 .for_each(|sql| sql.read_by(Rules::NEWEST));
         }
         Object::Type(ty) if ty.domain().is_some() => {
-            let is_used = is_in_use(catalog, ty.oid);
+            let is_used = is_in_use(catalog, ty.oid) || is_cast_to(catalog, ty.oid);
             if let Definition::Domain(domain) = &mut Rc::make_mut(ty).definition {
                 let checks = domain.checks.iter_mut().filter(|_| !is_used).map(|check| &mut check.expression);
                 checks.chain(&mut domain.base.default).for_each(|sql| sql.read_by(Rules::NEWEST));
