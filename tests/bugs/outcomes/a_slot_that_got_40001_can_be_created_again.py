@@ -16,11 +16,14 @@ SESSIONS, ROUNDS = 12, 6
 
 
 def toggle(session, name):
-    """Retries after 40001, as it is told to. Gives the first other error."""
+    """Retries after 40001, as it is told to. Gives the first other error, but for 40003, which is an honest one."""
     while not is_over:
         for call in f"pg_create_logical_replication_slot('{name}', 'pgoutput')", f"pg_drop_replication_slot('{name}')":
             while (said := session(f"SELECT 1 FROM {call}")) == "40001":
                 time.sleep(0.05)
+            if said == "40003":
+                name += "x"  # That slot may or may not be there, so it goes on with another.
+                break
             if said != 1:
                 return f"{call} got {said}"
 

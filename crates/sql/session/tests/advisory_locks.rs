@@ -2,7 +2,7 @@
 
 use crate::support::story::{tell, tell_at};
 use crate::support::{Connection, World};
-use futures_util::future::{join, join_all, select};
+use futures_util::future::{Either, join, join_all, select};
 use protocol::Role;
 use std::time::Duration;
 
@@ -240,5 +240,30 @@ fn a_lock_outlasts_fifteen_seconds_of_silence_that_begin_just_before_a_heartbeat
     for (milliseconds, is_free) in [(2_900 + 15_000, "f"), (500, "t")] {
         world.cluster.block_on(holder.wait(milliseconds));
         assert_eq!(world.ask(&mut rival, "SELECT pg_try_advisory_xact_lock(1)"), is_free);
+    }
+}
+
+/// The journals hold up the removal for longer than a failed statement waits.
+#[test]
+fn a_lock_that_is_taken_again_while_its_removal_is_under_way_has_one_holder() {
+    for role in [Role::Journal, Role::Checker] {
+        let mut world = World::new();
+        let (mut holder, mut rival) = (world.set_up(SETUP), world.connect());
+        world.ask(&mut holder, "SELECT pg_advisory_lock(1)");
+        world.ask(&mut holder, "BEGIN; TABLE jobs; SAVEPOINT s");
+        let (clock, stalled) =
+            (world.cluster.clock(), "DO $$ begin PERFORM pg_advisory_unlock(1); RAISE 'no'; END $$");
+        world.cluster.pause(role);
+        assert_eq!(world.ask(&mut holder, stalled), "ERROR P0001");
+        let mut again = Box::pin(holder.ask("ROLLBACK TO s; SELECT pg_try_advisory_lock(1)"));
+        let early =
+            world.cluster.block_on(select(again.as_mut(), Box::pin(clock.sleep(Duration::from_millis(20)))));
+        let early = if let Either::Left((answer, _)) = early { Some(answer) } else { None };
+        world.cluster.resume(role);
+        let first = early.unwrap_or_else(|| world.cluster.block_on(again));
+        world.cluster.block_on(rival.wait(1000));
+        let second = world.ask(&mut rival, "SELECT pg_try_advisory_lock(1)");
+        println!("{role:?} {first} {second}");
+        assert!(!(first.ends_with('t') && second == "t"), "{role:?}");
     }
 }

@@ -73,6 +73,8 @@ struct Entry {
     pending: i64,
     /// Its row is known to have been written for the session.
     is_taken: bool,
+    /// A removal of that row has begun, and may yet commit.
+    is_in_doubt: bool,
     /// Whatever the count, the open transaction commits only under this lock.
     is_kept: bool,
     /// The same, for as long as the transaction [says so](Transaction::has_borrowed).
@@ -479,6 +481,11 @@ impl Locks {
     /// Whether the session has the lock's row. Fails if it believes that it holds the lock, and does not.
     async fn has_already(&self, services: &Services, key: &Key) -> Outcome<bool> {
         let entry = self.entry(key);
+        if entry.is_in_doubt {
+            // Of this write and the removal, only one can commit.
+            self.change_ours(services, std::slice::from_ref(key), Change::Renew).await?;
+            self.edit(key, |entry| entry.is_in_doubt = false);
+        }
         if !entry.is_taken || self.is_ours_now(services, key).await? {
             return Ok(entry.is_taken);
         }
@@ -577,6 +584,7 @@ impl Locks {
             return None;
         }
         // A caller that is dropped meanwhile leaves them to the gateway.
+        keys.iter().for_each(|key| self.edit(key, |entry| entry.is_in_doubt = true));
         let removal = self.change_ours(services, keys, Change::Remove);
         let changed = match patience {
             Some(patience) => services.within(patience, removal).await,
