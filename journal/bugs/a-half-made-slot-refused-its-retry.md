@@ -18,4 +18,4 @@ A creation that meets a temporary namesake first asks all gateways whether it is
 
 ## Test
 
-`tests/bugs/outcomes/a_slot_that_got_40001_can_be_created_again.py`, in which twelve sessions create slots through six pauses.
+`tests/bugs/outcomes/a_slot_that_got_40001_can_be_created_again.py`, in which twelve sessions create slots through six pauses. It first counted an honest 40003 of a drop as the bug, in two runs of four on busy cores. Such a session now goes on with another name.

@@ -263,7 +263,6 @@ fn a_lock_that_is_taken_again_while_its_removal_is_under_way_has_one_holder() {
         let first = early.unwrap_or_else(|| world.cluster.block_on(again));
         world.cluster.block_on(rival.wait(1000));
         let second = world.ask(&mut rival, "SELECT pg_try_advisory_lock(1)");
-        println!("{role:?} {first} {second}");
         assert!(!(first.ends_with('t') && second == "t"), "{role:?}");
     }
 }
