@@ -102,7 +102,6 @@ fn build(mutants: &[Mutant], scratch: &Path) -> Result<Vec<Suite>> {
     for (file, source) in Mutant::plant(mutants, &crates).map_err(|error| anyhow!(error))? {
         std::fs::write(crates.join(file), source)?;
     }
-    std::fs::remove_dir_all(crates.join("verify/simulator/tests"))?;
     // In one command, or each crate would have its dependencies built again with other features. Without RocksDB.
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(
@@ -150,18 +149,19 @@ fn hunt(mutant: &Mutant, seeds: Range<u64>, threads: usize, scratch: &Path) -> R
 
 /// Runs a crate's tests until one fails, which must pass without the mutant. They have no seed.
 fn test(mutant: &Mutant, suites: &[Suite]) -> Result<Catch> {
-    let package = mutant.tested_by.context("it names no crate")?;
+    let (package, mut has_run) = (mutant.tested_by.context("it names no crate")?, false);
     for Suite { program, folder } in suites.iter().filter(|suite| suite.folder.ends_with(package)) {
         let mut tests = Command::new(program);
         tests.current_dir(folder).env(Mutant::VARIABLE, mutant.name).args(mutant.test_filter);
         let output = String::from_utf8(tests.output()?.stdout)?;
+        has_run |= output.lines().any(|line| line.ends_with(" ... ok"));
         let failed = output.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
         if let Some(name) = failed {
             run(Command::new(program).current_dir(folder).args(["--exact", name]))?;
             return Ok(Catch { seed: 0, failure: format!("a test of {package}"), place: name.to_owned() });
         }
     }
-    bail!("every test passes")
+    bail!(if has_run { "every test passes" } else { "no test was run" })
 }
 
 /// Returns what it has printed.
