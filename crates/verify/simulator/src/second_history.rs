@@ -14,7 +14,7 @@ use crate::world::Wiretap;
 use futures_util::FutureExt;
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::row::{self, Columns};
-use protocol::{JournalId, JournalSpec, Key, Message, NodeId, Role, TableId, Time, Timeline};
+use protocol::{JournalId, JournalSpec, Key, Message, NodeId, Report, Role, TableId, Time, Timeline};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -142,7 +142,7 @@ impl Run {
     /// All go back to their images but a few witnesses, who may be out of touch for a while.
     fn forget_cuts(&mut self, record: &Rc<Record>, gateways: Vec<NodeId>) {
         let kind = self.dice.between(0..=7);
-        let has_proof = kind < 6 || self.dice.percent(67);
+        let mut has_proof = kind < 6 || self.dice.percent(67);
         // As witnesses, the journals have their proof only from routers (6) or only from gateways (7).
         self.cluster.world.feigns_kept_cuts = kind == 6 || !has_proof;
         if kind == 7 || !has_proof {
@@ -157,7 +157,8 @@ impl Run {
             self.work(record);
         }
         let (images, imaged_at) = (self.take_images(), self.now());
-        let timeline = self.cluster.oracle.borrow().newest_timeline();
+        let (timeline, imaged_version) =
+            (self.cluster.oracle.borrow().newest_timeline(), self.cluster.topology().version);
         self.pass(DRAIN_TIME);
         let topology = self.cluster.topology();
         let (mut keeps_memory, mut blocks_commits) = (true, false);
@@ -195,9 +196,15 @@ impl Run {
         let parted = if meets_routers_early { absence / 2 + DRAIN_TIME } else { absence };
         self.part(&witnesses, &others, parted);
         self.part(&others, &witnesses, parted);
+        let last_topology = self.cluster.topology();
         others.iter().for_each(|id| self.cluster.crash(*id, false));
         if !keeps_memory {
             self.restore(&witnesses, &BTreeMap::new());
+        }
+        if !has_proof && last_topology.version > imaged_version {
+            // Journals are told at once of a cut that changes the topology, however seldom they are of others.
+            let seen = |id| metric(&self.cluster.world.report(id).expect("it runs"), Report::SEEN_EPOCH);
+            has_proof = witnesses.iter().any(|id| seen(*id) >= last_topology.since.0);
         }
         self.restore(&others, &images);
         let restored_at = self.now();

@@ -161,7 +161,7 @@ fn commits_resume_within_a_second_while_each_zone_is_lost_in_turn() {
 
 #[test]
 fn a_second_history_stops_the_cluster() {
-    check(Scenario::SecondHistory, (0..40).chain([51, 147, 216, 368, 413, 637]));
+    check(Scenario::SecondHistory, (0..40).chain([51, 147, 216, 321, 368, 413, 637]));
 }
 
 #[test]
