@@ -185,6 +185,7 @@ Every *review* on these pages was made by a language model, separately from the 
 
 - [The simulator](the-simulator.md): and what it found
 - [All mutants in one build](all-mutants-in-one-build.md): and the ten that had survived
+- [The mutants that survived 0.4.1](the-mutants-that-survived-0.4.1.md): why each did, and the test that now catches it
 - [A replica that is behind must gain on the writes](a-laggard-that-never-caught-up.md): one stall with six causes
 - [The fault test](the-fault-test.md): holding real processes to the promises
 - [One time limit for a read](one-limit-for-a-read.md): a read that waited as a write does, and writers that waited for a dead replica

@@ -323,6 +323,27 @@ fn a_large_entry_whose_leader_fell_is_skipped_whole() {
     assert_eq!(rig.heard(), ["refused 2", "durable 2", "z"]);
 }
 
+/// If it has forgotten commits, its log could otherwise grow to look like the one that was lost.
+#[test]
+fn a_new_leader_appends_nothing_until_a_tail_has_matched() {
+    let mut rig = Rig::new(Config::default());
+    rig.replicas[0] = None;
+    rig.run(1000);
+    rig.term = 3;
+    let leader = (1..3).find(|it| rig.replicas[*it].as_ref().unwrap().0.report().leader).unwrap() as u64;
+    rig.append(leader, 1, "a");
+    assert_eq!(rig.heard(), [""; 0], "no router has tailed it");
+
+    let (range, credit) = (KeyRange::all(), Credit { consumed_bytes: 0, window_bytes: 10_000 });
+    let lost = Position { index: 9, term: 2 };
+    let tail = Tail { session: 1, range, after: 9, passed: Epoch(0), covered: lost, settled: lost, credit };
+    rig.send(leader, ToJournal::Tail(tail));
+    assert_eq!(rig.heard(), [""; 0], "it lacks what a cut covers");
+
+    rig.tail(leader, KeyRange::all(), 0, 10_000);
+    assert_eq!(rig.heard(), ["a", "durable 1"]);
+}
+
 #[test]
 fn a_router_that_holds_entries_which_the_log_lacks_is_sent_no_slice() {
     let mut rig = Rig::new(Config::default());

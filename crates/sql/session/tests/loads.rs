@@ -55,12 +55,6 @@ fn count_keys(world: &mut World) -> usize {
     world.cluster.block_on(stored_keys(&reader))
 }
 
-fn gateway_of(world: &mut World, connection: &Connection) -> NodeId {
-    let transaction = connection.database.begin(Default::default());
-    world.cluster.block_on(transaction.snapshot()).unwrap();
-    transaction.id().gateway
-}
-
 #[test]
 fn a_load_is_committed_in_pieces_and_seen_all_at_once() {
     let (mut world, mut loader, mut other) = start();
@@ -326,7 +320,7 @@ fn a_build_whose_gateway_stops_at_any_moment_is_whole_or_leaves_nothing() {
         for milliseconds in (0..).step_by(4) {
             let (mut world, mut builder, mut other) = start();
             let before = world.ask(&mut other, shape);
-            let gateway = gateway_of(&mut world, &builder);
+            let gateway = world.gateway_of(&builder);
             let mut building = Box::pin(builder.ask(build));
             if let Either::Left(_) =
                 world.cluster.block_on(select(&mut building, pin!(other.wait(milliseconds))))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{join, poll_immediate};
 use protocol::Role;
 
 use crate::support::story::LEVELS;
@@ -191,6 +191,25 @@ fn a_single_read_heeds_whatever_was_acknowledged_just_before_it() {
             founder.run(change).await.unwrap();
             assert_eq!(reader.call(NAME, &[1]).await, answer, "after {change}");
         });
+    }
+}
+
+/// The read begins with its old plan, so only its snapshot can tell of the change.
+#[test]
+fn a_single_read_heeds_a_change_that_its_gateway_has_slept_through() {
+    for (change, answer) in [
+        ("REVOKE SELECT ON users FROM clerk", "ERROR 42501"),
+        ("ALTER TABLE users DROP name; ALTER TABLE users RENAME email TO name", "u1"),
+    ] {
+        let mut world = World::new();
+        let (mut founder, mut reader) = founder_and_reader(&mut world);
+        let gateway = world.gateway_of(&reader);
+        world.cluster.world.pause(gateway, true);
+        world.cluster.block_on(founder.run(change)).unwrap();
+        let mut asked = std::pin::pin!(reader.call(NAME, &[1]));
+        assert_eq!(world.cluster.block_on(poll_immediate(&mut asked)), None);
+        world.cluster.world.pause(gateway, false);
+        assert_eq!(world.cluster.block_on(asked), answer, "after {change}");
     }
 }
 

@@ -57,6 +57,21 @@ fn a_partition_keeps_what_its_parent_is_coming_to_ask_of_it() {
     );
 }
 
+/// With `ONLY`, the command itself does not visit the partitions.
+#[test]
+fn a_partition_keeps_what_only_its_parent_is_told_to_ask() {
+    let comply = ["early", "late", "rest"].map(|name| format!("ALTER TABLE {name} ALTER total SET NOT NULL"));
+    tell(
+        &format!("{SETUP}; {}", comply.join("; ")),
+        "
+        a BEGIN; ALTER TABLE ONLY orders ALTER total SET NOT NULL
+        b ALTER TABLE early ALTER total DROP NOT NULL => …
+        a COMMIT
+        b …                                           => ERROR 42P16
+        b INSERT INTO orders VALUES (2, 5)            => ERROR 23502",
+    );
+}
+
 #[test]
 fn a_partition_gets_no_new_key_under_a_check_that_knows_its_rows_by_the_old() {
     tell(

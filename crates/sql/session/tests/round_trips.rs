@@ -419,3 +419,36 @@ fn a_revoke_meets_a_grant_from_after_its_snapshot() {
     assert_eq!(world.ask(&mut revoker, "REVOKE SELECT ON notes FROM clerk; COMMIT"), "REVOKE; COMMIT");
     assert_eq!(world.ask(&mut granter, "SELECT has_table_privilege('clerk', 'notes', 'SELECT')"), "f");
 }
+
+/// Unlike a REVOKE on a table, these lock nothing that would bring the news.
+#[test]
+fn a_revoke_meets_a_grant_although_it_names_no_object() {
+    for (grant, revoke, right) in [
+        (
+            "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk",
+            "ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM clerk",
+            "has_table_privilege('clerk', 'later', 'SELECT')",
+        ),
+        (
+            "GRANT SELECT ON notes TO clerk",
+            "DROP OWNED BY clerk",
+            "has_table_privilege('clerk', 'notes', 'SELECT')",
+        ),
+        (
+            "ALTER ROLE clerk SUPERUSER",
+            "ALTER ROLE clerk NOSUPERUSER",
+            "rolsuper FROM pg_roles WHERE rolname = 'clerk'",
+        ),
+    ] {
+        let mut world = World::new();
+        let (mut granter, mut revoker) =
+            (world.set_up("CREATE TABLE notes (); CREATE USER clerk"), world.connect());
+        world.cluster.block_on(async {
+            revoker.run("BEGIN; SELECT 1").await.unwrap();
+            granter.run(grant).await.unwrap();
+            revoker.run(&format!("{revoke}; COMMIT")).await.unwrap();
+            granter.run("CREATE TABLE later ()").await.unwrap();
+            assert_eq!(granter.ask(&format!("SELECT {right}")).await, "f", "after {revoke}");
+        });
+    }
+}

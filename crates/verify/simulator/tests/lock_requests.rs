@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::future::{join, join_all, select, try_join_all};
 use protocol::message::check::ToChecker;
-use protocol::row::Columns;
+use protocol::row::{self, Columns};
 use protocol::{Key, Message, Node, Role, TableId, Time};
 use simulator::{Clock, Cluster, Disturbance, Effect};
 
@@ -42,6 +42,30 @@ fn a_waiter_runs_its_statement_again_without_asking_anyone() {
         assert_eq!(waiter.get(&keys, Columns::ALL).await, Ok(vec![Some(row)]));
         assert_eq!(waiter.lock(&keys, LockMode::Write, Wait::Forever).await, Ok(()));
     });
+}
+
+/// Its gateway has heard of a later commit by the time that the checker's news comes.
+#[test]
+fn a_waiter_moves_no_further_than_the_rows_that_it_was_sent() {
+    let mut cluster = Cluster::start();
+    let (near, far, keys) = (cluster.add_gateway(), cluster.add_gateway(), [key(1)]);
+    let set = async |number, value| {
+        let writer = near.begin(Isolation::Snapshot);
+        writer.put(key(number), row::from_cells([row::Cell::integer(value)])).unwrap();
+        writer.commit().await.unwrap();
+    };
+    cluster.block_on(set(2, 1));
+    let waiter = far.begin(Isolation::Snapshot);
+    cluster.block_on(waiter.get(&[key(2)], Columns::only(0))).unwrap();
+    waiter.begin_statement();
+    cluster.block_on(set(1, 1));
+    slow_checker(&mut cluster, &far, Duration::from_millis(15));
+    let later = async {
+        near.sleep(Duration::from_millis(3)).await;
+        set(2, 2).await;
+    };
+    let (waited, ()) = cluster.block_on(join(waiter.lock(&keys, LockMode::Write, Wait::Forever), later));
+    assert_eq!(waited, Err(Error::Rerun), "what it has read changed only later");
 }
 
 #[test]

@@ -184,6 +184,16 @@ fn a_refilled_journal_is_noticed_by_new_routers_under_a_new_leader() {
     }
 }
 
+/// The journal cannot show the sequencer its batches, so the digest that the routers were started with is the only proof.
+#[test]
+fn a_new_router_notices_a_refilled_journal_that_the_sequencer_cannot_hear() {
+    let mut cluster = refilled_for(200, false);
+    SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
+    cluster.frozen.clear();
+    cluster.run_for(3000);
+    assert!(has_alarm(&cluster));
+}
+
 #[test]
 fn a_sound_journal_raises_no_alarm_with_new_routers_under_a_new_leader() {
     let [mut cluster, _] = with_image();

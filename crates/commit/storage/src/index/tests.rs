@@ -125,6 +125,23 @@ fn a_file_that_comes_as_soon_as_it_may_changes_no_other_row_and_loses_none_of_it
 }
 
 #[test]
+fn a_file_that_is_ready_during_a_flush_shows_older_readers_none_of_that_flush() {
+    let (mut index, mut engine) = open(&Config { cache_bytes: 0, ..Config::default() });
+    let copied = KeyRange::only(b"copied"[..].into());
+    let before = index.next_stamp();
+    index.next_stamp();
+    index.put(b"other", b"row");
+    index.start_flush(&mut engine, |_| {}).unwrap();
+    while !index.can_ingest(&copied) {
+        assert!(index.poll_flush(&mut engine).unwrap());
+    }
+    index.ingest(&copied, vec![(copied.start.clone(), Bytes::from("row"))], &mut engine).unwrap();
+    assert!(index.poll_flush(&mut engine).unwrap());
+    while index.sweep(16) {}
+    assert_eq!(index.at(before).get(b"other").unwrap(), None);
+}
+
+#[test]
 fn a_queue_and_a_load_leave_no_memory_behind() {
     let (mut index, mut engine) = open(&Config::default());
     let key = |table: u8, number: u64| [&[table][..], &number.to_be_bytes()].concat();

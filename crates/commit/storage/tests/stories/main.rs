@@ -8,12 +8,15 @@ mod long_rows;
 mod long_snapshots;
 mod world;
 
+use protocol::message::probe::{Finding, LogPosition, Question};
 use protocol::message::read::{Answer, Lookup, Read, Scan};
+use protocol::message::row_log::{ReadLog, Tables};
 use protocol::row::{Filter, Test};
-use protocol::{Epoch, KeyRange, Message};
+use protocol::{Epoch, KeyRange, KeySet, Message, Timeline};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use std::time::Duration;
 use storage::memory::Disk;
 use world::Write::{Add, Delete, Empty, Put, Touch};
 use world::{World, Write, key, row};
@@ -57,6 +60,20 @@ fn a_read_waits_a_little_for_its_epoch_and_no_longer() {
     assert!(world.epoch.0 <= asked.0 + 10, "a replica that is far behind says so at once");
     world.starved = vec![0];
     assert_eq!(world.get(0, Epoch(world.epoch.0 + 100), 1), "Elsewhere");
+}
+
+#[test]
+fn a_reader_of_another_history_is_sent_elsewhere() {
+    let (mut world, _) = stocked();
+    for (nonce, is_refused) in [(0, false), (1, true)] {
+        let (timeline, snapshot) = (Timeline { nonce, ..Timeline::default() }, world.epoch);
+        world.send(
+            0,
+            Read { id: 0, era: Default::default(), timeline, snapshot, lookup: Lookup::Key(key(1)) },
+        );
+        let Message::ReadReply(reply) = world.reply() else { panic!("not a reply to a read") };
+        assert_eq!(matches!(reply.answer, Answer::Elsewhere), is_refused, "{:?}", reply.answer);
+    }
 }
 
 #[test]
@@ -398,6 +415,28 @@ fn a_copy_returns_to_a_source_that_was_silent_when_the_other_dies_or_loses_its_d
 }
 
 #[test]
+fn a_page_of_the_row_log_ends_where_its_range_left_the_node() {
+    let mut world = World::new(&[(0, &[0, 1, 2], &[]), (50, &[0, 1, 2], &[])]);
+    (0..3).for_each(|number| world.start(number, Disk::default().open()));
+    world.add_slot();
+    world.run_millis(50);
+    let logged = world.commit_to_table([(1, Put(1))]);
+    world.run_millis(50);
+    world.rearrange(&[(0, &[1, 2], &[]), (50, &[0, 1, 2], &[])]);
+    world.run_millis(50);
+    let missed = world.commit_to_table([(1, Put(2))]);
+    world.run_millis(50);
+
+    let (keys, from) = (KeySet::from_iter([world.ranges().remove(0)]), LogPosition::start_of(logged));
+    let question = ReadLog { keys: keys.clone(), tables: Tables::All, from, wants_old_rows: true };
+    let Some(Finding::RowLog(page)) = world.probe(0, missed, Question::RowLog(question)) else {
+        panic!("no page of the log")
+    };
+    assert_eq!((page.keys, Vec::from_iter(page.changes.iter().map(|it| it.0))), (keys, vec![logged]));
+    assert!(page.rest.epoch <= missed, "its reader would skip {missed}, and go on at {:?}", page.rest);
+}
+
+#[test]
 fn a_split_and_a_merge_copy_nothing() {
     let (mut world, _) = stocked();
     world.run_until_flushed(0);
@@ -419,6 +458,31 @@ fn a_bad_block_is_never_served_and_gets_repaired() {
     (0..20).for_each(|seed| disks[0].corrupt(&mut SmallRng::seed_from_u64(seed)));
     assert!(world.verify().agrees());
     assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
+}
+
+/// The peers have the newest row only in memory, and it goes bad as they write it.
+#[test]
+fn a_damaged_file_is_kept_until_its_peers_have_read_what_they_had_yet_to_flush() {
+    let mut world = World::new(&[(0, &[0, 1, 2], &[])]);
+    let (disks, file) = (<[Disk; 3]>::default(), KeyRange { start: key(0), end: key(100) });
+    world.config.cache_bytes = 0;
+    (0..).zip(&disks).for_each(|(number, disk)| world.start(number, disk.open()));
+    world.commit([(1, Put(1))]);
+    (0..3).for_each(|number| world.run_until_flushed(number));
+    world.config.flush_interval = Duration::from_secs(10);
+    (1..3).for_each(|number| world.start(number, disks[number as usize].open()));
+    world.commit([(2, Put(2))]);
+    world.run_until_flushed(0);
+    world.trimmed = world.epoch;
+
+    disks[1..].iter().for_each(|disk| assert!(!disk.corrupt_key(key(2), file.clone())));
+    assert!(disks[0].corrupt_key(key(1), file));
+    disks[0].compact();
+    world.run_millis(30_000);
+    for number in 0..3 {
+        assert_eq!([1, 2].map(|at| world.get(number, world.epoch, at)), ["1", "2"], "node {number}");
+    }
+    assert!(!disks.iter().any(Disk::is_corrupt));
 }
 
 #[test]

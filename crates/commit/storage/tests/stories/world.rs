@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use protocol::message::cut::Snapshot;
 use protocol::message::load::{GetLoad, Load};
-#[cfg(feature = "rocksdb")]
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Answer, Lookup, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, Subscribe, ToRouter};
@@ -436,7 +435,6 @@ impl World {
     }
 
     /// `None` too if the probe meets damage, and so gets no answer.
-    #[cfg(feature = "rocksdb")]
     pub fn probe(&mut self, number: u64, snapshot: Epoch, question: Question) -> Option<Finding> {
         let (era, timeline) = (self.topology.era(), Default::default());
         self.send(number, Probe { id: 0, era, timeline, snapshot, question });

@@ -299,6 +299,12 @@ impl World {
         self.cluster.block_on(connection.ask(text))
     }
 
+    pub fn gateway_of(&mut self, connection: &Connection) -> NodeId {
+        let transaction = connection.database.begin(Default::default());
+        self.cluster.block_on(transaction.snapshot()).unwrap();
+        transaction.id().gateway
+    }
+
     /// Lets the gateways of `connections` do their background work for a while.
     pub fn tidy(&mut self, connections: &[&Connection], seconds: u64) {
         let tidying = join_all(connections.iter().map(|it| it.engine.clone().tidy()));
