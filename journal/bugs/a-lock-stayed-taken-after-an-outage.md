@@ -19,7 +19,7 @@ That runs beside the session, which may take the lock again. So a taking first s
 
 ## Test
 
-`tests/bugs/locks/a_lock_that_is_unlocked_during_an_outage_is_free_after_it.py`. In `advisory_locks.rs`, one test has the outage, and one moves a new taking across the removal in steps of 250 µs. That has a mutant.
+`tests/bugs/locks/a_lock_that_is_unlocked_during_an_outage_is_free_after_it.py`. In `advisory_locks.rs`, one test has the outage, and one holds the removal up at each of its steps while the lock is taken again. That has a mutant, which its first version missed: left to run, the removal always came first.
 
 ## Cost
 

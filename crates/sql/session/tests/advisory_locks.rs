@@ -214,20 +214,23 @@ fn a_lock_that_is_unlocked_in_an_outage_is_free_after_it() {
     assert_eq!(world.ask(&mut rival, "SELECT pg_try_advisory_xact_lock(1)"), "t");
 }
 
-/// The gateway looks at the row after 50 ms, and so before, during and after the taking.
+/// The gateway begins to remove the row after 50 ms, and is held up at each of its steps in turn.
 #[test]
 fn a_lock_that_is_taken_again_outlasts_the_removal_of_its_old_row() {
-    for micros in (40_000..56_000).step_by(250) {
+    for micros in (49_500..56_000).step_by(125) {
         let mut world = World::new();
         let [mut holder, mut rival] = leave_a_row(&mut world);
-        let (clock, engine) = (world.cluster.clock(), holder.engine.clone());
-        let story = async {
-            clock.sleep(Duration::from_micros(micros)).await;
-            assert_eq!(holder.ask("SELECT pg_advisory_lock(1)").await, "");
-            holder.wait(200).await;
-            assert_eq!(rival.ask("SELECT pg_try_advisory_lock(1)").await, "f", "after {micros} microseconds");
-        };
-        world.cluster.block_on(select(Box::pin(engine.tidy()), Box::pin(story)));
+        let (clock, mut tidying) = (world.cluster.clock(), Box::pin(holder.engine.clone().tidy()));
+        world
+            .cluster
+            .block_on(select(tidying.as_mut(), Box::pin(clock.sleep(Duration::from_micros(micros)))));
+        assert_eq!(world.ask(&mut holder, "SELECT pg_advisory_lock(1)"), "");
+        world.cluster.block_on(select(tidying.as_mut(), Box::pin(holder.wait(200))));
+        assert_eq!(
+            world.ask(&mut rival, "SELECT pg_try_advisory_lock(1)"),
+            "f",
+            "after {micros} microseconds"
+        );
     }
 }
 
