@@ -8,9 +8,9 @@ Found by the tester of clients and connectors, a model. It is in 0.4.0.
 
 **Fix.** If the source's log ends before that position, the copy starts again. But the source may have written past it by then. So the target also keeps the time at which the source's server started. If that has changed, and the slot is behind the target, every table counts as altered: the cut-over compares it, and copies it again if it differs. A slot that is level with the target proves that the log is the same up to there.
 
-A timeline would not do, since a copy of a disk keeps it. We thought of reading the stream again from the slot, to look for the last transaction that was applied. That would be exact, but decodes the log twice after each restart, and was not built.
+A timeline would not do, since a copy of a disk keeps it. We thought of reading the stream again from the slot, to look for the last transaction that was applied. That decodes the log twice after each restart. [A later fix](an-import-kept-rows-that-its-source-had-lost.md) does it all the same.
 
-**What is left.** If the source has written past the position before the importer reaches it, the target's rows are wrong until the cut-over. The importer warns of it. A source that is put back with its memory, and writes past the position, is noticed only by a comparison.
+**What is left.** A source that is put back with its memory, and writes past the position, is noticed only by a comparison.
 
 **Cost.** PostgreSQL saves a slot's position only now and then. So after a harmless restart too, `--no-compare` may compare every table.
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::Connection;
 
 use crate::sql::{self, literal};
@@ -16,6 +16,8 @@ const SETTLING_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(2);
 /// In the target, a file's moment follows its authors after this.
 const FIRST_SEEN: char = '@';
+/// The names of its columns come last, after this. Those that 0.4.0 saved have none.
+const COLUMNS: char = '#';
 
 /// Where the rows of a table or of a partition are.
 #[derive(Clone, PartialEq)]
@@ -28,12 +30,27 @@ pub struct File {
     authors: String,
     /// For a partition that is newer than the first copy, a moment at which it had been attached.
     pub first_seen: Option<Moment>,
+    /// For a table, the number of each column by its name. A name that the source has given up stays while the target has it.
+    pub columns: BTreeMap<String, u16>,
 }
 
 impl File {
     /// A table or a partition that has partitions holds none itself.
     pub fn holds_rows(&self) -> bool {
         self.number != 0
+    }
+
+    /// Whether the stream's `names`, which are in the order of their numbers, can mean the same columns as here.
+    pub fn has_order_of<'a>(&self, names: impl Iterator<Item = &'a String>) -> bool {
+        names.filter_map(|name| self.columns.get(name)).is_sorted()
+    }
+
+    /// The names that meant a column in `was`, and now mean another or none.
+    pub fn lost_names<'a>(&self, was: &'a File) -> impl Iterator<Item = (&'a String, u16)> {
+        was.columns
+            .iter()
+            .filter(|(name, number)| self.columns.get(*name) != Some(number))
+            .map(|(name, number)| (name, *number))
     }
 
     fn attacher(&self) -> Option<&str> {
@@ -73,11 +90,20 @@ pub type Files = BTreeMap<u32, File>;
 
 async fn read(connection: &mut Connection, query: &str) -> Result<Files> {
     let file = |[oid, table, number, authors]: [String; 4]| {
+        let (authors, columns) = authors.split_once(COLUMNS).unwrap_or((&authors, ""));
+        let column = |it: &str| {
+            let (number, name) = it.split_once(' ').context("a column lacks its number")?;
+            Ok((name.replace("%2C", ",").replace("%25", "%"), number.parse()?))
+        };
+        let columns = columns.split_terminator(',').map(column).collect::<Result<_>>()?;
         let (authors, first_seen) = match authors.split_once(FIRST_SEEN) {
             Some((authors, snapshot)) => (authors.to_string(), Some(Moment::parse(snapshot)?)),
-            None => (authors, None),
+            None => (authors.to_string(), None),
         };
-        Ok((oid.parse()?, File { table: table.parse()?, number: number.parse()?, authors, first_seen }))
+        Ok((
+            oid.parse()?,
+            File { table: table.parse()?, number: number.parse()?, authors, first_seen, columns },
+        ))
     };
     sql::rows(connection, query).await?.into_iter().map(file).collect()
 }
@@ -93,7 +119,9 @@ pub async fn in_source(source: &mut Connection, tables: impl Iterator<Item = u32
                 attacher || ': ' || coalesce(
                     (SELECT 'member ' || max(m.oid) FROM pg_publication_rel m JOIN pg_publication p ON p.oid = prpubid
                       WHERE prrelid = part.oid AND pubname ~ '^ledgerline_import_'), 'file ' || relfilenode) || ' ',
-                (SELECT string_agg(a.xmin::text, ' ' ORDER BY attnum) FROM pg_attribute a WHERE attrelid = oid AND attnum > 0))
+                (SELECT string_agg(a.xmin::text, ' ' ORDER BY attnum) FROM pg_attribute a WHERE attrelid = oid AND attnum > 0),
+                '{COLUMNS}', (SELECT string_agg(attnum || ' ' || replace(replace(attname, '%', '%25'), ',', '%2C'), ',')
+                                FROM pg_attribute WHERE depth = 0 AND attrelid = oid AND attnum > 0 AND NOT attisdropped))
            FROM part JOIN pg_class USING (oid) ORDER BY depth",
         sql::list(tables.map(|oid| oid.to_string()))
     );
@@ -111,6 +139,10 @@ pub async fn save(target: &mut Connection, files: &Files) -> Result<()> {
         let row = |(oid, it): (_, &File)| {
             let mut authors = it.authors.clone();
             authors.extend(it.first_seen.iter().map(|moment| format!("{FIRST_SEEN}{}", moment.snapshot)));
+            authors.push(COLUMNS);
+            for (name, number) in &it.columns {
+                authors += &format!("{number} {},", name.replace('%', "%25").replace(',', "%2C"));
+            }
             format!("({oid}, {}, {}, {})", it.table, it.number, literal(&authors))
         };
         let rows = sql::list(files.iter().map(row));

@@ -25,7 +25,7 @@ use self::partitions::Layout;
 use crate::files::{self, Files, Moment};
 use crate::source::Table;
 use crate::sql::{self, literal, qualified};
-use crate::state::{self, State};
+use crate::state::{self, Commit, State};
 use crate::{publication, target};
 
 /// Each confirmation asks for a keepalive, which tells how far a source with nothing to send has got.
@@ -36,6 +36,7 @@ const QUEUED_MESSAGES: usize = 8192;
 const BATCH_BYTES: usize = 1 << 20;
 /// …and the changes of a large one are sent to the target in parts of this size.
 const PART_BYTES: usize = 16 << 20;
+const HAS_ANOTHERS_COLUMN: Unfollowable = "one of its columns has taken the name of another";
 const HAS_ANOTHERS_NAME: Unfollowable = "it has taken the name of another table";
 
 /// The target cannot take a transaction of the source in one commit.
@@ -122,6 +123,8 @@ pub struct Follower<'a> {
     files: Files,
     /// What has been taken from the queue.
     taken: Lsn,
+    /// The last among that, until the target has it.
+    last_commit: Option<Commit>,
     is_in_transaction: bool,
     /// What the target has.
     applied: &'a Cell<Lsn>,
@@ -149,6 +152,7 @@ pub async fn follow<T>(
         transaction_ids: Vec::new(),
         files,
         taken: state.position,
+        last_commit: None,
         is_in_transaction: false,
         applied,
         transactions: 0,
@@ -210,6 +214,9 @@ impl Follower<'_> {
                 break;
             }
             batch = self.next_batch(source).await?;
+        }
+        if let Some(commit) = self.last_commit.take() {
+            state::save_last_commit(target, commit).await?;
         }
         files::await_alterations(source, &std::mem::take(&mut self.transaction_ids)).await?;
         self.require_same_tables(source).await?;
@@ -296,6 +303,7 @@ impl Follower<'_> {
                 self.unfollowed(table, "it has been rewritten, or has gained or lost a partition's rows")
             );
         }
+        self.require_same_columns(target, &mut now).await?;
         let followed = self.followed().map(|(oid, _)| oid);
         if let Some(table) = publication::missing_from(source, self.publication, followed).await?.pop() {
             return Err(
@@ -310,6 +318,22 @@ impl Follower<'_> {
         if files != self.files {
             files::save(target, &files).await?;
             self.files = files;
+        }
+        Ok(())
+    }
+
+    /// The target's values under a name are those of the column that had it first. Leaves the names to remember in `now`.
+    async fn require_same_columns(&self, target: &mut Connection, now: &mut Files) -> Result<()> {
+        for (oid, table) in self.followed() {
+            let (Some(was), Some(is)) = (self.files.get(&oid), now.get_mut(&oid)) else { continue };
+            for (name, number) in Vec::from_iter(is.lost_names(was)) {
+                if target::lacks_column(target, table, name).await? {
+                    continue;
+                }
+                if is.columns.insert(name.clone(), number).is_some() {
+                    return Err(self.unfollowed(oid, HAS_ANOTHERS_COLUMN));
+                }
+            }
         }
         Ok(())
     }
@@ -338,6 +362,7 @@ impl Follower<'_> {
             }
             Message::Commit(end) => {
                 (self.taken, self.is_in_transaction) = (self.taken.max(end), false);
+                self.last_commit = self.transaction_ids.last().map(|&id| Commit { end, id });
                 self.transactions += 1;
             }
             Message::Keepalive(position) if !self.is_in_transaction => self.taken = self.taken.max(position),
@@ -384,6 +409,11 @@ impl Follower<'_> {
         }
         generated.remove_from(&mut relation.columns);
         if table == relation.id {
+            // Names that were swapped and swapped back leave no trace in the catalog.
+            let names = relation.columns.iter().map(|(name, _)| name);
+            if self.files.get(&table).is_some_and(|file| !file.has_order_of(names)) {
+                return Err(self.unfollowed(table, HAS_ANOTHERS_COLUMN));
+            }
             let name = qualified(&relation.schema, &relation.name);
             let shape = Shape::new(carried, now.map_or(&[], |it| &it.primary_key), &relation).named(&name);
             let shape = (!self.is_anothers(&name, table)).then(|| Rc::new(shape));

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::publication;
 use crate::sql::{self, IS_USERS, identifier, literal, qualified};
+use crate::state::Commit;
 
 /// The advisory lock that a running importer holds in the source.
 const LOCK: u32 = 0x4c4c_494d;
@@ -358,4 +359,20 @@ pub async fn start_of_slot(source: &mut Connection, name: &str) -> Result<Lsn> {
         "the source has dropped the import's slot or its log. Give up with --abandon, and begin again",
     )?;
     Ok(start.parse()?)
+}
+
+/// The last transaction that the slot `name` would send before `position`. This does not move the slot.
+pub async fn last_commit_before(
+    source: &mut Connection,
+    name: &str,
+    position: Lsn,
+) -> Result<Option<Commit>> {
+    let publications = literal(&publication::names(source, name).await?);
+    let query = format!(
+        "SELECT lsn, xid FROM pg_logical_slot_peek_binary_changes({}, '{position}', NULL, 'proto_version', '1', 'publication_names', {publications})
+          WHERE get_byte(data, 0) = ascii('C') ORDER BY lsn DESC LIMIT 1",
+        literal(name)
+    );
+    let last = sql::rows(source, &query).await?.pop();
+    last.map(|[end, id]| Ok(Commit { end: end.parse()?, id: id.parse()? })).transpose()
 }

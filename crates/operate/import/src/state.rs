@@ -26,8 +26,7 @@ const TABLES: &str = "
     CREATE TABLE ledgerline_import.source_schema (checksum text PRIMARY KEY, summary text NOT NULL);
     CREATE TABLE ledgerline_import.statements (number int PRIMARY KEY, is_at_switch bool NOT NULL, text text NOT NULL)";
 /// An import that 0.4.0 began lacks it.
-const SOURCE_START: &str =
-    "CREATE TABLE ledgerline_import.source_start (is_the_one bool PRIMARY KEY, started text NOT NULL)";
+const SOURCE_START: &str = "CREATE TABLE ledgerline_import.source_start (is_the_one bool PRIMARY KEY, started text NOT NULL, last_commit text)";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Phase {
@@ -216,7 +215,9 @@ impl State {
                     (table.oid, table.fingerprint, false);
             }
         }
+        save_source_start(target, "").await?;
         crate::schema::begin(target).await?;
+        save_last_commit(target, Commit::default()).await?;
         crate::target::drop_early_objects(target).await?;
         crate::target::keep_readers_from(target, self.set_aside()).await?;
         let present = crate::target::tables(target).await?;
@@ -391,18 +392,44 @@ pub async fn statements(target: &mut Connection, are_at_switch: bool) -> Result<
     Ok(sql::rows(target, &query).await?.into_iter().map(|[text]| text).collect())
 }
 
-/// When the source's server had started, as it was last followed.
-pub async fn source_start(target: &mut Connection) -> Result<Option<String>> {
+async fn add_source_start(target: &mut Connection) -> Result<()> {
     if !sql::has_relation(target, "ledgerline_import.source_start").await? {
         target.run(SOURCE_START).await?;
     }
+    Ok(())
+}
+
+/// When the source's server had started, as it was last followed.
+pub async fn source_start(target: &mut Connection) -> Result<Option<String>> {
+    add_source_start(target).await?;
     Ok(sql::rows(target, "SELECT started FROM ledgerline_import.source_start").await?.pop().map(|[it]| it))
 }
 
 pub async fn save_source_start(target: &mut Connection, started: &str) -> Result<()> {
+    add_source_start(target).await?;
     let insert = format!("INSERT INTO ledgerline_import.source_start VALUES (true, {})", literal(started));
     target
         .run(&format!("{insert} ON CONFLICT (is_the_one) DO UPDATE SET started = excluded.started"))
         .await?;
     Ok(())
+}
+
+/// A transaction of the source. The default stands for none since the copy.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Commit {
+    pub end: Lsn,
+    pub id: u32,
+}
+
+/// Within the transaction that applies it.
+pub async fn save_last_commit(target: &mut Connection, Commit { end, id }: Commit) -> Result<()> {
+    target.run(&format!("UPDATE ledgerline_import.source_start SET last_commit = '{end} {id}'")).await?;
+    Ok(())
+}
+
+/// The last that was applied. It is unknown if 0.4.0 applied it.
+pub async fn last_commit(target: &mut Connection) -> Result<Option<Commit>> {
+    let saved = sql::rows(target, "SELECT last_commit FROM ledgerline_import.source_start").await?.pop();
+    let Some((end, id)) = saved.as_ref().and_then(|[it]| it.split_once(' ')) else { return Ok(None) };
+    Ok(Some(Commit { end: end.parse()?, id: id.parse()? }))
 }

@@ -183,10 +183,9 @@ impl<'a> Import<'a> {
             let start = source::start_of_slot(&mut self.source, &state.name).await?;
             // The slot is told only of positions that the target has committed, so it is read first.
             *state = State::reload(&mut self.target).await?;
-            self.allow_for_restart(state, start).await?;
             let reason = if start > state.position {
                 "the source's slot is ahead of the target, as after a restore".into()
-            } else if source::end_of_log(&mut self.source).await? < state.position {
+            } else if self.has_source_gone_back(state, start).await? {
                 "the source has lost transactions that the target has, as after a failover or a restore"
                     .into()
             } else if publication::hides_partitions(&mut self.source, &state.name).await? {
@@ -212,12 +211,27 @@ impl<'a> Import<'a> {
 
     /// A source that has started anew may have lost the end of its log, and have written other transactions in its place.
     /// The stream would pass over those. Only up to the `start` of its slot is its log known to be the one that was applied.
-    async fn allow_for_restart(&mut self, state: &mut State, start: Lsn) -> Result<()> {
+    async fn has_source_gone_back(&mut self, state: &mut State, start: Lsn) -> Result<bool> {
+        if source::end_of_log(&mut self.source).await? < state.position {
+            return Ok(true);
+        }
         let started = source::time_of_start(&mut self.source).await?;
         if state::source_start(&mut self.target).await?.as_ref() == Some(&started) {
-            return Ok(());
+            return Ok(false);
         }
         if start < state.position {
+            if let Some(applied) = state::last_commit(&mut self.target).await? {
+                let logged =
+                    source::last_commit_before(&mut self.source, &state.name, state.position).await?;
+                if logged != Some(applied).filter(|it| it.end > start) {
+                    // An importer that was killed may have had its last commit come through meanwhile.
+                    if State::reload(&mut self.target).await?.position != state.position {
+                        return Err(passing("an earlier commit has come through"));
+                    }
+                    return Ok(true);
+                }
+            }
+            // Another transaction may have the same id and the same place.
             eprintln!(
                 "The source has restarted, and may have lost transactions. The cut-over will compare every table."
             );
@@ -226,7 +240,7 @@ impl<'a> Import<'a> {
             }
             *state = State::reload(&mut self.target).await?;
         }
-        state::save_source_start(&mut self.target, &started).await
+        state::save_source_start(&mut self.target, &started).await.map(|()| false)
     }
 
     /// Reports what cannot be carried over. Then, unless that is all that was asked for, creates the schema.

@@ -38,6 +38,13 @@ pub async fn columns(target: &mut Connection) -> Result<BTreeMap<String, BTreeSe
     Ok(tables)
 }
 
+/// False if there is no such table, which the operator may have renamed. Only the table's name is quoted.
+pub async fn lacks_column(target: &mut Connection, table: &str, column: &str) -> Result<bool> {
+    let (table, column) = (format!("to_regclass({})", literal(table)), literal(column));
+    let found = format!("SELECT FROM pg_attribute WHERE attrelid = {table} AND attname = {column}");
+    sql::is_true(target, &format!("{table} IS NOT NULL AND NOT EXISTS ({found})")).await
+}
+
 /// From now on every query of `tables` fails, whatever its role or session, and all others can be read.
 pub async fn keep_readers_from(
     target: &mut Connection,

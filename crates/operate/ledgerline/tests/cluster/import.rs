@@ -276,3 +276,79 @@ fn a_cut_over_tells_a_changed_check_from_a_reprinted_one() {
     import(&postgres, &cluster, "--cut-over --accept-schema-changes").succeeds();
     assert!(importer.0.wait().unwrap().success());
 }
+
+const FEES: &str = "
+    CREATE TYPE place AS (city text, street text);
+    CREATE TABLE fees (id int PRIMARY KEY, paid numeric(6,2), due numeric(6,2), place place);
+    INSERT INTO fees VALUES (1, 10, 20, '(Oslo,Storgata)')";
+
+/// The stream cannot bring the target's rows to where `change` leaves the source's.
+fn assert_is_set_aside_for(change: &str) {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let (source, target) = (&postgres.url, &cluster.urls[0]);
+    query(source, FEES);
+    let _importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(target, IS_FOLLOWING);
+    query(source, change);
+    await_true(target, "is_set_aside OR (SELECT count(*) = 2 FROM fees) FROM ledgerline_import.tables");
+    assert_eq!(query(target, "SELECT id FROM fees"), "1");
+}
+
+#[test]
+fn an_import_rounds_no_value() {
+    assert_is_set_aside_for("ALTER TABLE fees ALTER paid TYPE numeric; INSERT INTO fees VALUES (2, 0.004)");
+}
+
+#[test]
+fn an_import_takes_no_new_column_for_an_old_one() {
+    assert_is_set_aside_for("ALTER TABLE fees DROP place, ADD place place; INSERT INTO fees VALUES (2)");
+}
+
+#[test]
+fn an_import_notices_names_that_were_swapped_for_a_while() {
+    let swap = "ALTER TABLE fees RENAME paid TO x; ALTER TABLE fees RENAME due TO paid; ALTER TABLE fees RENAME x TO due";
+    assert_is_set_aside_for(&format!("{swap}; INSERT INTO fees VALUES (2, 30, 40); {swap}"));
+}
+
+#[test]
+fn a_cut_over_copies_a_table_whose_field_was_replaced() {
+    let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+    let cluster = Cluster::up(directory.path(), SMALL);
+    let (source, target) = (&postgres.url, &cluster.urls[0]);
+    query(source, FEES);
+    let _importer = start(import(&postgres, &cluster, "--follow"));
+    await_true(target, IS_FOLLOWING);
+    query(source, "ALTER TYPE place DROP ATTRIBUTE street, ADD ATTRIBUTE street text");
+    import(&postgres, &cluster, "--cut-over --no-compare").succeeds();
+    assert_eq!(query(target, "SELECT place FROM fees"), "(Oslo,)");
+}
+
+#[test]
+fn an_import_copies_again_from_a_source_that_went_back() {
+    const NOTES: &str = "SELECT string_agg(DISTINCT note, ' ') FROM orders";
+    // The source's log ends before the target's position, and then beyond it.
+    for later_rows in [1, 20_000] {
+        let (directory, postgres) = (tempdir().unwrap(), Postgres::for_replication());
+        let cluster = Cluster::up(directory.path(), SMALL);
+        let (source, target) = (&postgres.url, &cluster.urls[0]);
+        // Its standbys cannot go back with it.
+        query(source, "ALTER SYSTEM SET synchronous_standby_names = ''");
+        query(source, "CREATE TABLE orders (note text); ALTER TABLE orders REPLICA IDENTITY FULL");
+        let importer = start(import(&postgres, &cluster, "--follow"));
+        await_true(target, IS_FOLLOWING);
+        drop(importer);
+        postgres.while_stopped("cp -a 0 copy");
+
+        let importer = start(import(&postgres, &cluster, "--follow"));
+        query(source, "INSERT INTO orders SELECT 'lost' FROM generate_series(1, 5000)");
+        await_true(target, &format!("({NOTES}) = 'lost'"));
+        drop(importer);
+        postgres.while_stopped("rm -r 0 && mv copy 0");
+        query(source, "INSERT INTO orders VALUES ('first')");
+        query(source, &format!("INSERT INTO orders SELECT 'later' FROM generate_series(1, {later_rows})"));
+
+        let _importer = start(import(&postgres, &cluster, "--follow"));
+        await_true(target, &format!("({NOTES}) = 'first later'"));
+    }
+}

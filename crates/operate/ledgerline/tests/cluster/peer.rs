@@ -25,6 +25,19 @@ impl Postgres {
         )
     }
 
+    /// Kills the primary, runs a shell's `command` beside its folder `0`, and starts it again.
+    pub fn while_stopped(&self, command: &str) {
+        let script = format!(
+            "control=${{PEER_POSTGRES:-$(ls -d /usr/lib/postgresql/*/bin | tail -n 1)}}/pg_ctl
+             $control -s -D $PWD/0 -m immediate stop
+             {command} && $control -s -w -D $PWD/0 -l 0.log restart"
+        );
+        // PostgreSQL refuses to run as root.
+        let as_owner =
+            r#"if [ $(id -u) = 0 ]; then exec runuser -u nobody -- sh -ec "$0"; else exec sh -ec "$0"; fi"#;
+        Command::new("sh").args(["-c", as_owner, &script]).current_dir(self.directory.path()).succeeds();
+    }
+
     fn start_with(settings: &str) -> Postgres {
         // Three in a row. They stay unbound for seconds, so they must be none that another test, a cluster or the
         // kernel may choose meanwhile.
