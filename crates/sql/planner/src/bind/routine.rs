@@ -199,13 +199,15 @@ impl Binder<'_> {
     ) -> Result<(Vec<Option<&'n str>>, Vec<Expr>)> {
         let (mut names, mut arguments) = (Vec::new(), Vec::new());
         for node in written {
-            match self.output_parameter(node) {
+            let named = unpack!(node, NamedArgExpr).ok();
+            // In a call of a function, PostgreSQL leaves out only an output that has no name.
+            let value = named.filter(|_| is_procedure).and_then(|it| it.arg.as_deref()).unwrap_or(node);
+            match self.output_parameter(value) {
                 // Only a procedure is given an argument for each output.
                 Some(place) if is_procedure => self.parameters[place] = Type::UNKNOWN,
                 Some(_) => continue,
                 None => {}
             }
-            let named = unpack!(node, NamedArgExpr).ok();
             let name = named.map(|named| named.name.as_str());
             match name {
                 Some(own) if names.contains(&name) => {
