@@ -10,4 +10,4 @@ Found by the tester of clients and connectors, a model. It is in 0.4.0.
 
 **Cost.** A Bind and an Execute each copy a pointer.
 
-**Tests.** `outcomes/a_portal_keeps_the_tables_that_it_was_bound_to.py` and `outcomes/a_portal_keeps_its_path_however_it_starts.py`.
+**Tests.** `outcomes/a_portal_keeps_the_tables_that_it_was_bound_to.py` and `outcomes/a_portal_keeps_its_path_however_it_starts.py`. [A later fix](a-portal-followed-a-later-role.md) keeps the role too.

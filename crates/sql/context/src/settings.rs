@@ -385,6 +385,14 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Those under which to plan a statement for the role and the search path of `earlier`.
+    pub fn for_role_of(&self, earlier: &Settings) -> Result<Settings> {
+        let mut settings = self.clone();
+        settings.assume_identity_of(earlier)?;
+        settings.set("row_security", earlier.get("row_security")?)?;
+        settings.for_names_along(earlier.search_path())
+    }
+
     /// Whether a date or a time means the same under both.
     #[inline]
     pub fn read_literals_as(&self, other: &Settings) -> bool {

@@ -137,8 +137,8 @@ pub(crate) struct Prepared {
     is_deferred: bool,
     /// For a template: the types that its literals have been read as. A plan that wants others cannot use the values.
     literal_types: Vec<Type>,
-    /// For a portal's own copy: the path at its Bind, which is no longer the session's.
-    search_path: Option<Rc<[String]>>,
+    /// For a portal's own copy: how things were at its Bind, if they may no longer be so.
+    bound: Option<Box<portal::Bound>>,
 }
 
 impl Prepared {
@@ -161,12 +161,9 @@ impl Prepared {
 
     /// The plan under the session's catalog and settings, but with literals as they were last read.
     fn plan(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
-        let Some(path) = &self.search_path else { return self.plan_by_present_path(statement, context) };
-        let settings = Rc::new(context.settings().for_names_along(path.clone())?);
-        let settings = std::mem::replace(&mut context.state.borrow_mut().settings, settings);
-        let program = context::failure::stoppable(|| self.plan_by_present_path(statement, context));
-        context.state.borrow_mut().settings = settings;
-        program
+        let plan = || self.plan_by_present_path(statement, context);
+        let Some(bound) = &self.bound else { return plan() };
+        bound.plan(context, matches!(statement.syntax, Syntax::SelectStmt(_)), plan)
     }
 
     fn plan_by_present_path(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
@@ -547,7 +544,7 @@ impl Session {
             domain_inputs: Vec::new(),
             is_deferred: false,
             literal_types: Vec::new(),
-            search_path: None,
+            bound: None,
         };
         // A statement that others on this thread have just planned is known to be sound. It then needs no
         // snapshot until it is used, which saves the round trip to get one.
@@ -600,7 +597,7 @@ impl Session {
             domain_inputs,
             is_deferred: false,
             literal_types: Vec::new(),
-            search_path: None,
+            bound: None,
         }
         .shared())
     }

@@ -254,6 +254,29 @@ fn a_portal_does_not_see_what_is_written_after_its_bind() {
 }
 
 #[test]
+fn a_portal_keeps_the_policies_and_the_tables_of_its_bind() {
+    const SECURITY: &str = "CREATE ROLE clerk; GRANT ALL ON wallets TO clerk; CREATE ROLE stranger;
+        ALTER TABLE wallets ENABLE ROW LEVEL SECURITY; CREATE POLICY one ON wallets USING (id = 1)";
+    for (change, answer) in [
+        (&["RESET ROLE"][..], "DELETE 1"),
+        (&["SET ROLE stranger"], "42501"),
+        (&["CREATE TEMP TABLE wallets (id int)"], "0A000"),
+    ] {
+        let mut world = World::new();
+        let (mut client, mut out) = (world.set_up(&format!("{WALLETS}; {SECURITY}")), Transcript::default());
+        let session = &mut client.session;
+        let done = world.cluster.block_on(async {
+            pipe(session, &["SET ROLE clerk"], &mut Transcript::default()).await.unwrap();
+            session.prepare("early", "DELETE FROM wallets", &[]).await.unwrap();
+            session.bind("early", "early", &[], &Formats::default(), Formats::default()).await.unwrap();
+            pipe(session, change, &mut Transcript::default()).await.unwrap();
+            session.execute("early", 0, true, &mut out).await
+        });
+        assert_eq!(done.map_or_else(|error| error.code.as_str().into(), |_| out.lines.concat()), answer);
+    }
+}
+
+#[test]
 fn a_portal_that_must_wait_for_its_execute_sees_no_later_write() {
     let setup = format!(
         "{WALLETS}; CREATE SEQUENCE s;

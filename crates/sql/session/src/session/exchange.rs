@@ -241,7 +241,7 @@ impl Session {
             domain_inputs: program.domain_inputs.clone(),
             is_deferred: false,
             literal_types: Vec::new(),
-            search_path: None,
+            bound: None,
         };
         self.prepared.insert(name.into(), settled.shared());
     }

@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use context::Context;
 use context::failure::Outcome;
-use parser::{Syntax, ast};
+use context::settings::Settings;
+use parser::{Syntax, ast, refuse};
+use planner::plan::Program;
 use transaction::Past;
 use types::{Error, Result, Text, Value, code};
 
@@ -15,14 +17,13 @@ use super::overtaken::Overtaken;
 use super::rest::Rest;
 use super::run::{is_planned_whole, only_names_statements};
 use super::sink::Sink;
-use super::{Call, Prepared, Session, check_room};
+use super::{Call, Prepared, Session, Statement, check_room};
 use crate::{Client, Completion, Formats};
 
 pub struct Portal {
     pub name: Text,
     pub prepared: Rc<Prepared>,
-    /// As it was at its Bind.
-    pub search_path: Rc<[String]>,
+    pub bound: Bound,
     pub formats: Formats,
     pub progress: Progress,
     /// Its transaction has gone on to write while its query had to wait for its Execute.
@@ -59,14 +60,62 @@ pub enum Progress {
     Spent,
 }
 
+/// What PostgreSQL settles at a portal's Bind, where it plans the statement.
+#[derive(Clone)]
+pub struct Bound {
+    settings: Rc<Settings>,
+    /// Those that the statement used before its transaction could first change the schema. Empty until then.
+    tables: Vec<catalog::Oid>,
+}
+
+impl Bound {
+    /// What `plan` gives for the role and the path of the Bind. Those decide its tables and their policies.
+    pub(super) fn plan(
+        &self,
+        context: &Context,
+        is_query: bool,
+        plan: impl Fn() -> Result<Rc<Program>>,
+    ) -> Result<Rc<Program>> {
+        let present = context.settings().clone();
+        let plan_under =
+            |settings| with_settings(context, Rc::new(settings), || context::failure::stoppable(&plan));
+        let program = plan_under(present.for_role_of(&self.settings)?)?;
+        // PostgreSQL checks the rights of a write at its Execute.
+        if (!is_query || program.changes_rows) && present.identity != self.settings.identity {
+            let path = with_settings(context, self.settings.clone(), || context.search_path());
+            plan_under(present.for_names_along(path)?)?;
+        }
+        let is_used = |oid: &catalog::Oid| program.nesting.tables.iter().any(|it| it.table.oid == *oid);
+        refuse([(
+            !self.tables.iter().all(is_used),
+            "giving a table's name to another between Bind and Execute",
+        )])?;
+        Ok(program)
+    }
+}
+
+fn with_settings<T>(context: &Context, settings: Rc<Settings>, work: impl FnOnce() -> T) -> T {
+    let present = std::mem::replace(&mut context.state.borrow_mut().settings, settings);
+    let done = work();
+    context.state.borrow_mut().settings = present;
+    done
+}
+
 impl Portal {
     /// Its statement, in which names mean what they did at its Bind, although it is planned later.
     pub fn as_bound(&self, context: &Context) -> Rc<Prepared> {
-        let path = context.settings().search_path();
-        if Rc::ptr_eq(&path, &self.search_path) || path == self.search_path {
+        let (Bound { settings: then, tables }, now) = (&self.bound, context.settings());
+        let is_same = || then.search_path() == now.search_path() && then.identity == now.identity;
+        if tables.is_empty() && (Rc::ptr_eq(then, &now) || is_same()) {
             return self.prepared.clone();
         }
-        Rc::new(Prepared { search_path: Some(self.search_path.clone()), ..Prepared::clone(&self.prepared) })
+        Rc::new(Prepared { bound: Some(Box::new(self.bound.clone())), ..Prepared::clone(&self.prepared) })
+    }
+
+    /// Its statement, if that has yet to be planned for good, and its tables have not been noted.
+    fn unnoted_statement(&self) -> Option<&Statement> {
+        let is_due = matches!(self.progress, Progress::Bound(_)) && self.bound.tables.is_empty();
+        self.prepared.statement.as_deref().filter(|it| is_due && is_planned_whole(&it.syntax))
     }
 
     /// Whether a write of the transaction could make a difference to the rows that are left.
@@ -108,7 +157,7 @@ impl HeldCursors {
         let copy = |portal: &Portal| Portal {
             name: portal.name.clone(),
             prepared: portal.prepared.clone(),
-            search_path: portal.search_path.clone(),
+            bound: portal.bound.clone(),
             formats: portal.formats.clone(),
             progress: match &portal.progress {
                 Progress::Fetching(rest, completion) => Progress::Fetching(rest.copy_of_held(), *completion),
@@ -160,7 +209,7 @@ impl Session {
         self.portals.push(Portal {
             name,
             prepared,
-            search_path: self.context.settings().search_path(),
+            bound: Bound { settings: self.context.settings().clone(), tables: Vec::new() },
             formats,
             progress,
             overtaken: None,
@@ -170,6 +219,26 @@ impl Session {
             tables: Vec::new(),
             savepoints,
         });
+    }
+
+    /// To be called before a change of schema, after which a name in a bound statement may mean another table.
+    pub(super) async fn prepare_portals_for_change(&mut self) -> Outcome<()> {
+        if self.portals.iter().any(|portal| portal.unnoted_statement().is_some()) {
+            Box::pin(self.load_catalog()).await?;
+            self.note_bound_tables();
+        }
+        self.run_portals_ahead().await
+    }
+
+    /// The catalog must be loaded. An error waits for its portal's Execute.
+    pub(super) fn note_bound_tables(&mut self) {
+        for portal in &mut self.portals {
+            if let Some(statement) = portal.unnoted_statement()
+                && let Ok(program) = portal.as_bound(&self.context).plan(statement, &self.context)
+            {
+                portal.bound.tables = program.nesting.tables.iter().map(|it| it.table.oid).collect();
+            }
+        }
     }
 
     /// A cursor of an earlier transaction has all its rows, and needs no table.

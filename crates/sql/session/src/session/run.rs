@@ -284,6 +284,7 @@ impl Session {
         }
         let rows = Some(match sink.wanted {
             _ if program.nesting.calls_volatile => {
+                self.note_bound_tables();
                 // A procedure may end it, and only the last reference frees its locks.
                 drop(transaction);
                 rarely(|| self.query_with_routines(call, sink)).await?

@@ -75,7 +75,7 @@ impl Session {
             domain_inputs: Vec::new(),
             is_deferred: false,
             literal_types: program.parameters.clone(),
-            search_path: None,
+            bound: None,
         };
         Ok(values.map(|values| (script, prepared, values)))
     }

@@ -133,7 +133,7 @@ impl Session {
                 return Ok(Completion { tag: "COPY", rows: Some(rows?) });
             }
             Syntax::CreateTableAsStmt(create) => {
-                self.run_portals_ahead().await?;
+                self.prepare_portals_for_change().await?;
                 let created = self.edit_catalog(async |session, transaction| {
                     if create.objtype() == ast::ObjectType::ObjectMatview {
                         return ddl::create_materialized_view(&session.context, transaction, create).await;
@@ -165,7 +165,7 @@ impl Session {
 
     /// A lone rewrite or REINDEX that loses to a writer of its table is made again, beside the writers.
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
-        self.run_portals_ahead().await?;
+        self.prepare_portals_for_change().await?;
         if let Syntax::IndexStmt(create) = statement
             && create.if_not_exists
             && is_alone
@@ -425,7 +425,7 @@ impl Session {
         let prepared = Rc::new(Prepared {
             is_deferred: false,
             literal_types: Vec::new(),
-            search_path: None,
+            bound: None,
             statement: Some(Statement::copy_of(&call.statement.syntax, call.statement.fingerprint)),
             parameters: Vec::new(),
             columns,
