@@ -541,6 +541,25 @@ fn a_lock_that_ends_as_it_is_handed_over_keeps_nobody_from_its_row() {
     assert_eq!(answers, cases.map(|case| case.3));
 }
 
+#[test]
+fn a_row_that_is_given_back_as_it_is_handed_over_and_then_offered_is_held_only_if_taken() {
+    let lock = |id, strength| format!("SELECT id FROM jobs WHERE id = {id} FOR {strength}");
+    let work = format!("{}; SAVEPOINT s; {}", lock(1, "SHARE"), lock(2, "UPDATE"));
+    let upgrade = format!("{}; {work}", lock(2, "SHARE"));
+    let share = format!("{} NOWAIT", lock(2, "SHARE"));
+    let cases = [
+        (&work, 1, FREE, "2"),
+        (&work, 2, FREE, ""),
+        (&upgrade, 1, &share, "2"),
+        (&upgrade, 1, FREE, ""),
+        (&upgrade, 2, &share, "ERROR 55P03"),
+    ];
+    let answers = cases.map(|(work, limit, next, _)| {
+        after_a_move_at(work, &format!("ROLLBACK TO s; {FREE} LIMIT {limit}"), next)
+    });
+    assert_eq!(answers, cases.map(|case| case.3));
+}
+
 /// The commit is ordered before the move, and acknowledged after its gateway has vouched for the lock.
 #[test]
 fn a_commit_whose_lock_has_moved_is_acknowledged_once_that_is_free() {

@@ -234,8 +234,39 @@ impl Checkers {
         given_back.extend(keys);
     }
 
+    /// Those of `keys` that the transaction has given back, each with the mode in which it has kept it. To ask for a key
+    /// forgets that, since it may be granted at any moment.
+    pub fn given_back_among<'a>(
+        &self,
+        transaction: TransactionId,
+        keys: impl Iterator<Item = &'a Key>,
+    ) -> Vec<(Key, Option<QueueMode>)> {
+        let lease = self.leases.get(&transaction).filter(|lease| !lease.given_back.is_empty());
+        let Some(Lease { given_back, .. }) = lease else { return Vec::new() };
+        keys.filter_map(|key| Some((key.clone(), *given_back.get(key)?))).collect()
+    }
+
+    /// A pick has not taken these keys, which had been [given back](Self::given_back_among). News of their transfer may
+    /// have come while it was open.
+    pub fn note_still_given_back(&mut self, transaction: TransactionId, keys: Vec<(Key, Option<QueueMode>)>) {
+        let lease = self.leases.get(&transaction).filter(|lease| lease.has_moved);
+        for checker in lease.map(|lease| lease.checkers.clone()).unwrap_or_default() {
+            self.send_given_back(transaction, checker, &keys);
+        }
+        self.note_given_back(transaction, keys.into_iter());
+    }
+
     fn give_back_again(&mut self, transaction: TransactionId, checker: NodeId) {
         let given_back = Vec::from_iter(self.leases[&transaction].given_back.clone());
+        self.send_given_back(transaction, checker, &given_back);
+    }
+
+    fn send_given_back(
+        &mut self,
+        transaction: TransactionId,
+        checker: NodeId,
+        given_back: &[(Key, Option<QueueMode>)],
+    ) {
         for some in given_back.chunks(MOST_KEYS_AT_ONCE) {
             let after = self.backlog(checker).note_release();
             let left = some.iter().filter(|(_, mode)| mode.is_none()).map(|(key, _)| key.clone()).collect();

@@ -215,6 +215,13 @@ impl Transaction {
             }
             Ok(indexes.iter().copied().zip(picks.into_iter().map(Some).collect::<Vec<_>>()))
         });
-        Ok(try_join_all(asks).await?.into_iter().flatten().collect())
+        let (id, offered) = (self.id(), open.iter().map(|&index| candidates[index]));
+        let mut given_back = self.database.checkers(|checkers| checkers.given_back_among(id, offered));
+        let picks = try_join_all(asks).await;
+        given_back.retain(|(key, kept)| self.state().queue_entries.has_only(key, *kept));
+        if !given_back.is_empty() {
+            self.database.checkers(|checkers| checkers.note_still_given_back(id, given_back));
+        }
+        Ok(picks?.into_iter().flatten().collect())
     }
 }

@@ -372,6 +372,12 @@ impl QueueEntries {
         self.hold_of(key).is_some_and(|hold| hold.mode.includes(mode))
     }
 
+    /// Whether it holds the key in this `mode` and wants no other, or has no queue entry there if that is `None`.
+    pub fn has_only(&self, key: &Key, mode: Option<QueueMode>) -> bool {
+        let modes = self.by_key.get(key).map(|entry| (entry.hold.map(|hold| hold.mode), entry.wanted));
+        modes == mode.map(|mode| (Some(mode), mode))
+    }
+
     pub fn queue(&mut self, key: &Key, checker: NodeId, wanted: QueueMode) {
         let mut is_new = false;
         let entry = self.by_key.entry(key.clone()).or_insert_with(|| {
