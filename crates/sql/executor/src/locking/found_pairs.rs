@@ -46,11 +46,21 @@ pub(crate) struct ChangedPair {
     source: Vec<Value>,
 }
 
+fn scans_target(plan: &Plan, merge: &Write) -> bool {
+    match &plan.node {
+        Node::Scan(scan) => scan.first == merge.first,
+        Node::Partitions(node) => node.first == merge.first,
+        _ => plan.inputs.iter().any(|input| scans_target(input, merge)),
+    }
+}
+
 impl Execution<'_> {
     /// Must come before `input` is opened.
     pub(crate) fn join_as_found_if_repeated(&self, merge: &Write, input: &Plan) {
         if self.repeated_statement().is_some()
             && matches!(&input.node, Node::Join(join) if join.kind == JoinKind::Left)
+            // Otherwise it is a left join of the source, which the optimizer has put last.
+            && scans_target(&input.inputs[1], merge)
         {
             self.runs
                 .found_target
