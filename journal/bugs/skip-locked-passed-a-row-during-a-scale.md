@@ -34,7 +34,7 @@ No form has changed. To vouch is to ask `Holds` about no keys, which a checker o
 ## Cost
 
 Just after keys have moved, `SKIP LOCKED` and `NOWAIT` wait a round trip at a row that is held: up to 200 ms beside a gateway of 0.4.0, and 400 ms beside one that is silent.
-A commit whose locks have moved takes a round trip more. A transaction remembers up to 65,536 keys that it has given back.
+A commit whose locks have moved takes a round trip more. A gateway remembers the keys that its open transactions have given back, [within a bound](keys-that-were-given-back-filled-the-gateway.md).
 
 ## Tests
 

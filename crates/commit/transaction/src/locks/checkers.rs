@@ -21,9 +21,10 @@ use std::rc::Weak;
 /// A holder gives previews to this many waiters at most. The rest hear from their checker.
 const MOST_WAITERS: usize = 8;
 
-/// A lease remembers this many keys that were given back, and then starts afresh. One that is forgotten while its queue is
-/// being transferred stays locked until its transaction ends.
-const MOST_GIVEN_BACK: usize = limits::LONG_QUEUE;
+/// Once the keys that have been given back take more in all, the leases that have more than a few forget theirs. One that
+/// is forgotten while its queue is being transferred stays locked until its transaction ends.
+const MOST_BYTES_GIVEN_BACK: usize = 8 * limits::BYTES_PER_TURN;
+const FEW_BYTES_GIVEN_BACK: usize = limits::IDLE_BUFFER_BYTES;
 
 /// Everything here belongs to a checker or to a transaction that lives or has just ended, which bounds it.
 #[derive(Default)]
@@ -58,13 +59,39 @@ struct Lease {
     has_moved: bool,
     /// The keys that it has left, or kept only in this mode, and has not asked for since. Their queues may have been
     /// transferred before that was read.
-    given_back: BTreeMap<Key, Option<QueueMode>>,
+    given_back: GivenBack,
     /// Whom it waits for. Passed on to those who wait for it, this is how a deadlock is found.
     chain: Vec<TransactionId>,
     /// Those who wait for it, and at which checker.
     waiters: Vec<(NodeId, Waiter)>,
     /// Its latest entry, once that is in a journal.
     entry: Option<(Appended, Changes)>,
+}
+
+#[derive(Default)]
+struct GivenBack {
+    by_key: BTreeMap<Key, Option<QueueMode>>,
+    bytes: usize,
+}
+
+impl GivenBack {
+    /// What a key takes beyond its own bytes, roughly.
+    const OVERHEAD: usize = 64;
+
+    fn get(&self, key: &Key) -> Option<Option<QueueMode>> {
+        self.by_key.get(key).copied()
+    }
+
+    fn insert(&mut self, key: Key, kept: Option<QueueMode>) {
+        let bytes = key.len() + Self::OVERHEAD;
+        if self.by_key.insert(key, kept).is_none() {
+            self.bytes += bytes;
+        }
+    }
+
+    fn remove(&mut self, key: &Key) -> Option<Option<QueueMode>> {
+        self.by_key.remove(key).inspect(|_| self.bytes -= key.len() + Self::OVERHEAD)
+    }
 }
 
 /// A lock that is to be given back at a certain time, whatever its transaction is doing then.
@@ -228,10 +255,16 @@ impl Checkers {
         keys: impl Iterator<Item = (Key, Option<QueueMode>)>,
     ) {
         let Some(Lease { given_back, .. }) = self.leases.get_mut(&transaction) else { return };
-        if given_back.len() >= MOST_GIVEN_BACK {
-            given_back.clear();
+        keys.for_each(|(key, kept)| given_back.insert(key, kept));
+    }
+
+    /// No session is charged for that memory.
+    fn bound_given_back(&mut self) {
+        if self.leases.values().map(|lease| lease.given_back.bytes).sum::<usize>() > MOST_BYTES_GIVEN_BACK {
+            let large =
+                self.leases.values_mut().filter(|lease| lease.given_back.bytes > FEW_BYTES_GIVEN_BACK);
+            large.for_each(|lease| lease.given_back = GivenBack::default());
         }
-        given_back.extend(keys);
     }
 
     /// Those of `keys` that the transaction has given back, each with the mode in which it has kept it. To ask for a key
@@ -241,9 +274,9 @@ impl Checkers {
         transaction: TransactionId,
         keys: impl Iterator<Item = &'a Key>,
     ) -> Vec<(Key, Option<QueueMode>)> {
-        let lease = self.leases.get(&transaction).filter(|lease| !lease.given_back.is_empty());
+        let lease = self.leases.get(&transaction).filter(|lease| lease.given_back.bytes > 0);
         let Some(Lease { given_back, .. }) = lease else { return Vec::new() };
-        keys.filter_map(|key| Some((key.clone(), *given_back.get(key)?))).collect()
+        keys.filter_map(|key| Some((key.clone(), given_back.get(key)?))).collect()
     }
 
     /// A pick has not taken these keys, which had been [given back](Self::given_back_among). News of their transfer may
@@ -257,7 +290,7 @@ impl Checkers {
     }
 
     fn give_back_again(&mut self, transaction: TransactionId, checker: NodeId) {
-        let given_back = Vec::from_iter(self.leases[&transaction].given_back.clone());
+        let given_back = Vec::from_iter(self.leases[&transaction].given_back.by_key.clone());
         self.send_given_back(transaction, checker, &given_back);
     }
 
@@ -413,6 +446,7 @@ impl Checkers {
         }
         if context.now >= self.next_renewal {
             self.next_renewal = context.now + config.renew_locks_every;
+            self.bound_given_back();
             // A gateway that can send but not hear will finish nothing, and would keep others waiting for ever.
             if context.now - self.heard_cluster_at > config.commit_timeout {
                 return self.next_renewal;
