@@ -112,4 +112,5 @@ The other 96 of those 99 held. So did 55 tests that judge a time, on 637ade83 wi
 I had committed that recording without running the test that reads it. The checks now begin with a new connection, on both sides of the comparison.
 
 My first repair, b0ff4fa2, reconnected before every script, and failed the same test at 0.3-95cb781. One check lists `pg_publication_tables` with no `ORDER BY`, and its rows came in another order.
-By reading, each thread of a gateway has its own block of oids, so two sessions' objects need not be numbered in the order of their creation. The scripts share one session again, and that check now orders its rows, since backups are recorded with a session for each script.
+By reading, each thread of a gateway has its own block of oids, so two sessions' objects need not be numbered in the order of their creation. The scripts share one session again.
+I also gave that check an `ORDER BY`, which failed `the_killed_directory_of_every_release_opens_in_place` on 6a697be0: its recorded answers include that check's. That is undone.

@@ -29,3 +29,11 @@ A read whose answer would have come after 1.7 to 1.95 s gets 40001. In six recor
 ## Tests
 
 `outcomes/a_read_fails_within_two_seconds_by_its_clients_clock.py` delays the request and the error. `cluster/a_read_ends_within_two_seconds_on_a_busy_host.py` stalls the gateway. The tester of the record, a model, wrote that one on finding the same cause.
+
+## What the fix broke
+
+The tester of that day's fixes, a model, found two older tests failing.
+
+- `a_read_whose_answer_is_always_broken_off_ends_in_time` got its error after 3.8 s, in four runs of four. A second lost connection ends a read only if the error can still come in time, and that was judged by the timeout. It now counts the 0.3 s too, and so is as it was.
+  A second loss just after 2 s still gives a later error, which is [the compromise](a-second-lost-connection-failed-a-long-read.md) that was made before.
+- `a_read_of_long_rows_outlasts_crowded_storage` failed in 8 of 10 runs, and in 4 of 9 without the fix. It gives storage 4 ms in each 304, and now has one such turn fewer. That is the cost above, and [the test was unsteady before](a-few-long-rows-made-a-read-long.md).

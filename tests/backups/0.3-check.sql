@@ -6,7 +6,7 @@ SELECT holder FROM tickets WHERE paid = 20.5;
 INSERT INTO tickets (holder, paid) VALUES ('free', 0);
 INSERT INTO tickets (holder, paid) VALUES ('Åke', 1);
 SELECT holder FROM issued ORDER BY holder;
-SELECT pubname, tablename FROM pg_publication_tables ORDER BY 1, 2;
+SELECT pubname, tablename FROM pg_publication_tables;
 SELECT encode(digest('a', 'sha1'), 'hex');
 CREATE TABLE shared_later (n int);
 \connect - clerk

@@ -103,6 +103,9 @@ pub struct Config {
     pub confirm_statements_after: Duration,
 }
 
+/// The client counts its own wait. The request, the timer and the error may each meet a stall.
+pub(crate) const TIME_FOR_AN_ERROR: Duration = timing::STALL.saturating_mul(3);
+
 impl Default for Config {
     fn default() -> Config {
         Config {
@@ -118,8 +121,7 @@ impl Default for Config {
             most_patience: timing::LONGEST_BEAT,
             least_patience: Duration::ZERO,
             longest_nap: Duration::ZERO,
-            // The client counts its own wait. The request, the timer and the error may each meet a stall.
-            read_timeout: timing::MAX_DELAY - 3 * timing::STALL,
+            read_timeout: timing::MAX_DELAY - TIME_FOR_AN_ERROR,
             hedge_after: timing::JITTER,
             ask_again_after: timing::STALL,
             retry_after: timing::RESOLUTION,

@@ -6,6 +6,7 @@
 //! Invariant: a replica is the first choice of only so many unanswered lookups. The others are *held* here, where they
 //! cost storage nothing, and where those are dropped that nobody waits for any more.
 
+use crate::database::TIME_FOR_AN_ERROR;
 use crate::oneshot::Sender;
 use crate::read::holds::Holds;
 use crate::read::homes::homes;
@@ -147,8 +148,8 @@ impl Pending {
             _ => return,
         };
         self.setbacks = Some((count, now));
-        // Once an error could no longer come within the timeout, there is less to gain by giving up.
-        let can_fail_in_time = self.began.is_some_and(|began| now - began < self.timeout);
+        // Once an error could no longer come in time, there is less to gain by giving up.
+        let can_fail_in_time = self.began.is_some_and(|began| now - began < self.timeout + TIME_FOR_AN_ERROR);
         self.keeps_breaking_off |= count > if can_fail_in_time { 1 } else { MOST_SETBACKS };
     }
 
