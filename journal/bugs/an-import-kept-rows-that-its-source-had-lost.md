@@ -6,9 +6,9 @@ Left open by [an earlier fix](an-import-missed-that-its-source-went-back.md), wh
 
 **Cause.** The importer could not tell that from a restart that had lost nothing. To copy again after each restart would cost too much, so it only warned.
 
-**Fix.** Each commit in the target records the id and the end of the source's last transaction. After a restart, the importer peeks at the slot up to the target's position. If the last transaction there is not the recorded one, the copy starts again.
+**Fix.** Each commit in the target records the id, the end and the time of the source's last transaction. After a restart, the importer peeks at the slot up to the target's position. If the last transaction there is not the recorded one, the copy starts again.
 
-**What is left.** Another transaction may have the same id and the same place, so the cut-over still compares every table after such a restart. That is also all that protects an import of 0.4.0 before this release has applied one of its transactions.
+**What is left.** An import of 0.4.0 has no such record until this release has applied one of its transactions. If its slot is behind, the cut-over compares every table.
 
 **Cost.** One more `UPDATE` in each of the importer's commits. After a restart, the source decodes twice what its slot had not recorded.
 

@@ -12,6 +12,6 @@ A timeline would not do, since a copy of a disk keeps it. We thought of reading 
 
 **What is left.** A source that is put back with its memory, and writes past the position, is noticed only by a comparison.
 
-**Cost.** PostgreSQL saves a slot's position only now and then. So after a harmless restart too, `--no-compare` may compare every table.
+**Cost.** PostgreSQL saves a slot's position only now and then. So after a harmless restart too, `--no-compare` may compare every table. [That is mended](a-restart-of-the-source-undid-no-compare.md).
 
 **Tests.** `import/an_import_notices_that_its_source_has_gone_back.py` and `import/a_cut_over_notices_a_source_that_went_back_and_wrote_on.py`.

@@ -360,9 +360,9 @@ impl Follower<'_> {
                 self.is_in_transaction = true;
                 self.transaction_ids.push(id);
             }
-            Message::Commit(end) => {
+            Message::Commit(end, time_micros) => {
                 (self.taken, self.is_in_transaction) = (self.taken.max(end), false);
-                self.last_commit = self.transaction_ids.last().map(|&id| Commit { end, id });
+                self.last_commit = self.transaction_ids.last().map(|&id| Commit { end, id, time_micros });
                 self.transactions += 1;
             }
             Message::Keepalive(position) if !self.is_in_transaction => self.taken = self.taken.max(position),

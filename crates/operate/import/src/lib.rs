@@ -46,7 +46,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// Both sides must write a value as the same text, and neither may cut a long statement short.
 /// A session of the target then takes the source's own time zone, in which it computes checks and indexes.
-const SETTINGS: [(&str, &str); 12] = [
+const SETTINGS: [(&str, &str); 13] = [
     ("application_name", "ledgerline import"),
     ("search_path", "pg_catalog"),
     ("DateStyle", "ISO"),
@@ -56,6 +56,8 @@ const SETTINGS: [(&str, &str); 12] = [
     ("bytea_output", "hex"),
     ("standard_conforming_strings", "on"),
     ("row_security", "off"),
+    // To compile a query of a large catalog takes far longer than to run it, also while writes are stopped.
+    ("jit", "off"),
     ("statement_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
     ("default_transaction_read_only", "off"),

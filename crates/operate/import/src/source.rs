@@ -368,11 +368,14 @@ pub async fn last_commit_before(
     position: Lsn,
 ) -> Result<Option<Commit>> {
     let publications = literal(&publication::names(source, name).await?);
+    // A commit's time follows its tag, its flags and two positions.
     let query = format!(
-        "SELECT lsn, xid FROM pg_logical_slot_peek_binary_changes({}, '{position}', NULL, 'proto_version', '1', 'publication_names', {publications})
+        "SELECT lsn, xid, ('x' || encode(substr(data, 19, 8), 'hex'))::bit(64)::int8
+           FROM pg_logical_slot_peek_binary_changes({}, '{position}', NULL, 'proto_version', '1', 'publication_names', {publications})
           WHERE get_byte(data, 0) = ascii('C') ORDER BY lsn DESC LIMIT 1",
         literal(name)
     );
     let last = sql::rows(source, &query).await?.pop();
-    last.map(|[end, id]| Ok(Commit { end: end.parse()?, id: id.parse()? })).transpose()
+    last.map(|[end, id, time]| Ok(Commit { end: end.parse()?, id: id.parse()?, time_micros: time.parse()? }))
+        .transpose()
 }

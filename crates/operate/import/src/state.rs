@@ -419,17 +419,23 @@ pub async fn save_source_start(target: &mut Connection, started: &str) -> Result
 pub struct Commit {
     pub end: Lsn,
     pub id: u32,
+    /// Another history of the source may have a transaction with the same end and id.
+    pub time_micros: i64,
 }
 
 /// Within the transaction that applies it.
-pub async fn save_last_commit(target: &mut Connection, Commit { end, id }: Commit) -> Result<()> {
-    target.run(&format!("UPDATE ledgerline_import.source_start SET last_commit = '{end} {id}'")).await?;
+pub async fn save_last_commit(target: &mut Connection, commit: Commit) -> Result<()> {
+    let Commit { end, id, time_micros } = commit;
+    target
+        .run(&format!("UPDATE ledgerline_import.source_start SET last_commit = '{end} {id} {time_micros}'"))
+        .await?;
     Ok(())
 }
 
 /// The last that was applied. It is unknown if 0.4.0 applied it.
 pub async fn last_commit(target: &mut Connection) -> Result<Option<Commit>> {
     let saved = sql::rows(target, "SELECT last_commit FROM ledgerline_import.source_start").await?.pop();
-    let Some((end, id)) = saved.as_ref().and_then(|[it]| it.split_once(' ')) else { return Ok(None) };
-    Ok(Some(Commit { end: end.parse()?, id: id.parse()? }))
+    let [saved] = saved.unwrap_or_default();
+    let [end, id, time] = Vec::from_iter(saved.split(' '))[..] else { return Ok(None) };
+    Ok(Some(Commit { end: end.parse()?, id: id.parse()?, time_micros: time.parse()? }))
 }

@@ -219,21 +219,19 @@ impl<'a> Import<'a> {
         if state::source_start(&mut self.target).await?.as_ref() == Some(&started) {
             return Ok(false);
         }
-        if start < state.position {
-            if let Some(applied) = state::last_commit(&mut self.target).await? {
-                let logged =
-                    source::last_commit_before(&mut self.source, &state.name, state.position).await?;
-                if logged != Some(applied).filter(|it| it.end > start) {
-                    // An importer that was killed may have had its last commit come through meanwhile.
-                    if State::reload(&mut self.target).await?.position != state.position {
-                        return Err(passing("an earlier commit has come through"));
-                    }
-                    return Ok(true);
+        let (is_unproven, applied) = (start < state.position, state::last_commit(&mut self.target).await?);
+        if is_unproven && applied.is_some() {
+            let logged = source::last_commit_before(&mut self.source, &state.name, state.position).await?;
+            if logged != applied.filter(|it| it.end > start) {
+                // An importer that was killed may have had its last commit come through meanwhile.
+                if State::reload(&mut self.target).await?.position != state.position {
+                    return Err(passing("an earlier commit has come through"));
                 }
+                return Ok(true);
             }
-            // Another transaction may have the same id and the same place.
+        } else if is_unproven {
             eprintln!(
-                "The source has restarted, and may have lost transactions. The cut-over will compare every table."
+                "An earlier release has not recorded enough to tell whether the source has lost transactions. The cut-over will compare every table."
             );
             for name in state.tables.keys() {
                 state::note_altered(&mut self.target, name).await?;

@@ -21,8 +21,8 @@ pub enum Message {
     Keepalive(Lsn),
     /// With the transaction's id.
     Begin(u32),
-    /// With the position at which to resume after it.
-    Commit(Lsn),
+    /// With the position at which to resume after it, and its time in microseconds since 2000.
+    Commit(Lsn, i64),
     /// Comes before the first change of a table, and again when its definition has changed.
     Relation(Relation),
     /// An insert has no `old` row and a delete no `new` one. An update has `old` if the key has changed, or if the
@@ -162,7 +162,7 @@ fn read_message(mut body: &[u8]) -> Option<Option<Message>> {
         // After the position and the time of the commit.
         b'B' => Message::Begin(body.get(16..)?.try_get_u32().ok()?),
         // After the flags, and the position of the commit itself.
-        b'C' => Message::Commit(Lsn(body.get(9..)?.try_get_u64().ok()?)),
+        b'C' => Message::Commit(Lsn(body.get(9..)?.try_get_u64().ok()?), body.get(17..)?.try_get_i64().ok()?),
         b'R' => Message::Relation(read_relation(body)?),
         tag @ (b'I' | b'U' | b'D') => {
             let action = match tag {

@@ -180,7 +180,7 @@ impl Recorder<'_> {
                     replica.tables.entry(relation.name.clone()).or_default().describe(&relation);
                     names.insert(relation.id, relation.name);
                 }
-                (Message::Commit(position), Some(whole)) => {
+                (Message::Commit(position, _), Some(whole)) => {
                     self.apply(replica, std::mem::take(whole), &names, position)?;
                     changes = None;
                 }
