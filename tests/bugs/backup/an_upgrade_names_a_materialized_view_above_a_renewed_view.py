@@ -4,7 +4,6 @@ Promise: upgrade.md. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 Cause: `misread_parts` compares each object with the old form of the views below it.
 Seen in every run. No regression. CONTROL=1 makes the views after the upgrade, and holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

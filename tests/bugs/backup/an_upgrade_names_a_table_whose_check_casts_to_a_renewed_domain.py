@@ -5,7 +5,6 @@ Cause: `in_place::is_in_use` looks only at the types of columns, and `compute_al
 Seen in every run. The failing UPDATE and REINDEX were a regression of b25bf58e, and now hold. The binary before it restores the dump empty too.
 CONTROL=1 makes all this after the upgrade, and holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

@@ -5,7 +5,6 @@ Cause: `renew_in` (extract/src/outdated/in_place.rs) gives the newest rules to a
 This is an_upgrade_renews_a_generated_column_and_an_unused_domain.py with one more table.
 Seen in every run. No regression: the binary before b25bf58e has it too. CONTROL=1 makes the domain after the upgrade, and holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

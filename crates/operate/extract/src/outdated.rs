@@ -3,7 +3,11 @@
 //! Until then such an index serves no query that reads its text the new way, and its uniqueness holds for the wrong rows.
 //! Such a check admits rows that its text forbids, and so fails its table's restore from a dump.
 
+mod casts;
 mod in_place;
+mod inlined;
+mod partition_key;
+mod unnoticed;
 
 use crate::own_session::{self, Loader};
 use crate::schema::{Schema, living_catalog, plain};
@@ -37,7 +41,8 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
             let outcome = session.map_err(|error| error.to_string())?.simple(sql, &mut client).await;
             outcome.map_err(|error| format!("{error}. {}", error.detail.as_deref().unwrap_or_default()))
         };
-        let Outdated { indexes, checks, partitioned } = Outdated::of(&schema)?;
+        let Outdated { indexes, mut checks, partitioned, pinned } = Outdated::of(&schema)?;
+        let functions = inlined::misread(&schema, &mut checks);
         for index in indexes {
             let described = format!("the index {index} in the database {database_name}");
             tell(format!("Rebuilding {described}, which an older release misread."))?;
@@ -45,6 +50,9 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
                 failures.push(format!("{described}: {error}"));
             }
         }
+        // No check may pass for valid once a domain or a function that it uses has been renewed.
+        let (mut checks, mut to_validate) = (Vec::from_iter(checks), Vec::new());
+        checks.sort_by_key(|(_, check)| check.kind == "DOMAIN");
         for (oid, Constraint { kind, holder, name, was_validated, is_renewed }) in checks {
             let described = format!("the check {name} of {holder} in the database {database_name}");
             if is_renewed {
@@ -52,16 +60,37 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
                 continue;
             }
             tell(format!("Renewing {described}, which an older release misread."))?;
-            let alter = format!("ALTER {kind} {holder}");
             if let Err(error) = run(&added_again(oid)).await {
                 failures.push(format!("{described}: {error}"));
-            } else if was_validated
-                && let Err(error) = run(&format!("{alter} VALIDATE CONSTRAINT {name}")).await
-            {
-                tell(format!("It binds new rows, and is NOT VALID until you validate it: {error}"))?;
+            } else if was_validated {
+                to_validate.push((described, format!("ALTER {kind} {holder} VALIDATE CONSTRAINT {name}")));
+            } else {
+                tell("It is NOT VALID until you validate it.".into())?;
             }
         }
-        for Renewed { object, generated } in in_place::renew(database, schema.catalog.database).await? {
+        for (oid, name) in functions {
+            tell(format!(
+                "Renewing the function {name} in the database {database_name}, which an older release misread."
+            ))?;
+            if let Err(error) = run(&inlined::defined_again(oid)).await {
+                tell(format!("It keeps its old meaning until you define it again: {error}"))?;
+            }
+        }
+        for (described, validation) in to_validate {
+            if let Err(error) = run(&validation).await {
+                tell(format!(
+                    "Now {described} binds new rows, and is NOT VALID until you validate it: {error}"
+                ))?;
+            }
+        }
+        for (domain, user) in pinned {
+            tell(format!(
+                "An older release misread the domain {domain} in the database {database_name}. It keeps that meaning, \
+                 since {user} rests on a cast to it. Remove that cast, and run `ledgerline upgrade` again."
+            ))?;
+        }
+        let (renewed, to_refresh) = in_place::renew(database, schema.catalog.database).await?;
+        for Renewed { object, generated } in renewed {
             let described = format!("{object} in the database {database_name}");
             tell(format!("Renewed SQL of {described}, which an older release misread."))?;
             for column in generated {
@@ -70,10 +99,32 @@ async fn renew(database: &Database, tell: impl Fn(String) -> Result<()>) -> Resu
                 ))?;
             }
         }
-        for table in partitioned {
+        for view in to_refresh {
+            tell(format!(
+                "Refresh the materialized view {view} in the database {database_name}, which reads a renewed view."
+            ))?;
+        }
+        if let Err(error) = unnoticed::renew(database, schema.catalog.database).await {
+            tell(format!(
+                "Note that the routines and domains in the database {database_name} keep an older release's rules: {error:#}"
+            ))?;
+        }
+        'tables: for oid in partitioned {
+            let table = schema.catalog.table(oid);
+            let attempts = partition_key::renewals(&schema.catalog, table);
+            let table = qualified(&schema.catalog, table.schema, &table.name);
+            for attempt in attempts {
+                if run(&attempt).await.is_ok() {
+                    tell(format!(
+                        "Renewed the partition key of {table} in the database {database_name}, which an older release misread."
+                    ))?;
+                    continue 'tables;
+                }
+            }
             tell(format!(
                 "An older release misread the partition key of {table} in the database {database_name}, and it keeps that \
-                 meaning. Copy its rows into a new table, or dump it with --load-via-partition-root."
+                 meaning. Run `ledgerline upgrade` again while nobody writes to it. Failing that, copy its rows into a new table, \
+                 or dump it with --load-via-partition-root."
             ))?;
         }
     }
@@ -105,8 +156,10 @@ fn added_again(check: Oid) -> String {
 struct Outdated {
     indexes: Vec<String>,
     checks: BTreeMap<Oid, Constraint>,
-    /// The tables whose keys cannot be renewed, since rows would have to move.
-    partitioned: Vec<String>,
+    /// The tables whose keys were misread.
+    partitioned: Vec<Oid>,
+    /// Each misread domain that cannot be renewed, and what stands in the way.
+    pinned: Vec<(String, String)>,
 }
 
 /// Its names are quoted.
@@ -127,7 +180,7 @@ impl Outdated {
         let newer = with_renewed_domains(catalog);
         for table in catalog.tables().filter(|it| !catalog.is_temporary(it.schema)) {
             if has_misread_key(schema, table) {
-                outdated.partitioned.push(qualified(catalog, table.schema, &table.name));
+                outdated.partitioned.push(table.oid);
             }
             let mut renewed = Table::clone(table);
             if table.partitioning.is_none() {
@@ -155,12 +208,28 @@ impl Outdated {
         // A domain that only temporary tables have is not found by way of its checks' copies.
         for (ty, domain) in catalog.user_types().filter_map(|ty| Some((ty, ty.domain()?))) {
             let (Some(old), Some(new)) = (catalog.get(ty.oid), newer.get(ty.oid)) else { continue };
-            if catalog.is_temporary(ty.schema) || !in_place::is_in_use(catalog, ty.oid) {
+            let is_in_use = in_place::is_in_use(catalog, ty.oid);
+            if catalog.is_temporary(ty.schema) || !(is_in_use || in_place::is_cast_to(catalog, ty.oid)) {
                 continue;
             }
             for check in
                 domain.checks.iter().filter(|it| is_misread(schema, [old, new], Holder::Check(it.oid)))
             {
+                let casts = casts::to(catalog, ty.oid);
+                let obstacle = casts.obstacle.filter(|_| !is_in_use);
+                for (oid, found) in casts.checks {
+                    // By the old meaning, a validation would prove nothing.
+                    let was_validated = obstacle.is_none();
+                    outdated
+                        .checks
+                        .entry(oid)
+                        .or_insert(Constraint { is_renewed: false, ..found })
+                        .was_validated &= was_validated;
+                }
+                if let Some(user) = obstacle {
+                    outdated.pinned.push((qualified(catalog, ty.schema, &ty.name), user));
+                    break;
+                }
                 let (holder, name) = (qualified(catalog, ty.schema, &ty.name), quote_identifier(&check.name));
                 let found = Constraint {
                     kind: "DOMAIN",

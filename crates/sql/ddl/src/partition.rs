@@ -208,6 +208,14 @@ impl Editor<'_> {
         }
         self.require_idle(&child, "ALTER TABLE")?;
         partitioning.partitions.retain(|partition| partition.0 != child.oid);
+        // No row rests on its key any more.
+        if partitioning.partitions.is_empty() {
+            for key in &mut partitioning.keys {
+                if let catalog::KeySource::Expression(sql) = key {
+                    sql.read_by(self.rules());
+                }
+            }
+        }
         let inherited = std::mem::take(&mut child.inherited);
         child.triggers.retain(|trigger| !inherited.contains_key(&trigger.oid));
         child.ancestors.clear();

@@ -61,6 +61,7 @@ use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::body::{input_variables, shown_body, source_of};
 pub use self::call::is_callable;
+pub use self::doubtful_body::looks_standard;
 pub use self::dry_run::DryRun;
 pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};

@@ -10,6 +10,7 @@ use context::failure::{Failure, Outcome};
 use context::stale::compute_alike;
 use executor::catalog_change::difference::Difference;
 use planner::bind::Binder;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use transaction::{Database, Isolation, Transaction};
 use types::{Volatility, quote_identifier};
@@ -22,9 +23,14 @@ pub struct Renewed {
     pub generated: Vec<String>,
 }
 
-/// For the database with this `oid`.
-pub async fn renew(database: &Database, oid: Oid) -> Result<Vec<Renewed>> {
-    let attempt = async || match renew_in(database.begin(Isolation::Snapshot), oid).await {
+/// For the database with this `oid`. Also gives the names of the other materialized views whose rows may be wrong.
+pub async fn renew(database: &Database, oid: Oid) -> Result<(Vec<Renewed>, Vec<String>)> {
+    transact(database, async |transaction| renew_in(transaction, oid).await).await
+}
+
+/// Repeats `work` for as long as its failure may pass.
+pub async fn transact<T>(database: &Database, work: impl AsyncFn(Transaction) -> Outcome<T>) -> Result<T> {
+    let attempt = async || match work(database.begin(Isolation::Snapshot)).await {
         Ok(renewed) => Ok(Ok(renewed)),
         Err(Failure::Transaction(error)) => Err(*error),
         Err(Failure::Sql(error)) => Ok(Err(anyhow!("{}", error.message))),
@@ -33,7 +39,7 @@ pub async fn renew(database: &Database, oid: Oid) -> Result<Vec<Renewed>> {
     persist(database, attempt).await?
 }
 
-async fn renew_in(transaction: Transaction, database: Oid) -> Outcome<Vec<Renewed>> {
+async fn renew_in(transaction: Transaction, database: Oid) -> Outcome<(Vec<Renewed>, Vec<String>)> {
     let schema = Schema { catalog: catalog_store::load(&transaction, database).await?, names_objects: false };
     let (before, mut after, mut renewed) = (&schema.catalog, Catalog::clone(&schema.catalog), Vec::new());
     for old in before.objects().filter(|it| !before.is_temporary(it.identity().1)) {
@@ -54,6 +60,7 @@ async fn renew_in(transaction: Transaction, database: Oid) -> Outcome<Vec<Renewe
             after.put(new);
         }
     }
+    let to_refresh = materialized_above_changes(before, &after);
     if before.objects().ne(after.objects()) {
         let mut difference = Difference::default();
         difference.add(before, &after);
@@ -61,7 +68,27 @@ async fn renew_in(transaction: Transaction, database: Oid) -> Outcome<Vec<Renewe
         difference.write(&transaction)?;
         transaction.commit().await?;
     }
-    Ok(renewed)
+    Ok((renewed, to_refresh))
+}
+
+/// The materialized views that stay as they are, but read a view that does not.
+fn materialized_above_changes(before: &Catalog, after: &Catalog) -> Vec<String> {
+    let views = Vec::from_iter(before.objects().filter(|object| match object {
+        Object::Table(table) => table.materialized.is_some(),
+        _ => matches!(object, Object::View(_)),
+    }));
+    let changed = views.iter().filter(|&&it| after.get(it.oid()) != Some(it));
+    let (mut wrong, mut names) = (BTreeSet::from_iter(changed.map(|it| it.oid())), Vec::new());
+    let is_next = |view: &Object, wrong: &BTreeSet<Oid>| {
+        !wrong.contains(&view.oid()) && view.named_in_sql().iter().any(|it| wrong.contains(it))
+    };
+    while let Some(view) = views.iter().find(|it| is_next(it, &wrong)) {
+        wrong.insert(view.oid());
+        if let Object::Table(table) = view {
+            names.push(super::qualified(before, table.schema, &table.name));
+        }
+    }
+    names
 }
 
 fn generated_among(object: &Object, parts: &[Holder]) -> Vec<String> {
@@ -79,7 +106,7 @@ pub fn is_in_use(catalog: &Catalog, domain: Oid) -> bool {
 }
 
 /// Whether a checked row or an index entry may rest on a cast to `domain`, or to one that is based on it.
-fn is_cast_to(catalog: &Catalog, domain: Oid) -> bool {
+pub fn is_cast_to(catalog: &Catalog, domain: Oid) -> bool {
     let is_based_on_it = |oid| catalog.domains(Some(oid)).any(|(ty, _)| ty.oid == domain);
     let names = Vec::from_iter(
         catalog.user_types().filter(|ty| is_based_on_it(ty.oid)).map(|ty| ty.name.to_lowercase()),

@@ -151,12 +151,17 @@ impl Difference {
         }
     }
 
-    /// One that is renamed, or rebuilt under its name, is not dropped. All go with a table that gives up its name.
+    /// One that is renamed, or rebuilt under its name, is not dropped. All go with a table that gives up its name,
+    /// or that of a column.
     fn note_dropped_indexes(&mut self, old: &Table, after: &Catalog) {
+        let keeps_names = |new: &Table| {
+            (new.schema, &new.name) == (old.schema, &old.name)
+                && new
+                    .visible()
+                    .all(|(place, it)| old.columns.get(place).is_none_or(|old| old.name == it.name))
+        };
         let left = match after.get(old.oid) {
-            Some(Object::Table(new)) if (new.schema, &new.name) == (old.schema, &old.name) => {
-                &new.indexes[..]
-            }
+            Some(Object::Table(new)) if keeps_names(new) => &new.indexes[..],
             _ => &[],
         };
         let is_gone = |index: &&Index| left.iter().all(|it| it.oid != index.oid && it.name != index.name);

@@ -55,7 +55,8 @@ impl Reading {
     }
 }
 
-fn looks_standard(routine: &Routine) -> bool {
+/// Whether the body of `routine` may be a doubtful one.
+pub fn looks_standard(routine: &Routine) -> bool {
     use Syntax::{DeleteStmt, InsertStmt, MergeStmt, SelectStmt, UpdateStmt};
     let print = |statement: &Syntax| match statement {
         SelectStmt(_) | InsertStmt(_) | UpdateStmt(_) | DeleteStmt(_) | MergeStmt(_) => {
