@@ -10,6 +10,7 @@ mod disjunction;
 mod estimate;
 mod grouping;
 mod implied;
+mod inlined;
 mod join;
 mod liveness;
 mod order;

@@ -428,6 +428,8 @@ pub struct SecondTest {
     pub steps: Vec<Node>,
     /// The right rows may have changed too. So the pairs are made as they are, and it is these that look back.
     pub looks_back: bool,
+    /// The columns of a function whose conditions are out of reach. It must give the same for the row as it is.
+    pub sought_again: Vec<Slot>,
 }
 
 impl Join {

@@ -6,6 +6,7 @@
 //! Invariant: above the join, the frame has the left row as it is now.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 
 use context::failure::Outcome;
 use planner::expression::{Expr, Slot};
@@ -37,6 +38,15 @@ impl Drop for Giving<'_> {
     fn drop(&mut self) {
         self.0.borrow_mut().retain(|given| given.join != self.1);
     }
+}
+
+/// Returns whether `row` was among the `rows`.
+fn take_out(rows: &mut VecDeque<Vec<Value>>, row: &[Value]) -> bool {
+    let is_same = |other: &Vec<Value>| {
+        governor::work(1);
+        other.iter().zip(row).all(|(a, b)| a.is_identical(b))
+    };
+    rows.iter().position(is_same).and_then(|place| rows.remove(place)).is_some()
 }
 
 impl Execution<'_> {
@@ -80,10 +90,13 @@ impl Execution<'_> {
         mut next: impl AsyncFnMut() -> Outcome<bool>,
     ) -> Outcome<()> {
         let (right, mut had_partner) = (&inputs[1].live, false);
+        let sought = join.second_test.as_ref().map_or(&[][..], |test| &test.sought_again);
+        let mut present = self.all_values_of(sought, &inputs[1]).await?;
         while self.before(change, next()).await? {
             had_partner = true;
             let partner = self.values_of(right);
-            let is_kept = self.passes_second_test(join).await?;
+            let is_kept = (sought.is_empty() || take_out(&mut present, &self.values_of(sought)))
+                && self.passes_second_test(join).await?;
             if !is_kept {
                 self.clear(right);
             }
@@ -105,6 +118,18 @@ impl Execution<'_> {
             self.unmatched(join.kind, &inputs[1]).await;
         }
         Ok(())
+    }
+
+    /// What `slots` hold in each row of `plan`, which does not run if there are none.
+    async fn all_values_of(&self, slots: &[Slot], plan: &Plan) -> Outcome<VecDeque<Vec<Value>>> {
+        let mut all = VecDeque::new();
+        if !slots.is_empty() {
+            let mut rows = self.open(plan);
+            while rows.next().await? {
+                all.push_back(self.values_of(slots));
+            }
+        }
+        Ok(all)
     }
 
     /// `partner` is empty if the left row had none.

@@ -3,9 +3,10 @@
 //! PostgreSQL merges a plain subquery into its query, and tests each pair again by all the conditions of both. Any other
 //! subquery, and a function, keeps the row that it gave, and only the conditions outside it are tested again.
 
+use super::inlined::{self, Body};
 use super::join::reads;
 use crate::plan::expression::{Expr, Op};
-use crate::plan::{JoinKind, Node, Plan, SecondTest, Slots};
+use crate::plan::{Join, JoinKind, Node, Plan, SecondTest, Slots};
 
 /// See [`Join::second_test`](crate::plan::Join::second_test). `right` has not been optimized, so it lacks the `condition`.
 pub(super) fn of(
@@ -24,12 +25,27 @@ pub(super) fn of(
         steps.push(base.node.clone());
         base = &mut base.inputs[0];
     }
-    let mut looks_back = false;
+    let (mut looks_back, mut sought_again) = (false, Vec::new());
     if !stands_apart(base) {
         looks_back = has_target(base);
-        // A condition within it would be out of reach.
-        if !base.free(&[]).is_disjoint(&changing) || looks_back && kind != JoinKind::Inner {
+        if looks_back && kind != JoinKind::Inner {
             return None;
+        }
+        if !base.free(&[]).is_disjoint(&changing) {
+            // PostgreSQL makes no join of such an EXISTS.
+            if kind == JoinKind::Semi || base.is_volatile() {
+                return None;
+            }
+            match inlined::body_of(base) {
+                Some(Body::Apart) => {}
+                Some(Body::PlainColumns) => sought_again.extend(base.written()),
+                None => steps.push(Node::Filter(conditions_of_joins(base.clone(), &changing)?)),
+            }
+            // To seek them again would repeat the effects.
+            let has_effects = |step: &mut Node| step.parts().expressions.iter().any(|it| it.is_volatile());
+            if steps.iter_mut().any(has_effects) || condition.iter().any(Expr::is_volatile) {
+                return None;
+            }
         }
     } else if kind == JoinKind::Semi {
         // PostgreSQL may make no join of such an EXISTS.
@@ -52,7 +68,23 @@ pub(super) fn of(
         }
         _ => None,
     });
-    Some(SecondTest { steps: needed.collect(), looks_back })
+    Some(SecondTest { steps: needed.collect(), looks_back, sought_again })
+}
+
+/// The conditions of the inner joins at the top of `plan` that read the `changing` slots. `None` if anything else in it
+/// reads those, and so is out of reach.
+fn conditions_of_joins(mut plan: Plan, changing: &Slots) -> Option<Vec<Expr>> {
+    let (mut open, mut found) = (vec![&mut plan], Vec::new());
+    while let Some(part) = open.pop() {
+        governor::work(1);
+        if !stands_apart(part)
+            && let Node::Join(Join { kind: JoinKind::Inner, condition, .. }) = &mut part.node
+        {
+            found.extend(condition.extract_if(.., |conjunct| reads(conjunct, changing)));
+            open.extend(&mut part.inputs);
+        }
+    }
+    plan.free(&[]).is_disjoint(changing).then_some(found)
 }
 
 fn has_target(plan: &mut Plan) -> bool {
