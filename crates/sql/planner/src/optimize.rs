@@ -30,6 +30,7 @@ use types::Value;
 
 pub use liveness::looked_at;
 pub(crate) use partition::expand_partitions;
+pub(crate) use second_test::marked_as_subquery;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
 use crate::plan::{

@@ -184,6 +184,10 @@ pub struct Plan {
     pub inputs: Vec<Plan>,
     /// The slots of this plan that something reads, for operators that set rows aside.
     pub live: Vec<Slot>,
+    /// While it is being bound: this is the top of a subquery in FROM, or of a view.
+    pub(crate) is_subquery: bool,
+    /// It is the select list or the `HAVING` of such a query, and PostgreSQL cannot merge that into the one around it.
+    pub(crate) is_apart: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -762,7 +766,7 @@ impl Program {
 
 impl Plan {
     pub fn new(node: Node, inputs: Vec<Plan>) -> Plan {
-        Plan { node, inputs, live: Vec::new() }
+        Plan { node, inputs, live: Vec::new(), is_subquery: false, is_apart: false }
     }
 
     pub(crate) fn leaf(node: Node) -> Plan {

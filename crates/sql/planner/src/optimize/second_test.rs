@@ -20,10 +20,19 @@ pub(super) fn of(
         return None;
     }
     let (mut steps, mut base, mut changing) = (Vec::new(), right, left.written());
-    while let Node::Filter(_) | Node::Project(_) | Node::With { .. } = base.node {
+    let (mut first_apart, mut first_with) = (None, None);
+    while is_step(base) {
         governor::work(1);
+        first_apart = first_apart.or(base.is_apart.then_some(steps.len()));
+        if first_with.is_none() && matches!(base.node, Node::With { .. }) && !base.is_volatile() {
+            first_with = Some(steps.len());
+        }
         steps.push(base.node.clone());
         base = &mut base.inputs[0];
+    }
+    // What is only computed from the left row is no partner, and PostgreSQL computes it again.
+    if kind == JoinKind::Left && matches!(base.node, Node::Unit) {
+        return None;
     }
     let (mut looks_back, mut sought_again) = (false, Vec::new());
     if !stands_apart(base) {
@@ -50,10 +59,14 @@ pub(super) fn of(
     } else if kind == JoinKind::Semi {
         // PostgreSQL may make no join of such an EXISTS.
         return None;
-    } else if !matches!(base.node, Node::Functions { .. } | Node::Values { .. })
-        && let Some(own_select_list) = steps.iter().rposition(|step| matches!(step, Node::Project(_)))
-    {
-        steps.truncate(own_select_list);
+    } else if let Some(first_apart) = first_apart {
+        steps.truncate(first_apart);
+    }
+    // PostgreSQL does not test the conditions of a subquery with a WITH again, so they must end no pair.
+    let tests_left_row =
+        |step: &Node| matches!(step, Node::Filter(all) if all.iter().any(|it| reads(it, &changing)));
+    if first_with.is_some_and(|first| steps.iter().skip(first).any(tests_left_row)) {
+        return None;
     }
     let steps = steps.into_iter().rev().chain([Node::Filter(condition.to_vec())]);
     let needed = steps.filter_map(|step| match step {
@@ -69,6 +82,28 @@ pub(super) fn of(
         _ => None,
     });
     Some(SecondTest { steps: needed.collect(), looks_back, sought_again })
+}
+
+/// For the whole `plan` of a subquery that has just been bound. Later, nothing shows where it ends. An operator that loses
+/// its mark is computed again, which is the safe side.
+pub(crate) fn marked_as_subquery(mut plan: Plan) -> Plan {
+    let (mut base, mut own_steps) = (&plan, 0);
+    while !base.is_subquery && is_step(base) {
+        governor::work(1);
+        (base, own_steps) = (&base.inputs[0], own_steps + 1);
+    }
+    if !base.is_subquery && !base.inputs.is_empty() && stands_apart(base) {
+        let mut step = &mut plan;
+        for _ in 0..own_steps {
+            step.is_apart = true;
+            step = &mut step.inputs[0];
+        }
+    }
+    Plan { is_subquery: true, ..plan }
+}
+
+fn is_step(plan: &Plan) -> bool {
+    matches!(plan.node, Node::Filter(_) | Node::Project(_) | Node::With { .. })
 }
 
 /// The conditions of the inner joins at the top of `plan` that read the `changing` slots. `None` if anything else in it
