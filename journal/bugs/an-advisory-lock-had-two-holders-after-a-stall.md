@@ -15,7 +15,7 @@ By reading, a removal whose outcome stayed unknown for its whole timeout could d
 
 ## Fix
 
-A lock is in doubt once a removal has begun. To take it again, the session first renews its heartbeat, which conflicts with that removal, and then looks whose it is. If the removal has won, the transaction gets 55000.
+A lock is in doubt once a removal has begun. To take it again, the session first renews its heartbeat, which conflicts with that removal, and then looks whose it is. If the removal has won, the transaction [gets 40001](a-block-took-its-own-unlock-for-a-loss.md).
 To wait for the removal to its end inside a block also passed the test, but brought back the late 57014 and left the unknown outcome.
 
 ## Test

@@ -31,6 +31,8 @@ No form has changed. To vouch is to ask `Holds` about no keys, which a checker o
 | Let any renewal end the doubt | One may be on its way as the transaction ends |
 | Have the old checker pass releases on | The transaction may have locked the row again at the new one, and would lose it unnoticed |
 
+The tester of this fix, a model, once saw `NOWAIT` refused for 93 ms after the holder's commit had been acknowledged, during a scale with roles that stalled for 10 to 60 ms. It did not recur in 141 further scales, and was not traced.
+
 ## Cost
 
 Just after keys have moved, `SKIP LOCKED` and `NOWAIT` wait a round trip at a row that is held: up to 200 ms beside a gateway of 0.4.0, and 400 ms beside one that is silent.

@@ -75,6 +75,8 @@ struct Entry {
     is_taken: bool,
     /// A removal of that row has begun, and may yet commit.
     is_in_doubt: bool,
+    /// The session has unlocked it, and has not learnt whether its own removal of the row committed.
+    may_be_removed: bool,
     /// Whatever the count, the open transaction commits only under this lock.
     is_kept: bool,
     /// The same, for as long as the transaction [says so](Transaction::has_borrowed).
@@ -177,7 +179,12 @@ fn remove(transaction: &Transaction, key: &Key) -> Outcome<()> {
     Ok(transaction.delete(row_key(key))?)
 }
 
-fn lost() -> Failure {
+fn lost(entry: Entry) -> Failure {
+    // The session no longer counts on the lock. Only this transaction cannot show that it had it.
+    if entry.may_be_removed {
+        let message = "could not confirm an advisory lock that this transaction has unlocked";
+        return Error::new(code::SERIALIZATION_FAILURE, message).into();
+    }
     let message = "an advisory lock was lost while this gateway was out of touch";
     Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into()
 }
@@ -487,14 +494,17 @@ impl Locks {
             self.edit(key, |entry| entry.is_in_doubt = false);
         }
         if !entry.is_taken || self.is_ours_now(services, key).await? {
+            if entry.may_be_removed {
+                self.edit(key, |entry| entry.may_be_removed = false);
+            }
             return Ok(entry.is_taken);
         }
         if entry.is_held() {
             // The error may be caught, and the transaction must not commit even then.
             self.edit(key, |entry| (entry.count, entry.is_kept) = (0, true));
-            return Err(lost());
+            return Err(lost(entry));
         }
-        self.edit(key, |entry| entry.is_taken = false);
+        self.edit(key, |entry| (entry.is_taken, entry.may_be_removed) = (false, false));
         Ok(false)
     }
 
@@ -557,7 +567,7 @@ impl Locks {
             }
             if !self.is_ours_now(services, &key).await? {
                 self.edit(&key, |entry| *entry = Entry::default());
-                return Err(lost());
+                return Err(lost(entry));
             }
         }
         Ok(())
@@ -594,7 +604,7 @@ impl Locks {
         let (removed, epoch) = changed.unwrap_or_default();
         for key in keys {
             if is_open && self.entry(key).is_taken && !removed.contains(key) {
-                self.edit(key, |entry| entry.is_kept = true);
+                self.edit(key, |entry| (entry.is_kept, entry.may_be_removed) = (true, has_failed));
             } else {
                 let was_known = self.entries.borrow_mut().remove(key).is_some();
                 if was_known && has_failed {
