@@ -361,6 +361,11 @@ pub async fn start_of_slot(source: &mut Connection, name: &str) -> Result<Lsn> {
     Ok(start.parse()?)
 }
 
+/// Whether a query has failed for a full disk, for memory, or for a limit such as `temp_file_limit`.
+pub fn lacks_room(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<client::Error>().is_some_and(|it| it.code().starts_with("53"))
+}
+
 /// The last transaction that the slot `name` would send before `position`. This does not move the slot.
 pub async fn last_commit_before(
     source: &mut Connection,

@@ -220,8 +220,14 @@ impl<'a> Import<'a> {
             return Ok(false);
         }
         let (is_unproven, applied) = (start < state.position, state::last_commit(&mut self.target).await?);
+        let mut logged = None;
         if is_unproven && applied.is_some() {
-            let logged = source::last_commit_before(&mut self.source, &state.name, state.position).await?;
+            logged = match source::last_commit_before(&mut self.source, &state.name, state.position).await {
+                Err(error) if source::lacks_room(&error) => None,
+                logged => Some(logged?),
+            };
+        }
+        if let Some(logged) = logged {
             if logged != applied.filter(|it| it.end > start) {
                 // An importer that was killed may have had its last commit come through meanwhile.
                 if State::reload(&mut self.target).await?.position != state.position {
@@ -231,7 +237,7 @@ impl<'a> Import<'a> {
             }
         } else if is_unproven {
             eprintln!(
-                "An earlier release has not recorded enough to tell whether the source has lost transactions. The cut-over will compare every table."
+                "The source has no room to decode its log again, or an earlier release has recorded too little, to tell whether it has lost transactions. The cut-over will compare every table."
             );
             for name in state.tables.keys() {
                 state::note_altered(&mut self.target, name).await?;

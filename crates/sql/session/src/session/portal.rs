@@ -66,6 +66,8 @@ pub struct Bound {
     settings: Rc<Settings>,
     /// Those that the statement used before its transaction could first change the schema. Empty until then.
     tables: Vec<catalog::Oid>,
+    /// Such as `CREATE TABLE AS`. It looks names up at its Bind too, but has the policies of the role that executes it.
+    is_utility: bool,
 }
 
 impl Bound {
@@ -79,6 +81,9 @@ impl Bound {
         let present = context.settings().clone();
         let plan_under =
             |settings| with_settings(context, Rc::new(settings), || context::failure::stoppable(&plan));
+        if self.is_utility {
+            return plan_under(present.for_names_along(self.settings.search_path())?);
+        }
         let program = plan_under(present.for_role_of(&self.settings)?)?;
         // PostgreSQL checks the rights of a write at its Execute.
         if (!is_query || program.changes_rows) && present.identity != self.settings.identity {
@@ -104,7 +109,7 @@ fn with_settings<T>(context: &Context, settings: Rc<Settings>, work: impl FnOnce
 impl Portal {
     /// Its statement, in which names mean what they did at its Bind, although it is planned later.
     pub fn as_bound(&self, context: &Context) -> Rc<Prepared> {
-        let (Bound { settings: then, tables }, now) = (&self.bound, context.settings());
+        let (Bound { settings: then, tables, .. }, now) = (&self.bound, context.settings());
         let is_same = || then.search_path() == now.search_path() && then.identity == now.identity;
         if tables.is_empty() && (Rc::ptr_eq(then, &now) || is_same()) {
             return self.prepared.clone();
@@ -206,10 +211,11 @@ impl Session {
         held: bool,
     ) {
         let (name, savepoints) = (name.into(), self.savepoints());
+        let is_utility = prepared.statement.as_deref().is_some_and(|it| !is_planned_whole(&it.syntax));
         self.portals.push(Portal {
             name,
             prepared,
-            bound: Bound { settings: self.context.settings().clone(), tables: Vec::new() },
+            bound: Bound { settings: self.context.settings().clone(), tables: Vec::new(), is_utility },
             formats,
             progress,
             overtaken: None,
@@ -236,7 +242,11 @@ impl Session {
             if let Some(statement) = portal.unnoted_statement()
                 && let Ok(program) = portal.as_bound(&self.context).plan(statement, &self.context)
             {
-                portal.bound.tables = program.nesting.tables.iter().map(|it| it.table.oid).collect();
+                // A partition that it reaches through an ancestor may come and go.
+                let tables = || program.nesting.tables.iter().map(|it| &it.table);
+                let oids = std::collections::BTreeSet::from_iter(tables().map(|it| it.oid));
+                let named = tables().filter(|it| !it.ancestors.iter().any(|above| oids.contains(above)));
+                portal.bound.tables = named.map(|it| it.oid).collect();
             }
         }
     }
