@@ -102,6 +102,19 @@ pub(crate) fn marked_as_subquery(mut plan: Plan) -> Plan {
     Plan { is_subquery: true, ..plan }
 }
 
+/// What the computed columns of a join's `left` input are made of. They are computed again for a row that has changed, by
+/// when the join may have read ahead.
+pub(super) fn read_to_compute_again(mut left: &mut Plan) -> Slots {
+    let mut read = Slots::new();
+    while is_step(left) || matches!(left.node, Node::Limit(_)) {
+        if let Node::Project(values) = &left.node {
+            values.iter().for_each(|(_, value)| value.add_slots_to(&mut read));
+        }
+        left = &mut left.inputs[0];
+    }
+    if read.is_empty() || has_target(left) { read } else { Slots::new() }
+}
+
 fn is_step(plan: &Plan) -> bool {
     matches!(plan.node, Node::Filter(_) | Node::Project(_) | Node::With { .. })
 }
