@@ -114,3 +114,10 @@ I had committed that recording without running the test that reads it. The check
 My first repair, b0ff4fa2, reconnected before every script, and failed the same test at 0.3-95cb781. One check lists `pg_publication_tables` with no `ORDER BY`, and its rows came in another order.
 By reading, each thread of a gateway has its own block of oids, so two sessions' objects need not be numbered in the order of their creation. The scripts share one session again.
 I also gave that check an `ORDER BY`, which failed `the_killed_directory_of_every_release_opens_in_place` on 6a697be0: its recorded answers include that check's. That is undone.
+
+## 9b74e0ae
+
+74 of 75 parts passed. The new `a_left_join_that_waited_returns_no_row_that_its_condition_had_rejected` got 53200 at its limit of 1 MB. That test was wrong: once the gateway has read the table before, the query needs more than that
+with no rival at all, in 24 runs of 25, on the older binary too. At 1,200 and 1,500 kB all 25 runs gave the bug before the fix, and all 50 held with it. The test now uses 1,500 kB, at which the join still spills.
+
+`damage::the_last_replica_answers_for_its_sound_blocks_through_restarts` once got "no reply", in a mutant's build at a load of about 100. It then passed 286 times alone, and 120 times with 40 copies on two cores. **Its cause is not known.**

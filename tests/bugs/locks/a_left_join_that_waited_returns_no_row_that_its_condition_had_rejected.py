@@ -19,4 +19,4 @@ with server() as s:
     a, b, watcher = read_committed(s, 3)
     a.must("CREATE TABLE shifts (id int PRIMARY KEY)", "INSERT INTO shifts VALUES (1)", "CREATE TABLE jobs (id int PRIMARY KEY, team int)", "INSERT INTO jobs VALUES (1, 1), (2, 2)",
            "CREATE TABLE teams (id int PRIMARY KEY, is_away boolean)", "INSERT INTO teams SELECT id, id > 1 FROM generate_series(1, 20000) id")
-    expect_all(after_a_wait("t.id = j.team", "64MB"), after_a_wait("t.id + 0 = j.team", "64MB"), after_a_wait("t.id + 0 = j.team", "1MB"))
+    expect_all(after_a_wait("t.id = j.team", "64MB"), after_a_wait("t.id + 0 = j.team", "64MB"), after_a_wait("t.id + 0 = j.team", "1500kB"))
