@@ -24,9 +24,10 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Checks, read a second time](checks-read-a-second-time.md): those that had been loosened, and the strictness that was put back
 - [Checking rows against their catalog](checking-rows-against-their-catalog.md): a check in plain SQL, and ORs across indexes in `twins`
 - [Following the runbook](following-the-runbook.md): each procedure beside a sale, and what was left out
+- [The fix of waiting joins that was undone](the-fix-of-waiting-joins-that-was-undone.md): it closed ten wrong answers, and lost updates
 - [A record of 0.4.0](a-record-of-0.4.0.md): six runs under faults, and a verdict for each promise that they could judge
 - [A record after the first fixes](a-record-after-the-first-fixes.md): eleven runs under faults, and the leads that testers had no time for
-- [A second](a-second-record-after-0.4.0.md), [a third](a-third-record-after-0.4.0.md) and [a fourth record](a-fourth-record-after-0.4.0.md): later runs, and what testers made of each promise
+- [A second](a-second-record-after-0.4.0.md), [a third](a-third-record-after-0.4.0.md), [a fourth](a-fourth-record-after-0.4.0.md) and [a fifth record](a-fifth-record-after-0.4.0.md): later runs, and what testers made of each promise
 - [What the fixes after 0.4.0 cost](what-the-fixes-after-0.4.0-cost.md): rate, processor time and round trips
 - [Failed runs after 0.4.0](failed-runs-after-0.4.0.md): each run of the suite that failed, and why
 - [What differs in the regression scripts](what-differs-in-the-regression-scripts.md): two runs, sorted by cause

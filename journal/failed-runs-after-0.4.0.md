@@ -121,3 +121,7 @@ I also gave that check an `ORDER BY`, which failed `the_killed_directory_of_ever
 with no rival at all, in 24 runs of 25, on the older binary too. At 1,200 and 1,500 kB all 25 runs gave the bug before the fix, and all 50 held with it. The test now uses 1,500 kB, at which the join still spills.
 
 `damage::the_last_replica_answers_for_its_sound_blocks_through_restarts` once got "no reply", in a mutant's build at a load of about 100. It then passed 286 times alone, and 120 times with 40 copies on two cores. **Its cause is not known.**
+
+## dc377ad9
+
+74 of 75 parts passed. In `runtime/network`, a switch's address was in use, and two tests that count panics failed with it. Each machine of those tests drew one of 65,000 addresses at random, for one fixed port, so by reading two had drawn the same. They are now counted.

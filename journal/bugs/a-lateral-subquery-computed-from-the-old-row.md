@@ -1,5 +1,7 @@
 # A `LATERAL` subquery computed from the row as it was before a wait
 
+The change that caused this has since been [undone](../the-fix-of-waiting-joins-that-was-undone.md), and this mend with it. The tests stay, and hold.
+
 Found by the tester of the fixes to waiting joins, a model. It was a regression of [one of those](a-lateral-subquery-gives-a-new-partner.md), and in no release.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, `accounts a, LATERAL (SELECT a.balance - f.fee FROM totals f WHERE …) FOR UPDATE OF a` waited, and then gave a value from the old balance. An update by that lost the rival's. `totals` was a view with `GROUP BY`.

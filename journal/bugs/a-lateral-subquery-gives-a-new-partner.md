@@ -1,5 +1,7 @@
 # A subquery gave a changed row a new partner
 
+**This bug is open.** The fix that this page describes was [undone](../the-fix-of-waiting-joins-that-was-undone.md).
+
 **This bug is open for an inlined function that computes its results, and for three rare subqueries,** and otherwise fixed.
 
 Found by the tester of the fixes to waiting joins, a model. Its fixer, a model, found the forms without `LATERAL`.

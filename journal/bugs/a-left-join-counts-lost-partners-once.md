@@ -1,5 +1,7 @@
 # A left join counted its lost partners once
 
+**This bug is open.** The fix that this page describes was [undone](../the-fix-of-waiting-joins-that-was-undone.md).
+
 Found by the tester of the fixes to waiting joins, a model.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, a left join that lost two partners in a wait gave one null row, where PostgreSQL gives two. The result is that of running after the rival. 0.4.0 has it.

@@ -1,5 +1,7 @@
 # A lost partner made a row match
 
+**This bug is open.** The fix that this page describes was [undone](../the-fix-of-waiting-joins-that-was-undone.md).
+
 Found by the fixer of waiting joins, a model, by reading.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, a left join that locked two tables had `WHERE t.is_away IS NOT TRUE`. It waited while a rival moved a job from one team that was away to another, and returned that job with nulls. That fits neither order. 0.4.0 has it.

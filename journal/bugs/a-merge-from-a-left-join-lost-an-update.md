@@ -1,5 +1,7 @@
 # A `MERGE` from a left join lost an update
 
+The change that caused this has since been [undone](../the-fix-of-waiting-joins-that-was-undone.md), and this mend with it. The tests stay, and hold.
+
 Found by the tester of the fixes to waiting joins, a model. It was a regression of those fixes, and in no release.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, `MERGE … USING a LEFT JOIN b … WHEN MATCHED` waited for a rival. It then overwrote the rival's update, or brought back its deleted row.

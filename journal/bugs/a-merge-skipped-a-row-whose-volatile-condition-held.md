@@ -1,5 +1,7 @@
 # A MERGE skipped a row whose volatile condition held
 
+**The last fix that this page describes, which tests each pair again, was [undone](../the-fix-of-waiting-joins-that-was-undone.md).** The earlier ones stand, and the README lists what is open.
+
 ## Who found it
 
 The tester of [an earlier fix](a-merge-acted-on-rows-that-had-no-action.md), a model. That fix caused it, and no release has it.

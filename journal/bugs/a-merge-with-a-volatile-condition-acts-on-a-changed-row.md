@@ -1,5 +1,7 @@
 # A `MERGE` with a volatile condition acted on a changed row
 
+**This bug is open.** The fix that this page describes was [undone](../the-fix-of-waiting-joins-that-was-undone.md).
+
 Found by the tester of the fixes to waiting joins, a model.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, it overwrote a rival's value in a row for which it had had no action. The result is that of running after the rival. 0.4.0 has it.

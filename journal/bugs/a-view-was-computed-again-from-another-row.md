@@ -1,5 +1,7 @@
 # A view's column was computed again from another row
 
+**This bug is open.** The fix that this page describes was [undone](../the-fix-of-waiting-joins-that-was-undone.md).
+
 Found by the tester of the fixes to waiting joins, a model. 0.4.0 has it.
 
 **How it showed.** At PostgreSQL's READ COMMITTED, a locking join compared a view's `price + fee` with a table's column, and waited for a fee. It then returned no rows, although they matched before and after.

@@ -1,5 +1,7 @@
 # An upgrade passed over unused domains, generated columns and partition keys
 
+**The move of rows that this page describes was [taken out](an-upgrade-fired-an-owners-trigger-as-the-superuser.md).** A partition key with rows in the wrong partition is only named, and its tests are marked.
+
 Found by the tester of the operator's tools, a model. **It is open for some partitioned tables.**
 
 **How it showed.** Each had SQL that 0.4.0 misread, and `upgrade` said nothing. A later table of the domain admitted a bad row, and its dump restored empty. The generated column gave new rows a wrong value. The key sent rows to a partition that a restore then left empty.

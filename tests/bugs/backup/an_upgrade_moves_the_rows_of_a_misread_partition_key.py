@@ -1,7 +1,8 @@
-"""S1: A partition key that 0.4.0 misread keeps rows in the wrong partition. A renewal that fails must change nothing.
+"""S1: A partition key that 0.4.0 misread keeps rows in the wrong partition, since `ledgerline upgrade` moves none and only names the table.
 
 Promises: D97, D31. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
+# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

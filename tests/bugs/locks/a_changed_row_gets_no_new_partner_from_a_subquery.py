@@ -3,6 +3,7 @@
 Promises: D116, D240. Cause: a loop join tested its pairs as they were found only if its right input was a bare table.
 0.4.0 has it too. It holds with ON_POSTGRES=1, and the change of `tries` is the control.
 """
+# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

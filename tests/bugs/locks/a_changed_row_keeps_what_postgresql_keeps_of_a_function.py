@@ -1,8 +1,9 @@
-"""S2: At PostgreSQL's READ COMMITTED, a locking query that had waited called a stable set-returning function in SQL anew, whatever its query was.
+"""S2: At PostgreSQL's READ COMMITTED, a locking query that has waited calls a stable set-returning function in SQL anew, whatever its query is.
 
 Promises: D116, D240. PostgreSQL keeps the rows of one that it cannot merge into the query, and tests the others again.
 It holds with ON_POSTGRES=1.
 """
+# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

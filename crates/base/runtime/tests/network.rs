@@ -121,7 +121,10 @@ impl Machine {
     /// `A` is on the first, and `B` and `C` are on the second.
     fn pair() -> (Arc<Topology>, [Machine; 2]) {
         let machines = [(); 2].map(|()| {
-            let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
+            // Tests run side by side, and all switches have one port, so no address may come twice.
+            static NEXT: std::sync::atomic::AtomicU16 = std::sync::atomic::AtomicU16::new(0x8001);
+            let [high, low] = NEXT.fetch_add(2, std::sync::atomic::Ordering::Relaxed).to_be_bytes();
+            let host = Ipv4Addr::new(127, (1 + std::process::id() % 254) as u8, high, low).to_string();
             let mut machine = Machine {
                 address: SwitchAddress { host, port: 9399 },
                 switch: None,

@@ -3,9 +3,7 @@
 pub(crate) mod as_found;
 pub(crate) mod candidates;
 pub(crate) mod first_run;
-pub(crate) mod found_pairs;
 pub(crate) mod found_rows;
-pub(crate) mod kept_partners;
 mod migrants;
 pub(crate) mod row_in_turn;
 

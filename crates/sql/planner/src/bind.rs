@@ -411,7 +411,7 @@ impl<'a> Binder<'a> {
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             may_find_rows_again: false,
-            merges_same_source: false,
+            is_calm_merge: false,
             targets: Vec::new(),
             shared_keys: Vec::new(),
             calls_volatile,

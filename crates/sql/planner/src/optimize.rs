@@ -10,7 +10,6 @@ mod disjunction;
 mod estimate;
 mod grouping;
 mod implied;
-mod inlined;
 mod join;
 mod liveness;
 mod order;
@@ -20,7 +19,6 @@ mod postpone;
 mod read_in_part;
 mod rivals;
 mod row_by_row;
-mod second_test;
 mod semi_join;
 mod window;
 
@@ -30,7 +28,6 @@ use types::Value;
 
 pub use liveness::looked_at;
 pub(crate) use partition::expand_partitions;
-pub(crate) use second_test::marked_as_subquery;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
 use crate::plan::{
@@ -81,11 +78,9 @@ pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Ca
 pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
     liveness::prune(program);
     let (mut may_join, only_reads) = (false, !program.writes);
-    let targets = if only_reads { Vec::new() } else { row_by_row::targets(program) };
     each_operator(program, &mut |plan| {
         if let Node::Scan(scan) = &mut plan.node {
             scan.may_join_sets = only_reads;
-            scan.is_target = targets.iter().any(|target| target.1 == scan.first);
         }
         may_join |= match &plan.node {
             Node::Filter(conjuncts) => conjuncts.iter().any(Expr::waits),

@@ -184,10 +184,6 @@ pub struct Plan {
     pub inputs: Vec<Plan>,
     /// The slots of this plan that something reads, for operators that set rows aside.
     pub live: Vec<Slot>,
-    /// While it is being bound: this is the top of a subquery in FROM, or of a view.
-    pub(crate) is_subquery: bool,
-    /// It is the select list or the `HAVING` of such a query, and PostgreSQL cannot merge that into the one around it.
-    pub(crate) is_apart: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -357,8 +353,6 @@ pub struct Scan {
     pub is_by_key: bool,
     /// Its statement neither writes nor locks, so an `IN` among its conditions may become a join.
     pub may_join_sets: bool,
-    /// Its statement is to lock or change the rows that it finds.
-    pub is_target: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -419,21 +413,8 @@ pub struct Join {
     pub seeks_lone_rows: bool,
     /// It is an anti-join that PostgreSQL makes too. There a changed row keeps the verdict that it had when it was found.
     pub judges_once: bool,
-    /// Present for an outer join, or a loop over a subquery or a function, whose left rows are to be locked or written.
-    pub second_test: Option<SecondTest>,
     /// The id of the EXISTS from which it was made.
     pub subquery: Option<usize>,
-}
-
-/// What tells whether two rows are a pair both before and after a rival's change of the left one.
-#[derive(Clone, Debug)]
-pub struct SecondTest {
-    /// Copies of filters and projections, in order. Only a changed row meets them.
-    pub steps: Vec<Node>,
-    /// The right rows may have changed too. So the pairs are made as they are, and it is these that look back.
-    pub looks_back: bool,
-    /// The columns of a function whose conditions are out of reach. It must give the same for the row as it is.
-    pub sought_again: Vec<Slot>,
 }
 
 impl Join {
@@ -444,7 +425,6 @@ impl Join {
             method,
             seeks_lone_rows: kind == JoinKind::Anti,
             judges_once: false,
-            second_test: None,
             subquery: None,
         }
     }
@@ -766,7 +746,7 @@ impl Program {
 
 impl Plan {
     pub fn new(node: Node, inputs: Vec<Plan>) -> Plan {
-        Plan { node, inputs, live: Vec::new(), is_subquery: false, is_apart: false }
+        Plan { node, inputs, live: Vec::new() }
     }
 
     pub(crate) fn leaf(node: Node) -> Plan {
@@ -794,7 +774,6 @@ impl Plan {
             wants_statistics: false,
             is_by_key: false,
             may_join_sets: false,
-            is_target: false,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

@@ -271,24 +271,18 @@ fn a_join_that_waited_finds_no_new_partner_in_a_partition() {
         ("e.id BETWEEN o.n AND o.n + 1", 1),
         ("e.id = o.event AND e.n < o.n", 0),
         ("e.n - o.n = 0", 0),
-        ("e.id IN (o.event, o.event + 1) AND e.n - o.n = 0", 0),
-        ("e.id BETWEEN o.event AND o.event + 1 AND e.n - o.n = 0", 0),
         ("e.id = o.event AND (SELECT e.n < o.n)", 0),
     ] {
-        // Without a first partner, an inner join has no row to wait for.
-        let joins = [("LEFT JOIN", ""), ("JOIN", "WHERE o.id = 1")];
-        for (join, only) in joins.into_iter().take(if condition.contains('<') { 1 } else { 2 }) {
-            tell(
+        tell(
             EVENTS,
             &format!(
                 "
-                    a BEGIN; UPDATE orders SET n = 8
-                    b SELECT count(id) FROM (SELECT e.id FROM orders o {join} parted e ON {condition} {only} FOR UPDATE OF o) pairs => …
-                    a COMMIT
-                    b … => {partners}"
+                a BEGIN; UPDATE orders SET n = 8
+                b SELECT count(id) FROM (SELECT e.id FROM orders o LEFT JOIN parted e ON {condition} FOR UPDATE OF o) pairs => …
+                a COMMIT
+                b … => {partners}"
             ),
         );
-        }
     }
 }
 
@@ -322,62 +316,5 @@ fn a_merge_that_waited_shows_a_volatile_condition_no_old_row() {
         a COMMIT
         b …
         b SELECT count(*) FROM accounts => 0",
-    );
-}
-
-#[test]
-fn a_merge_that_waited_tests_each_changed_pair_again() {
-    for condition in ["p.id = f.id", "p.id + 0 = f.id", "p.id + 0 BETWEEN f.id AND f.id"] {
-        tell(
-            "CREATE TABLE prices (id int PRIMARY KEY, price int); INSERT INTO prices VALUES (1, 10), (2, 20)",
-            &format!(
-                "
-                a BEGIN; UPDATE prices SET id = 2 * id - 1, price = price + 1
-                b MERGE INTO prices p USING (VALUES (1), (2)) f (id) ON {condition} \
-                    WHEN MATCHED THEN UPDATE SET price = price + 1 WHEN NOT MATCHED THEN INSERT VALUES (f.id, 0) => …
-                a COMMIT
-                b …
-                b SELECT * FROM prices ORDER BY id /* {condition} */ => 1 | 12; 2 | 0; 3 | 21"
-            ),
-        );
-    }
-}
-
-#[test]
-fn a_changed_row_keeps_to_its_partners_in_a_subquery() {
-    let computed = "JOIN (SELECT id, n + 1 next FROM plain) e ON e.id = o.n WHERE o.id = 1";
-    for (rest, count) in [
-        (format!("{computed} FOR UPDATE OF o"), 0),
-        (format!("{computed} FOR UPDATE"), 0),
-        (
-            ", LATERAL (SELECT id, n next FROM plain WHERE id = o.n LIMIT 1) e WHERE e.id = 7 FOR UPDATE OF o".into(),
-            1,
-        ),
-        ("LEFT JOIN plain e (id, next) ON e.id BETWEEN o.n - 1 AND o.n FOR UPDATE OF o".into(), 2),
-    ] {
-        tell(
-            EVENTS,
-            &format!(
-                "
-                a BEGIN; UPDATE orders SET n = 8
-                b SELECT count(coalesce(next, 0)) FROM (SELECT e.* FROM orders o {rest}) pairs => …
-                a COMMIT
-                b … => {count}"
-            ),
-        );
-    }
-}
-
-#[test]
-fn a_lost_partner_makes_no_row_match() {
-    tell(
-        EVENTS,
-        "
-        a INSERT INTO orders VALUES (2, 0, 0)
-        a BEGIN; UPDATE orders SET n = 8
-        b SELECT o.id FROM plain p, orders o LEFT JOIN plain e ON e.id = o.n \
-            WHERE p.id = o.id AND coalesce(e.n, 0) < 5 FOR UPDATE OF p, o => …
-        a COMMIT
-        b … => 2",
     );
 }

@@ -160,16 +160,6 @@ impl Transaction {
         self.state().statements.first_run = first_run;
     }
 
-    /// Tells the later runs of a `MERGE` that it was about to lock the row at this key, for a row of its source with this
-    /// hash. The locks that it goes on to take bound these.
-    pub fn note_action_for(&self, pair: (Key, u64)) {
-        self.state().statements.pairs_with_action.insert(pair);
-    }
-
-    pub fn had_action_for(&self, pair: &(Key, u64)) -> bool {
-        self.state().statements.pairs_with_action.contains(pair)
-    }
-
     /// Fails with [`Error::Rerun`] if, between the two epochs, another may have had a lock of these `keys` that keeps
     /// out one in `mode`. The next run then keeps to nothing that the earlier ones have found.
     pub async fn start_afresh_if_held(
@@ -188,7 +178,6 @@ impl Transaction {
             return Err(Error::Conflict(keys[0].clone()));
         }
         self.set_first_run(None);
-        self.state().statements.pairs_with_action = Default::default();
         self.swap_found_rows(None);
         Err(self.restart_statement())
     }

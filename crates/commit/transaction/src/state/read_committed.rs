@@ -62,8 +62,6 @@ pub(crate) struct Statements {
     pub(crate) has_met_move: bool,
     /// See [`Transaction::note_awaited`].
     awaited: Seldom<BTreeSet<Key>>,
-    /// See [`Transaction::note_action_for`].
-    pub(super) pairs_with_action: Seldom<BTreeSet<(Key, u64)>>,
     /// See [`Transaction::pass_others_with_deltas`].
     pub(super) deltas_found_at: Option<Epoch>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
@@ -118,7 +116,7 @@ impl Statements {
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
         (self.has_met_move, self.fresh_starts) = (false, 0);
-        (self.awaited, self.log_excerpts, self.pairs_with_action) = Default::default();
+        (self.awaited, self.log_excerpts) = Default::default();
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.

@@ -19,8 +19,6 @@ use crate::query::reader::Reader;
 struct Origin<'p> {
     scans: Vec<&'p Scan>,
     partitioned: Vec<&'p Partitions>,
-    /// The last join, unless the row has been sorted since.
-    join: Option<&'p Join>,
     /// What has been computed from them since any join or sort, outermost first.
     computed: Vec<&'p [(Slot, Expr)]>,
 }
@@ -38,7 +36,6 @@ impl<'p> Origin<'p> {
             Node::Scan(scan) => self.scans.push(scan),
             Node::Project(values) if is_direct => self.computed.push(values),
             Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) => {}
-            Node::Join(join) if is_direct => (self.join, is_direct) = (Some(join), false),
             Node::Join(_) | Node::Sort { .. } => is_direct = false,
             Node::Partitions(node) => return self.partitioned.push(node),
             _ => return,
@@ -103,15 +100,13 @@ impl Execution<'_> {
 
     /// PostgreSQL computes a row's new values before it locks it, and again if it has changed by then.
     pub(crate) async fn assign_in_vain(&self, update: &Update, input: &Plan) -> Outcome<()> {
-        self.look_as_at_first(input, self.make_volatile_assignments(update)).await.map(drop)
-    }
-
-    /// For their effects alone.
-    pub(crate) async fn make_volatile_assignments(&self, update: &Update) -> Outcome<()> {
-        for (_, value) in update.assignments.iter().filter(|assignment| assignment.1.is_volatile()) {
-            self.evaluate(value).await?;
-        }
-        Ok(())
+        let assign = async {
+            for (_, value) in update.assignments.iter().filter(|assignment| assignment.1.is_volatile()) {
+                self.evaluate(value).await?;
+            }
+            Ok(())
+        };
+        self.as_found(Origin::of(std::slice::from_ref(input)), assign).await.map(drop)
     }
 
     /// Whether a change has made a pair of the two rows in the frame.
@@ -137,9 +132,6 @@ impl Execution<'_> {
             }
             (_, Node::Filter(conjuncts)) if matches!(inputs[1].inputs[0].node, Node::Partitions(_)) => {
                 self.failed_at_first(inputs, conjuncts).await
-            }
-            _ if self.second_test_of(join).is_some_and(|test| test.looks_back) => {
-                Ok(self.as_found(Origin::of(inputs), self.passes_second_test(join)).await? == Some(false))
             }
             _ => Ok(false),
         }
@@ -225,16 +217,6 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// For a semi-join whose pairs cannot be told apart: whether the left row has changed, and had no partner at first.
-    pub(crate) async fn had_no_partner(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
-        let right = if let Node::Filter(_) = inputs[1].node { &inputs[1].inputs[0] } else { &inputs[1] };
-        if join.kind != JoinKind::Semi || matches!(right.node, Node::Scan(_) | Node::Partitions(_)) {
-            return Ok(false);
-        }
-        let has_partner = async { self.open(&inputs[1]).next().await };
-        Ok(self.as_found(Origin::of(&inputs[..1]), has_partner).await? == Some(false))
-    }
-
     /// For a join that [seeks lone rows](Join::seeks_lone_rows): whether the left row has changed, and as it was found `has_partner`.
     pub(crate) async fn had_partner_at_first(
         &self,
@@ -280,7 +262,7 @@ impl Execution<'_> {
         origin: Origin<'_>,
         look: impl Future<Output = Outcome<T>>,
     ) -> Outcome<Option<T>> {
-        let (mut now, pair) = (None, origin.join.and_then(|join| self.pair_as_found(join)));
+        let mut now = None;
         for scan in origin.scans {
             if let Some(stored) = self.row_as_found(scan) {
                 now.get_or_insert_with(|| self.frame.borrow().clone());
@@ -295,9 +277,6 @@ impl Execution<'_> {
             }
         }
         let Some(now) = now else { return Ok(None) };
-        if let Some((slots, values)) = pair {
-            self.restore(&slots, &values);
-        }
         for values in origin.computed.iter().rev() {
             self.compute(values).await?;
         }

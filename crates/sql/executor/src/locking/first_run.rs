@@ -17,8 +17,6 @@ use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
 
 use super::as_found::FirstSearch;
-use super::found_pairs::{Fate, Fates, FoundTarget};
-use super::kept_partners::GivenPair;
 use super::migrants::{Migrant, Migrants};
 use crate::Execution;
 use crate::query::reader::Reader;
@@ -33,8 +31,6 @@ pub struct Renewal {
     shares_keys: bool,
     /// Present if the rows are read by way of a partitioned table.
     migrants: Option<Migrants>,
-    /// Present if the rows are to be handed out as they were found, with a note here of each that has changed.
-    fates: Option<Fates>,
 }
 
 /// The rows that have been found to differ by now, as they were at first, by their present keys.
@@ -55,9 +51,8 @@ pub(crate) struct Runs {
     pub(super) migrants: OnceCell<Migrants>,
     /// The stored row that a scan of renewed rows gave last.
     pub last_row: RefCell<Bytes>,
-    pub(super) found_target: OnceCell<FoundTarget>,
-    /// At most one for each join.
-    pub(super) given_pairs: RefCell<Vec<GivenPair>>,
+    /// For now, no row is brought up to date.
+    pub leaves_rows_as_found: Cell<bool>,
     /// For the scans of partitions that are about to look for a changed row's partners, by their addresses.
     pub first_searches: RefCell<Vec<(usize, FirstSearch)>>,
 }
@@ -184,16 +179,14 @@ impl Execution<'_> {
             self.transaction.set_first_run(is_kept.then_some(first_run));
         }
         if let Some(&Some(found_at)) = statement.runs.first.get() {
-            let is_target = self.is_target(scan.first);
+            let is_target = self.is_target(scan.first) && !self.runs.leaves_rows_as_found.get();
             reader.reading = Reading::Earlier(found_at);
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();
                 let shares_keys = self.program.nesting.shared_keys.contains(&scan.first);
                 let is_leaf = !self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first));
                 let migrants = is_leaf.then(|| self.runs.migrants.get_or_init(Migrants::default).clone());
-                let target = self.runs.found_target.get().filter(|target| target.first == scan.first);
-                let fates = target.map(|target| target.fates.clone());
-                Renewal { found_at, reading: scan.reading, changed, shares_keys, migrants, fates }
+                Renewal { found_at, reading: scan.reading, changed, shares_keys, migrants }
             });
             if is_target {
                 reader.bounds = reader.keys_to_read();
@@ -258,17 +251,6 @@ impl Renewal {
 
         let lasting = Vec::from_iter(keys.iter().flatten().cloned());
         let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?;
-        if let Some(fates) = &self.fates {
-            let (mut rows, mut fates) = (rows.into_iter(), fates.borrow_mut());
-            for ((key, as_found), present) in batches.iter().flat_map(|batch| batch.iter()).zip(keys) {
-                let now = present.and_then(|present| Some((present, rows.next().flatten()?)));
-                let now = now.filter(|now| now.0.table() == key.table() || self.migrants.is_some());
-                if now.as_ref().is_none_or(|now| (&now.0, &now.1) != (key, as_found)) {
-                    fates.insert(key.clone(), Fate { as_found: as_found.clone(), now });
-                }
-            }
-            return Ok(());
-        }
         if self.shares_keys {
             let now = transaction.snapshot().await?;
             let found = batches.iter().flat_map(|batch| batch.iter()).zip(&keys).filter(|it| it.1.is_some());

@@ -29,7 +29,7 @@ pub(super) type Migrants = Rc<RefCell<HashMap<Key, Migrant>>>;
 
 /// For a row that has gone from `found_at` to `key`: the place of its new leaf, and how that would have stored it
 /// `as_found`. `None` if it has left the `family`.
-pub(super) fn in_new_leaf(
+fn in_new_leaf(
     family: &Family,
     found_at: &Key,
     key: &Key,

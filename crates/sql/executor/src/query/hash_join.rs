@@ -12,7 +12,6 @@ use types::Value;
 
 use super::memory::Spool;
 use super::sorter::Sorted;
-use crate::locking::kept_partners::Difference;
 use crate::{Cursor, Execution};
 
 /// Right rows in memory, and whether each has met a left row.
@@ -65,8 +64,7 @@ impl Execution<'_> {
             if (rows.is_full() || memory.is_full()) && !keys[1].is_empty() {
                 drop((table, memory));
                 let sorted =
-                    Box::pin(self.sort_inputs(join, keys, has_left.then_some(left), rows, right, inputs))
-                        .await?;
+                    Box::pin(self.sort_inputs(keys, has_left.then_some(left), rows, right, inputs)).await?;
                 return Box::pin(self.merge_join(join, sorted, keeps_order, inputs)).await;
             } else if rows.is_full() && !keeps_order && multiplies_by_list(join, &inputs[0]) {
                 drop((table, memory));
@@ -78,15 +76,6 @@ impl Execution<'_> {
         }
         let mut candidates = Candidates { paired: vec![false; rows.len()], rows };
         while has_left {
-            if self.has_renewed_rows()
-                && let Some(change) = Box::pin(self.change_of_left_row(join, inputs)).await?
-            {
-                Box::pin(self.before(&change, self.evaluate_all(keys[0], &mut key))).await?;
-                let places = table.get(&key[..]).into_iter().flatten().copied();
-                Box::pin(self.probe_as_at_first(join, &candidates.rows, places, inputs, &change)).await?;
-                has_left = left.next().await?;
-                continue;
-            }
             let is_ruled_out = join.seeks_lone_rows && self.has_renewed_rows() && {
                 let has_partner = async {
                     self.evaluate_all(keys[0], &mut key).await?;
@@ -165,19 +154,6 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// As [`Self::probe`], where their keys equal the one that the left row had before its `change`.
-    async fn probe_as_at_first(
-        &self,
-        join: &Join,
-        rows: &Spool<'_>,
-        mut places: impl Iterator<Item = usize>,
-        inputs: &[Plan],
-        change: &Difference,
-    ) -> Outcome<()> {
-        let next = async || self.has_partner_among(join, rows, &mut places).await;
-        self.pair_as_at_first(join, inputs, change, next).await
-    }
-
     async fn has_partner_among(
         &self,
         join: &Join,
@@ -228,7 +204,6 @@ impl Execution<'_> {
     /// `left` is at its first row, if it has one. `right` has so far given the rows in `kept`.
     async fn sort_inputs(
         &self,
-        join: &Join,
         keys: [&[Expr]; 2],
         mut left: Option<Cursor<'_>>,
         kept: Spool<'_>,
@@ -252,13 +227,7 @@ impl Execution<'_> {
         let mut left_rows = self.sorter_by_first(key_columns, key_columns + 1 + inputs[0].live.len());
         for number in 0.. {
             let Some(cursor) = &mut left else { break };
-            if self.has_renewed_rows()
-                && let Some(change) = Box::pin(self.change_of_left_row(join, inputs)).await?
-            {
-                Box::pin(self.before(&change, self.evaluate_all(keys[0], &mut key))).await?;
-            } else {
-                self.evaluate_all(keys[0], &mut key).await?;
-            }
+            self.evaluate_all(keys[0], &mut key).await?;
             left_rows.push(key.drain(..).chain([Value::Int(number)]), &inputs[0].live)?;
             if !cursor.next().await? {
                 break;
@@ -318,14 +287,6 @@ impl Execution<'_> {
             while let Some(row) = left.row().filter(|row| row.starts_with(&key)) {
                 number.set(row[key_columns].int());
                 self.restore(&inputs[0].live, &row[key_columns + 1..]);
-                if self.has_renewed_rows()
-                    && let Some(change) = Box::pin(self.change_of_left_row(join, inputs)).await?
-                {
-                    Box::pin(self.probe_as_at_first(join, &candidates.rows, 0..count, inputs, &change))
-                        .await?;
-                    left.advance()?;
-                    continue;
-                }
                 let is_ruled_out = join.seeks_lone_rows
                     && self.has_renewed_rows()
                     && Box::pin(self.had_partner_in_merge(join, &candidates.rows, inputs)).await?;

@@ -2,7 +2,6 @@
 
 use context::failure::Outcome;
 use planner::plan::{Join, JoinKind, Node, Plan};
-use protocol::HashMap;
 
 use super::contest::favoured_access;
 use super::reader::{fetch, fetch_put_off};
@@ -13,14 +12,14 @@ const MOST_LOOKUPS: usize = 2048;
 
 impl Execution<'_> {
     /// Deals with a matching pair. Returns whether further matches of this left row matter.
-    pub(crate) async fn matched(&self, kind: JoinKind) -> bool {
+    pub(super) async fn matched(&self, kind: JoinKind) -> bool {
         if kind != JoinKind::Anti {
             self.emit().await;
         }
         !matches!(kind, JoinKind::Semi | JoinKind::Anti)
     }
 
-    pub(crate) async fn unmatched(&self, kind: JoinKind, right: &Plan) {
+    pub(super) async fn unmatched(&self, kind: JoinKind, right: &Plan) {
         if matches!(kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti) {
             self.clear(&right.live);
             self.emit().await;
@@ -38,15 +37,6 @@ impl Execution<'_> {
         let mut left = self.open(&inputs[0]);
         while left.next().await? {
             if self.has_renewed_rows() && join.kind != JoinKind::Anti {
-                if let Some(change) = Box::pin(self.change_of_left_row(join, inputs)).await? {
-                    let mut right = self.open(&inputs[1]);
-                    Box::pin(self.pair_as_at_first(join, inputs, &change, async || right.next().await))
-                        .await?;
-                    continue;
-                }
-                if Box::pin(self.had_no_partner(join, inputs)).await? {
-                    continue;
-                }
                 Box::pin(self.search_leaves_as_at_first(inputs)).await?;
             }
             let (mut right, mut any, mut more) = (self.open(&inputs[1]), false, true);
@@ -68,7 +58,7 @@ impl Execution<'_> {
         let (mut left, mut rows, mut batch) = (self.open(&inputs[0]), self.spool(&inputs[0].live), 32);
         let mut piece = None;
         loop {
-            let (mut readers, mut changes) = (Vec::new(), HashMap::default());
+            let mut readers = Vec::new();
             let (mut ranges, is_repeated) = (
                 0,
                 self.repeated_statement().is_some() || self.is_testing_again() || self.has_renewed_rows(),
@@ -77,20 +67,9 @@ impl Execution<'_> {
             let access = if rivals.is_some() { favoured_access(scan) } else { &scan.access };
             while ranges < batch && left.next().await? {
                 rows.push()?;
-                let change = match self.has_renewed_rows() {
-                    true => Box::pin(self.change_of_left_row(join, inputs)).await?,
-                    false => None,
-                };
-                let mut reader = match &change {
-                    Some(change) => {
-                        Box::pin(self.before(change, self.reader_through(scan, access, batch))).await?
-                    }
-                    None => self.reader_through(scan, access, batch).await?,
-                };
+                let mut reader = self.reader_through(scan, access, batch).await?;
                 self.measure(scan, |measures| measures.loops += 1);
-                if let Some(change) = change {
-                    changes.insert(readers.len(), change);
-                } else if self.has_renewed_rows() && join.kind != JoinKind::Anti {
+                if self.has_renewed_rows() && join.kind != JoinKind::Anti {
                     Box::pin(self.look_up_as_at_first(&inputs[..1], scan, &mut reader)).await?;
                 }
                 reader.piece = piece.unwrap_or(reader.piece);
@@ -110,11 +89,6 @@ impl Execution<'_> {
                 }
                 let mut reader = readers.next().expect("each left row has a reader");
                 rows.restore(place);
-                if let Some(change) = changes.get(&place) {
-                    let next = async || self.next_match(scan, &mut reader).await;
-                    Box::pin(self.pair_as_at_first(join, inputs, change, next)).await?;
-                    continue;
-                }
                 // A key that leads to many rows puts its index in doubt, until that has won a contest.
                 let has_many = reader.waiting().len() > 4;
                 if let Some(paths) = rivals.filter(|it| reader.lookups() > 0 || has_many && it.count_run()) {

@@ -12,11 +12,7 @@ use crate::{Cursor, Execution};
 impl Execution<'_> {
     pub(crate) async fn partitions(&self, node: &Partitions, inputs: &[Plan]) -> Outcome<()> {
         self.use_definitions(&node.layout);
-        let mut wanted = self.prune(node).await?;
-        if let Some(row) = self.retested.borrow().iter().find(|row| row.first == node.first) {
-            let own = node.family.place_at(&row.key);
-            wanted.retain(|&place| Some(place) == own);
-        }
+        let wanted = self.prune(node).await?;
         self.read_leaves(node, inputs, wanted).await
     }
 

@@ -2,11 +2,10 @@
 //!
 //! Invariant: under READ COMMITTED, a pair for which its first run had no action gets none after a wait.
 
-use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use catalog::{Event, IndexKind};
-use context::failure::{Failure, Outcome};
+use context::failure::Outcome;
 use context::pace;
 use planner::plan::{Action, Layout, LockScope, MergeClause, Plan, Write};
 use protocol::{HashMap, Key};
@@ -15,7 +14,6 @@ use types::{Error, Value, code};
 
 use super::apply::Change;
 use crate::Execution;
-use crate::locking::found_pairs::ChangedPair;
 use crate::locking::{MOST_LOCKS, lock_rows, lock_rows_to_write};
 use crate::query::memory::{Reservation, Spool};
 use crate::routine::trigger::Operation;
@@ -27,15 +25,16 @@ struct Step<'a> {
     write: &'a Write,
     /// That of the table's row, if one has matched.
     key: Option<Key>,
-    /// The row as it is now, if it was set aside [as it was found](crate::locking::found_pairs) and has changed.
-    renewed: Option<Vec<Value>>,
 }
 
-/// Rows of the join that have been set aside.
-struct Found<'a> {
-    rows: Spool<'a>,
-    /// By their places.
-    changed: HashMap<usize, ChangedPair>,
+/// The rows of the join that have the same values of the source, and so would insert the same.
+#[derive(Default)]
+struct Tally {
+    unmatched: usize,
+    /// Pairs that had an action when they were found…
+    active: usize,
+    /// …and those that had none.
+    idle: usize,
 }
 
 impl Execution<'_> {
@@ -49,133 +48,123 @@ impl Execution<'_> {
         for event in merge.events() {
             operations.extend(self.begin_operation(layout, event, || merge.assigned()).await?);
         }
-        self.join_as_found_if_repeated(merge, input);
-        let (mut cursor, mut memory) = (self.open(input), self.reservation());
-        let mut found = Found { rows: self.spool(&input.live), changed: HashMap::default() };
+        let may_insert = merge.events().any(|event| event == Event::Insert);
+        let mut for_matches = clauses.iter().filter(|clause| clause.is_for_matches);
+        let may_be_idle = for_matches.clone().all(|clause| !clause.condition.is_empty())
+            || for_matches.any(|clause| clause.write.is_none());
+        let mut left_alone = HashMap::default();
+        if may_insert
+            && may_be_idle
+            && self.program.nesting.is_calm_merge
+            && self.repeated_statement().is_some()
+        {
+            left_alone = Box::pin(self.sources_without_their_idle_pairs(merge, clauses, input)).await?;
+        }
+        let (mut cursor, mut rows, mut memory) =
+            (self.open(input), self.spool(&input.live), self.reservation());
         while cursor.next().await? {
-            if let Some(pair) = self.changed_pair(merge, input, &mut memory)? {
-                found.changed.insert(found.rows.len(), pair);
+            if !left_alone.is_empty()
+                && !self.has_matched(merge)
+                && let Some(count @ 1..) = left_alone.get_mut(&self.source_values(merge, input))
+            {
+                *count -= 1;
+                continue;
             }
-            found.rows.push()?;
+            rows.push()?;
             if self.program.nesting.changes_row_by_row {
-                Box::pin(self.merge_found(merge, clauses, &operations, input, &mut found, &mut memory))
-                    .await?;
-                found.rows.clear();
+                Box::pin(self.merge_found(merge, clauses, &operations, input, &rows, &mut memory)).await?;
+                rows.clear();
             }
         }
-        self.merge_found(merge, clauses, &operations, input, &mut found, &mut memory).await
+        self.merge_found(merge, clauses, &operations, input, &rows, &mut memory).await
     }
 
-    /// That of the table's row in the frame, if one has matched.
-    pub(crate) fn matched_key(&self, merge: &Write) -> Option<Key> {
-        let row = &self.frame.borrow()[merge.first..];
-        (!row[merge.layout.key[0]].is_null()).then(|| merge.layout.row_key(row, &mut Vec::new()))
+    /// How many rows of the source, by their values, are unmatched only since a rival has ended pairs that had no action.
+    async fn sources_without_their_idle_pairs(
+        &self,
+        merge: &Write,
+        clauses: &[MergeClause],
+        input: &Plan,
+    ) -> Outcome<HashMap<Vec<Value>, usize>> {
+        let (mut tallies, mut memory) = (HashMap::<Vec<Value>, [Tally; 2]>::default(), self.reservation());
+        for (pass, is_as_found) in [true, false].into_iter().enumerate() {
+            self.runs.leaves_rows_as_found.set(is_as_found);
+            let mut cursor = self.open(input);
+            while cursor.next().await? {
+                let has_matched = self.has_matched(merge);
+                let was_idle = has_matched
+                    && match self.look_as_at_first(input, self.choose_step(merge, clauses, 0)).await? {
+                        Some(step) => step.is_none(),
+                        None => self.choose_step(merge, clauses, 0).await?.is_none(),
+                    };
+                let source = self.source_values(merge, input);
+                if !tallies.contains_key(&source) {
+                    memory.add_row(&source)?;
+                }
+                let tally = &mut tallies.entry(source).or_default()[pass];
+                match (has_matched, was_idle) {
+                    (false, _) => tally.unmatched += 1,
+                    (true, false) => tally.active += 1,
+                    (true, true) => tally.idle += 1,
+                }
+            }
+            drop(cursor);
+            self.rescans.take();
+        }
+        let left_alone = governor::paced(tallies).filter_map(|(source, [then, now])| {
+            // As in PostgreSQL, a row counts as unmatched if the one that it was to change has gone.
+            let due = then.unmatched + then.active.saturating_sub(now.active);
+            let count = now.unmatched.saturating_sub(due).min(then.idle.saturating_sub(now.idle));
+            (count > 0).then_some((source, count))
+        });
+        Ok(left_alone.collect())
     }
 
-    /// What the pair in the frame is known by in the statement's next run: its key, and a hash of its source's row.
-    fn name_of_pair(&self, merge: &Write, input: &Plan) -> Option<(Key, u64)> {
+    fn has_matched(&self, merge: &Write) -> bool {
+        !self.get(merge.first + merge.layout.key[0]).is_null()
+    }
+
+    /// All that the clauses read of the source's row in the frame.
+    fn source_values(&self, merge: &Write, input: &Plan) -> Vec<Value> {
         let target = merge.layout.slots(merge.first);
-        let tells = |slot: &&usize| self.program.nesting.merges_same_source && !target.contains(slot);
-        let source = Vec::from_iter(input.live.iter().filter(tells).map(|&slot| self.get(slot)));
-        Some((self.matched_key(merge)?, foldhash::quality::FixedState::default().hash_one(source)))
+        input.live.iter().filter(|slot| !target.contains(slot)).map(|&slot| self.get(slot)).collect()
     }
 
-    /// Whether the clauses have an action for the pair in the frame, which is as it was found.
-    async fn had_action(&self, merge: &Write, clauses: &[MergeClause], input: &Plan) -> Outcome<bool> {
-        let is_awaited =
-            self.name_of_pair(merge, input).is_some_and(|it| self.transaction.had_action_for(&it));
-        Ok(is_awaited || self.choose_step(merge, clauses, 0).await?.is_some())
-    }
-
-    /// Has later runs trust the verdicts that led to these `steps`. A volatile condition would judge their rows as they
-    /// were before the wait by other rows, or by a clock, as those are after it.
-    async fn keep_verdicts(
-        &self,
-        merge: &Write,
-        input: &Plan,
-        rows: &Spool<'_>,
-        steps: &[Step<'_>],
-    ) -> Outcome<()> {
-        for step in steps {
-            pace(1);
-            rows.restore(step.place);
-            let as_found =
-                self.look_as_at_first(input, async { Ok(self.name_of_pair(merge, input)) }).await?;
-            if let Some(pair) = as_found.unwrap_or_else(|| self.name_of_pair(merge, input)) {
-                governor::uncharged(|| self.transaction.note_action_for(pair));
-            }
-        }
-        Ok(())
-    }
-
-    /// As [`Self::choose_step`], for a statement that has waited.
-    async fn choose_step_again<'a>(
-        &self,
-        merge: &Write,
-        clauses: &'a [MergeClause],
-        input: &Plan,
-        place: usize,
-        changed: Option<ChangedPair>,
-    ) -> Outcome<Option<Step<'a>>> {
-        let had_action = match changed {
-            Some(_) => Some(self.had_action(merge, clauses, input).await?),
-            None if self.joins_as_found() => None,
-            None => self.look_as_at_first(input, self.had_action(merge, clauses, input)).await?,
-        };
-        if had_action == Some(false) {
-            return Ok(None);
-        }
-        let Some(pair) = changed else { return self.choose_step(merge, clauses, place).await };
-        self.renew_pair(merge, input, pair).await?;
-        let renewed = Some(input.live.iter().map(|&slot| self.get(slot)).collect());
-        Ok(self.choose_step(merge, clauses, place).await?.map(|step| Step { renewed, ..step }))
-    }
-
-    /// Does what the clauses say for these rows of the join.
+    /// Does what the clauses say for these `rows` of the join.
     async fn merge_found(
         &self,
         merge: &Write,
         clauses: &[MergeClause],
         operations: &[Rc<Operation>],
         input: &Plan,
-        Found { rows, changed }: &mut Found<'_>,
+        rows: &Spool<'_>,
         memory: &mut Reservation<'_>,
     ) -> Outcome<()> {
         let layout = &merge.layout;
         // A routine must see each row's outcome before the next is judged. Otherwise all are locked at once.
         let batch = if self.program.nesting.is_interleaved { 1 } else { rows.len().max(1) };
+        // A volatile routine would judge the row as it was by other rows as they are.
         let is_volatile = clauses.iter().flat_map(|clause| &clause.condition).any(|it| it.is_volatile());
         for start in (0..rows.len()).step_by(batch) {
             let mut steps = Vec::new();
             for place in start..start + batch {
                 pace(1);
                 rows.restore(place);
-                steps.extend(match self.has_renewed_rows() {
-                    true => {
-                        let pair = changed.remove(&place);
-                        Box::pin(self.choose_step_again(merge, clauses, input, place, pair)).await?
-                    }
-                    false => self.choose_step(merge, clauses, place).await?,
-                });
+                if !is_volatile
+                    && self.has_renewed_rows()
+                    && let Some(None) =
+                        Box::pin(self.look_as_at_first(input, self.choose_step(merge, clauses, place)))
+                            .await?
+                {
+                    continue;
+                }
+                steps.extend(self.choose_step(merge, clauses, place).await?);
             }
-            let locked = self.keeping_to_its_rows(self.lock_for_steps(&steps)).await;
-            if is_volatile
-                && locked.as_ref().is_err_and(Failure::is_rerun)
-                && self.transaction.isolation() == Isolation::ReadCommitted
-            {
-                Box::pin(self.keep_verdicts(merge, input, rows, &steps)).await?;
-            }
-            locked?;
+            self.keeping_to_its_rows(self.lock_for_steps(&steps)).await?;
             let mut new_keys = Vec::new();
-            for Step { place, write, key, renewed } in steps {
+            for Step { place, write, key } in steps {
                 pace(1);
                 rows.restore(place);
-                if let Some(renewed) = renewed {
-                    if let Action::Update(update) = &write.action {
-                        Box::pin(self.make_volatile_assignments(update)).await?;
-                    }
-                    self.restore(&input.live, &renewed);
-                }
                 let operation = operations.iter().find(|it| write.events().any(|event| event == it.event));
                 let old = self.frame.borrow()[layout.slots(merge.first)].to_vec();
                 key.iter().for_each(|key| self.look_at_whole_row(layout, || key.clone()));
@@ -190,7 +179,7 @@ impl Execution<'_> {
                         return Err(changed_twice().into());
                     }
                     (Action::Update(update), Some(key)) => {
-                        if self.has_renewed_rows() && !self.joins_as_found() {
+                        if self.has_renewed_rows() {
                             Box::pin(self.assign_in_vain(update, input)).await?;
                         }
                         let change = self.updated(write, operation, update, key.clone(), old).await?;
@@ -238,11 +227,12 @@ impl Execution<'_> {
         clauses: &'a [MergeClause],
         place: usize,
     ) -> Outcome<Option<Step<'a>>> {
-        let key = self.matched_key(merge);
-        let has_matched = key.is_some();
+        let has_matched = self.has_matched(merge);
+        let key =
+            has_matched.then(|| merge.layout.row_key(&self.frame.borrow()[merge.first..], &mut Vec::new()));
         for clause in clauses.iter().filter(|clause| clause.is_for_matches == has_matched) {
             if self.passes(&clause.condition).await? {
-                return Ok(clause.write.as_ref().map(|write| Step { place, write, key, renewed: None }));
+                return Ok(clause.write.as_ref().map(|write| Step { place, write, key }));
             }
         }
         Ok(None)

@@ -84,10 +84,7 @@ impl<'a> Binder<'a> {
                 projected.push((slot, std::mem::replace(&mut output.value, Expr::slot(slot, ty))));
             }
         }
-        Ok(Query {
-            plan: crate::optimize::marked_as_subquery(query.plan.project(projected)),
-            outputs: query.outputs,
-        })
+        Ok(Query { plan: query.plan.project(projected), outputs: query.outputs })
     }
 
     /// The relation has its aliases.

@@ -3,9 +3,7 @@
 
 use super::outer_join::{self, rejects_nulls};
 use super::postpone::Postponed;
-use super::{
-    Optimized, Wish, access, estimate, optimize, order, partition, rivals, second_test, semi_join, thinned,
-};
+use super::{Optimized, Wish, access, estimate, optimize, order, partition, rivals, semi_join, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Slots};
 
@@ -278,10 +276,9 @@ pub(super) fn attach(
         && access::stops_early(scan, &condition, wish)
     {
         // The partners of one row are all of the join's rows, so their order is the join's.
-        let second_test = second_test::of(kind, &mut left.plan, &mut right, &condition);
         let right = optimize(right, condition, wish);
         left.ordered = right.ordered;
-        return combine(Join { second_test, ..Join::new(kind, Vec::new(), JoinMethod::Loop) }, left, right);
+        return combine(Join::new(kind, Vec::new(), JoinMethod::Loop), left, right);
     }
     let (left_slots, anything) = (left.plan.written(), Wish::default());
     let (correlated, local): (Vec<_>, Vec<_>) = condition
@@ -322,20 +319,9 @@ pub(super) fn attach(
     };
     let Some(method) = method.or((left.rows <= 1.0 && !right.is_volatile()).then_some(JoinMethod::Loop))
     else {
-        // Its keys and its condition tell a new pair from an old one, but not how many old ones have ended.
-        let second_test = match kind {
-            JoinKind::Left => second_test::of(kind, &mut left.plan, &mut right, &condition),
-            _ => None,
-        };
-        let mut joined = hash(kind, left, optimize(right, local, &anything), correlated);
-        if let Node::Join(join) = &mut joined.plan.node {
-            join.second_test = second_test;
-        }
-        return joined;
+        return hash(kind, left, optimize(right, local, &anything), correlated);
     };
-    let second_test = second_test::of(kind, &mut left.plan, &mut right, &condition);
-    let join = Join { second_test, ..Join::new(kind, Vec::new(), method) };
-    combine(join, left, optimize(right, condition, &anything))
+    combine(Join::new(kind, Vec::new(), method), left, optimize(right, condition, &anything))
 }
 
 /// True only if unique keys ensure that.

@@ -2,7 +2,7 @@
 
 use protocol::{LockMode, Reading};
 
-use super::{each_operator, each_subquery, second_test};
+use super::{each_operator, each_subquery};
 use crate::plan::expression::{Expr, Slot};
 use crate::plan::{Action, Cte, JoinMethod, KeyBounds, LockWait, Node, Plan, Program, Slots};
 
@@ -114,7 +114,6 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
         },
         Node::Join(join) => {
             below.extend(plan.inputs[1].free(&[]));
-            below.extend(second_test::read_to_compute_again(&mut plan.inputs[0]));
             if matches!(join.method, JoinMethod::Loop) {
                 mark_repeated(&mut plan.inputs[1]);
             }

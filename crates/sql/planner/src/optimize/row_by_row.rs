@@ -12,7 +12,7 @@ pub fn arrange(program: &mut Program) {
     if program.writes {
         program.nesting.targets = targets(program);
         program.nesting.shared_keys = shared_keys(program);
-        program.nesting.merges_same_source = merges_same_source(program);
+        program.nesting.is_calm_merge = is_calm_merge(program);
     }
     if !program.nesting.calls_volatile {
         return;
@@ -29,7 +29,7 @@ pub fn arrange(program: &mut Program) {
     program.nesting.changes_row_by_row = is_needed;
 }
 
-pub(super) fn targets(program: &mut Program) -> Vec<(catalog::Oid, usize)> {
+fn targets(program: &mut Program) -> Vec<(catalog::Oid, usize)> {
     let mut targets = Vec::new();
     each_operator(program, &mut |plan| match &plan.node {
         Node::Write(write) if !matches!(write.action, Action::Insert { .. }) => {
@@ -98,11 +98,14 @@ fn lift_volatile_conditions(plan: &mut Plan) {
     }
 }
 
-fn merges_same_source(program: &mut Program) -> bool {
+fn is_calm_merge(program: &mut Program) -> bool {
     let mut is_calm = false;
     program.plan.walk(&mut |plan| {
-        if matches!(&plan.node, Node::Write(write) if matches!(write.action, Action::Merge(_))) {
-            is_calm = !plan.inputs[0].is_volatile();
+        if let Node::Write(write) = &plan.node
+            && let Action::Merge(clauses) = &write.action
+        {
+            is_calm = !clauses.iter().flat_map(|clause| &clause.condition).any(Expr::is_volatile)
+                && !plan.inputs[0].is_volatile();
         }
     });
     is_calm

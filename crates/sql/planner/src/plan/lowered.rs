@@ -191,7 +191,6 @@ fn stages_of(plan: &Plan, first_access: Option<&Access>, depth: usize) -> Option
             // These are about rows that have been waited for.
             seeks_lone_rows: _,
             judges_once: _,
-            second_test: _,
         }) if condition.is_empty() => {
             let Node::Scan(scan) = &plan.inputs[1].node else { return None };
             begin(&mut stages, Source::Join(*kind, Read::of(scan)?))
@@ -283,7 +282,6 @@ fn is_short(scan: &Scan) -> bool {
         hides_rows: _,
         wants_statistics: _,
         may_join_sets: _,
-        is_target: _,
     } = scan
     else {
         return false;

@@ -76,9 +76,6 @@ impl Node {
             }
             Node::Join(join) => {
                 expressions.extend(&mut join.condition);
-                reads.extend(join.second_test.iter().flat_map(|test| &test.sought_again));
-                let steps = join.second_test.iter_mut().flat_map(|test| &mut test.steps);
-                expressions.extend(steps.flat_map(|step| step.parts().expressions));
                 if let JoinMethod::Hash { left, right, .. } = &mut join.method {
                     expressions.extend(left.iter_mut().chain(right));
                 }

@@ -34,8 +34,8 @@ pub struct Nesting {
     pub changes_row_by_row: bool,
     /// It has one `UPDATE` or `DELETE` at most, whose rows can be found a second time with no other effect.
     pub may_find_rows_again: bool,
-    /// It is a `MERGE` whose source would give the same rows in a second run.
-    pub merges_same_source: bool,
+    /// It is a `MERGE` whose rows can be joined and judged a second time, with the same result and no effect.
+    pub is_calm_merge: bool,
     /// The tables whose rows it finds in order to lock or change them, each with the first slot of its scan.
     pub targets: Vec<(catalog::Oid, usize)>,
     /// The first slots of those of which it locks nothing but the keys.
