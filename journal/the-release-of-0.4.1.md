@@ -1,6 +1,6 @@
 # The release of 0.4.1
 
-All of these ran after the last change to the code, on 1140c650, side by side on one machine of 32 cores. `make test` passed its 74 parts, and so did `make demo` and the drill from 0.4.0.
+The full checks ran on 1140c650, side by side on one machine of 32 cores. [More fixes followed](#after-the-later-fixes), and only some checks were repeated. `make test` passed its 74 parts, and so did `make demo` and the drill from 0.4.0.
 The suite's run before that had failed for [one fresh seed](bugs/a-damaged-log-was-trimmed.md).
 
 ## The recorder
@@ -46,22 +46,17 @@ Of 20,000 fresh seeds from 386985293, 19,992 passed. The other eight were those 
 
 ## Mutants
 
-512 of 528 were caught before the time ran out. These survived, and were not traced:
+At 1,500 seeds each, 512 of 528 were caught. Thirteen survived, and for three the hunt stopped at a seed that failed without the mutant too. [Tests now catch all sixteen](the-mutants-that-survived-0.4.1.md).
 
-- "a partition may change beside its parent"
-- "a REVOKE overlooks a grant from after its snapshot"
-- "a router takes a slice that follows another history's"
-- "a new router shows no digest that the sequencer has kept"
-- "a single read keeps its plan whatever the snapshot's schema"
-- "a large commit is not weighed against the stores' room"
-- "overloaded stores are sent every read twice"
-- "an outcome is told before a journal has its cut"
-- "a journal appends before any tail has matched"
-- "index: a file is copied in the middle of a flush"
-- "a page of the row log runs past the end of its span"
-- "last copy: a peer reads its rows before it has flushed them"
-- "a store answers a reader of another history"
-- "a waiter moves beyond the epoch of the rows that it was sent"
-- "a savepoint forgets the base that it lies within"
+## After the later fixes
 
-The rest have no verdict. One of them, "a spill forgets that the table which it replaced must stay empty", met a seed that failed without it too: 41 of `loads`. That passes alone in 49 s, so it had probably run out of time.
+[Three more testers](a-fifth-record-after-0.4.0.md) and seven testers of the fixes followed. The recorder ran again on dc377ad9, on eight cores of its own. The last commit differs from that by [an undone fix](the-fix-of-waiting-joins-that-was-undone.md), and by an upgrade that moves no rows.
+
+| `check …` | seed | faults | operations | broken |
+|---|--:|--:|--:|---|
+| `--seconds 200` | 719462736 | 17 | 291,480 | B6: 1 read of 77,029 was answered after 2.00 s, at a machine that was losing packets. It was not traced |
+| `scale` | 929800392 | 40 | 231,127 | none |
+| `links` | 810799396 | 17 | 181,235 | none |
+| `--model --seconds 120` | 455648008 | | 176,266 | none |
+
+**The other courses, the whole slow set, the 20,000 seeds and the run of all mutants were not repeated.** The compiler's profile is still that of 1140c650. [The suite's failed runs](failed-runs-after-0.4.0.md#7fb1b125) are listed with the earlier ones.
