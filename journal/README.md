@@ -15,6 +15,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [A search for siblings](a-search-for-siblings.md): a review and a stress of what only real threads and files exercise
 - [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 
+## The decisions of 0.5
+
 ## The fixes since 0.3
 
 - [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)

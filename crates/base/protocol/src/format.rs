@@ -30,10 +30,12 @@ impl ClusterVersion {
     /// The oldest at which this release can run beside others. An older cluster is stopped whole, and opens at this one.
     pub const OLDEST: ClusterVersion = ClusterVersion(8);
     /// That of a new cluster, and the one to which `ledgerline upgrade` raises an old one.
-    pub const NEWEST: ClusterVersion = Self::V9;
+    pub const NEWEST: ClusterVersion = Self::V10;
 
     /// That of release 0.4.1.
     pub const V9: ClusterVersion = ClusterVersion(9);
+    /// That of release 0.5.
+    pub const V10: ClusterVersion = ClusterVersion(10);
 
     pub const fn format(self) -> u16 {
         self.0
