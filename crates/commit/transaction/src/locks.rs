@@ -129,7 +129,7 @@ impl Transaction {
     pub async fn lock_found(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         let found_at = {
             let state = self.state();
-            state.snapshot.filter(|_| state.statements.has_met_move && wait != Wait::No)
+            state.snapshot().filter(|_| state.statements.has_met_move && wait != Wait::No)
         };
         let locked = self.lock(keys, mode, wait).await;
         if let (Err(Error::Rerun), Some(found_at)) = (&locked, found_at) {
@@ -257,9 +257,10 @@ impl Transaction {
 
     /// Whether the transaction has locked `key` against all others, and its snapshot shows what earlier holders did.
     pub fn holds_exclusively(&self, key: &Key) -> bool {
-        let crate::state::State { queue_entries, snapshot, statements, .. } = &*self.state();
+        let state = &*self.state();
+        let crate::state::State { queue_entries, statements, .. } = state;
         let is_from_later = statements.has_gone_back()
-            && snapshot.is_some_and(|it| queue_entries.is_held_from_after(key, it));
+            && state.snapshot().is_some_and(|it| queue_entries.is_held_from_after(key, it));
         queue_entries.holds(key, QueueMode::Exclusive) && queue_entries.is_lock(key) && !is_from_later
     }
 
@@ -302,7 +303,7 @@ impl Transaction {
     pub(crate) async fn follow_unread_news(&self) -> Result<()> {
         let unread = {
             let state = &mut *self.state();
-            let snapshot = state.snapshot.filter(|_| state.can_refresh());
+            let snapshot = state.snapshot().filter(|_| state.can_refresh());
             snapshot.and_then(|snapshot| state.queue_entries.ahead.as_mut()?.take_news(snapshot))
         };
         let Some((keys, mode, news)) = unread else { return Ok(()) };
@@ -320,7 +321,7 @@ impl Transaction {
         })?;
         let mut state = self.state();
         // The snapshot may have gone further, to that of a routine's statement. The news says nothing of that epoch.
-        if state.snapshot != Some(news.epoch) {
+        if state.snapshot() != Some(news.epoch) {
             return Ok(());
         }
         news.rows.into_iter().for_each(|(key, row)| state.nearby.keep(key, row));

@@ -28,6 +28,7 @@ mod row_sizes;
 pub(crate) mod schema;
 mod searches;
 mod short_read;
+pub(crate) mod snapshot;
 pub(crate) mod staged;
 mod summary;
 mod tentative;
@@ -42,7 +43,6 @@ use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
 use crate::locks::queue_entries::{Locked, QueueEntries};
 use crate::predict::Predictor;
-use crate::read::holds::InUse;
 use crate::read::inflow::SharedInflow;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
@@ -58,6 +58,7 @@ use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
 use crate::state::searches::Searches;
 use crate::state::short_read::ShortRead;
+use crate::state::snapshot::{Grounds, Snapshot};
 use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
 use crate::{Database, Error, Reading, Result, Trace};
@@ -121,12 +122,11 @@ pub(crate) struct State {
     pub frees_room: bool,
     /// See [`Transaction::commit_only_in`].
     pub last_generation: Option<protocol::Generation>,
-    pub snapshot: Option<Epoch>,
+    snapshot: Snapshot,
     pub tentative: Option<Tentative>,
     told: told::Told,
     /// The attempt about which checkers have been asked before COMMIT.
     pub early_attempt: Option<AttemptId>,
-    in_use: Option<InUse>,
     /// Set with the first snapshot, which gives the transaction its age.
     pub id: TransactionId,
     /// Others use this snapshot too, so it must not move.
@@ -201,7 +201,7 @@ impl State {
             Reading::Required(columns) => (columns, true),
             Reading::Schema | Reading::Earlier(_) => return,
             _ if self.isolation == Isolation::ReadCommitted => {
-                if let Some(snapshot) = self.snapshot.filter(|_| !self.tracking_stopped) {
+                if let Some(snapshot) = self.snapshot().filter(|_| !self.tracking_stopped) {
                     self.left_behind.note(snapshot, target());
                 }
                 return;
@@ -216,18 +216,6 @@ impl State {
         };
         self.reads.push(Read::new(target(), columns, required));
         self.tracking_stopped |= self.most_reads.is_some_and(|most| self.reads.mark() >= most);
-    }
-
-    fn set_snapshot(&mut self, to: Epoch) {
-        self.snapshot = Some(to);
-        self.in_use.iter().for_each(|in_use| in_use.move_to(to));
-    }
-
-    pub fn move_snapshot(&mut self, to: Epoch) {
-        self.set_snapshot(to);
-        self.nearby.clear();
-        self.predictor.forget_reads();
-        self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
     }
 
     /// Whether checkers could confirm that the snapshot may move.
@@ -324,7 +312,7 @@ impl Transaction {
 
     fn take_first_snapshot(&self, state: &mut State, epoch: Epoch, waited: Duration) {
         (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
-        (state.snapshot, state.in_use) = (Some(epoch), Some(self.database.use_snapshot(epoch)));
+        state.move_snapshot(epoch, Grounds::First(&self.database));
     }
 
     /// Never held across an await.
@@ -387,13 +375,13 @@ impl Transaction {
 
     #[inline]
     pub fn has_snapshot(&self) -> bool {
-        self.state().snapshot.is_some()
+        self.state().snapshot().is_some()
     }
 
     /// Taken on first use, and no older than any commit acknowledged before then.
     pub async fn snapshot(&self) -> Result<Epoch> {
         self.confirm_snapshot().await?;
-        if let Some(snapshot) = self.state().snapshot {
+        if let Some(snapshot) = self.state().snapshot() {
             return Ok(snapshot);
         }
         let waited = self.gain_admission().await?;
@@ -405,7 +393,7 @@ impl Transaction {
                 rarely(|| self.await_turn()).await?;
             }
         }
-        Ok(*self.state().snapshot.get_or_insert(epoch))
+        Ok(self.state().snapshot().expect("it has just been taken"))
     }
 
     /// Tells admission control that a client's statement begins. Before the transaction has been admitted, `class`
@@ -452,7 +440,7 @@ impl Transaction {
         if snapshot > self.export_snapshot().await? {
             return Err(Error::InTheFuture("the snapshot"));
         }
-        self.state().move_snapshot(snapshot);
+        self.state().move_snapshot(snapshot, Grounds::NothingRead);
         Ok(())
     }
 
@@ -583,7 +571,7 @@ impl Transaction {
             reads: state.reads.mark(),
             locks: state.queue_entries.savepoint(),
             guards: state.schema.required,
-            catalog_epoch: state.schema.catalog_epoch.or(state.snapshot),
+            catalog_epoch: state.schema.catalog_epoch.or(state.snapshot()),
         }
     }
 
@@ -624,7 +612,7 @@ impl Transaction {
         // A statement that gave up before it began has not ended either.
         state.waited = Duration::ZERO;
         // An imported snapshot is older than the one that the transaction began with.
-        let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
+        let first_snapshot = state.snapshot().map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
         self.leave_queues_since(&mut state, savepoint.locks);
         if state.isolation == Isolation::ReadCommitted {
@@ -728,7 +716,7 @@ impl Transaction {
         let is_known = state.nearby.contains(&key)
             || state.writes.visible(None, &key).overwrites(&key)
             || self.is_cached(&key);
-        if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
+        if let Some(snapshot) = state.snapshot().filter(|_| !is_known) {
             let answer = self.start_lookup(&state, &key, snapshot);
             state.nearby.expect(key, answer);
         }
@@ -890,7 +878,7 @@ impl Transaction {
             }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));
-            if state.snapshot == Some(snapshot) && state.writes.mark() == mark {
+            if state.snapshot() == Some(snapshot) && state.writes.mark() == mark {
                 return Ok(answers);
             }
         }
@@ -989,7 +977,7 @@ impl Transaction {
     pub fn add(&self, key: Key, additions: &[Addition]) -> Result<()> {
         let mut state = self.state();
         assert_ne!(state.isolation, Isolation::ReadCommitted, "a delta to {key:?} could fail at commit");
-        let snapshot = state.snapshot.expect("the row has been read");
+        let snapshot = state.snapshot().expect("the row has been read");
         let row_bytes = state.row_sizes.bytes_of(&key);
         state.writes.add(key, additions, snapshot, row_bytes);
         state.check_size()

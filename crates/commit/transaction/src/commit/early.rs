@@ -90,6 +90,8 @@ impl Transaction {
 
 impl State {
     fn can_be_checked(&self, topology: &Topology) -> bool {
-        self.snapshot.is_some() && self.reads.is_complete() && topology.checkers.values().all(Option::is_some)
+        self.snapshot().is_some()
+            && self.reads.is_complete()
+            && topology.checkers.values().all(Option::is_some)
     }
 }

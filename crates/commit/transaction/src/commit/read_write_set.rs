@@ -37,7 +37,7 @@ struct Divider<'a> {
 
 impl<'a> Divider<'a> {
     fn new(state: &State, topology: &'a Topology, keys: Vec<(Key, Access)>) -> Divider<'a> {
-        let snapshot = state.snapshot.expect("a snapshot is taken before any check");
+        let snapshot = state.snapshot().expect("a snapshot is taken before any check");
         Divider { topology, snapshot, keys, read_write_sets: BTreeMap::new() }
     }
 

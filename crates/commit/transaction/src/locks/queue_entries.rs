@@ -461,7 +461,12 @@ impl QueueEntries {
 impl State {
     /// The key's lock has been granted. It is held [provisionally](Standing::Provisional), unless it was held before.
     pub(crate) fn hold(&mut self, key: &Key, mode: QueueMode, lease_id: LockLeaseId) {
-        self.queue_entries.hold(key, mode, lease_id, self.snapshot.expect("a lock request names a snapshot"));
+        self.queue_entries.hold(
+            key,
+            mode,
+            lease_id,
+            self.snapshot().expect("a lock request names a snapshot"),
+        );
     }
 
     /// In order, so that two statements cannot deadlock by locking the same rows. A row that the transaction has
@@ -537,7 +542,7 @@ impl Transaction {
         keys.iter().for_each(|key| state.queue_entries.queue(key, checker, mode));
         state.queue_entries.has_lease = true;
         self.database.checkers(|checkers| checkers.lease(state.id, checker));
-        let snapshot = state.snapshot.expect("rows are read before they are locked");
+        let snapshot = state.snapshot().expect("rows are read before they are locked");
         let (keys, holds_contested_row) =
             (keys.iter().copied().cloned().collect(), state.queue_entries.holds_contested_row);
         LockRequest {

@@ -13,6 +13,7 @@ use super::queue_entries::Standing;
 use super::waiting::Waited;
 use super::{by_partition, intention::spread};
 use crate::state::schema::guard_key;
+use crate::state::snapshot::Grounds;
 use crate::{Result, Transaction, Wait};
 use futures_util::future::{Either, select};
 use protocol::message::check::QueueMode;
@@ -164,9 +165,9 @@ impl Transaction {
             self.give_up_turn();
         }
         let (fresh, _) = self.database.fresh_epoch(Duration::ZERO).await?;
-        let snapshot = last_change.max(self.state().snapshot).map_or(fresh, |epoch| epoch.max(fresh));
+        let snapshot = last_change.max(self.state().snapshot()).map_or(fresh, |epoch| epoch.max(fresh));
         self.database.know_schema_through(snapshot).await?;
-        self.state().move_snapshot(snapshot);
+        self.state().move_snapshot(snapshot, Grounds::NothingRead);
         Ok(())
     }
 

@@ -265,7 +265,7 @@ impl Transaction {
             wait_limit = match self.listen(wait_limit, &mut lock_wait).await? {
                 Some(Reply::Granted(lease_id)) => return Ok(Waited::Granted(lease_id)),
                 // The lock request was sent from a tentative snapshot, which has since moved past this change.
-                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => {
+                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot() => {
                     match news.lock_grant {
                         Some(lease_id) => return Ok(Waited::Granted(lease_id)),
                         None => WaitLimit::None,

@@ -51,7 +51,7 @@ impl Transaction {
                 }
             }
         }
-        Ok(if self.state().snapshot == Some(snapshot) { empty } else { HashSet::default() })
+        Ok(if self.state().snapshot() == Some(snapshot) { empty } else { HashSet::default() })
     }
 }
 

@@ -49,7 +49,7 @@ impl Transaction {
                 let arriving = state.inflow.borrow().time - inflow_time_before;
                 state.count_exchange(began..self.database.now(), arriving, keys.len());
                 // A cursor may have been left waiting here while later statements ran.
-                if state.snapshot != Some(snapshot) || state.writes.mark() != mark {
+                if state.snapshot() != Some(snapshot) || state.writes.mark() != mark {
                     continue;
                 }
                 for &(place, _) in awaited.iter().filter(|_| !state.tracking_stopped) {
@@ -58,7 +58,7 @@ impl Transaction {
             }
             if self.is_tentative() {
                 self.confirm_catalog().await?;
-                if self.state().snapshot != Some(snapshot) || self.state().writes.mark() != mark {
+                if self.state().snapshot() != Some(snapshot) || self.state().writes.mark() != mark {
                     continue;
                 }
             }

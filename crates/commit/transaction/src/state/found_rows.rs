@@ -145,7 +145,7 @@ impl Transaction {
     pub(crate) async fn check_rows_of_deltas(&self) -> Result<()> {
         let (found_at, snapshot) = {
             let state = self.state();
-            (state.statements.deltas_found_at, state.snapshot)
+            (state.statements.deltas_found_at, state.snapshot())
         };
         let Some(found_at) = found_at.filter(|&it| Some(it) < snapshot) else { return Ok(()) };
         let is_delta = |(key, write): (&Key, &Write)| matches!(write, Write::Add { .. }).then(|| key.clone());

@@ -54,7 +54,7 @@ impl LeftBehind {
 impl State {
     /// Lets the tables that have only been read change from here on.
     pub(super) fn leave_definitions_behind(&mut self) {
-        let Some(snapshot) = self.snapshot else { return };
+        let Some(snapshot) = self.snapshot() else { return };
         for guard in self.schema.guards.iter().filter(|guard| !guard.required) {
             self.left_behind.definitions.entry(guard.table).or_insert(snapshot);
         }
@@ -98,7 +98,7 @@ impl Transaction {
         let state = &mut *self.state();
         let left = &state.left_behind;
         let first_use = ancestors.chain([table]).filter_map(|it| left.definitions.get(&it).copied()).min();
-        let epochs = first_use.zip(state.snapshot);
+        let epochs = first_use.zip(state.snapshot());
         if epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to)) {
             return Err(Error::SchemaChanged);
         }

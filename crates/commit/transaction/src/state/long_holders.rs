@@ -64,7 +64,7 @@ impl Transaction {
     /// Whether it has been confirmed past its snapshot, so that a commit from a newer one is the surer.
     pub(crate) fn should_renew_snapshot(&self) -> bool {
         let state = self.state();
-        let is_behind = state.first_base() > state.snapshot || state.statements.has_gone_back();
+        let is_behind = state.first_base() > state.snapshot() || state.statements.has_gone_back();
         state.isolation == Isolation::ReadCommitted && is_behind
     }
 }

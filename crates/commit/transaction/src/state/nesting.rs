@@ -7,6 +7,7 @@
 
 use super::{Savepoint, State};
 use crate::read::holds::InUse;
+use crate::state::snapshot::Grounds;
 use crate::{Error, Isolation, Result, Transaction};
 use protocol::{Epoch, Key};
 
@@ -56,13 +57,12 @@ impl Transaction {
     pub fn return_to(&self, outer: Outer) {
         let state = &mut *self.state();
         state.go_on_to_newest_snapshot();
-        let newest = state.snapshot.expect("the inner statement had one");
+        let newest = state.snapshot().expect("the inner statement had one");
         if newest > outer.snapshot {
             // A lock grant that came at the newer snapshot would not tell that its row has changed since the older.
             self.leave_unwanted_queues(state);
             state.leave_snapshot_for(newest);
-            state.move_snapshot(outer.snapshot);
-            state.statements.newest = Some(newest);
+            state.move_snapshot(outer.snapshot, Grounds::Returned);
             state.statements.locks_before_snapshot = outer.locks_before_snapshot;
         }
     }

@@ -15,6 +15,7 @@ use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::state::buffer::Read;
 use crate::state::departures::LogExcerpt;
 use crate::state::found_rows::{FirstRun, FoundRows};
+use crate::state::snapshot::Grounds;
 use crate::state::{Savepoint, State};
 use crate::stream::Stream;
 use crate::{Error, Isolation, Result, Transaction};
@@ -150,9 +151,8 @@ impl State {
         let statements = &mut self.statements;
         let to = statements.newest.take().map_or(to, |newest| newest.max(to));
         statements.has_moved_on |= !statements.bases.is_empty() || statements.outcome_base.is_some();
-        self.schema.catalog_epoch.get_or_insert(from);
         // News from a checker may have taken the snapshot further than the sequencer now vouches for.
-        self.move_snapshot(to.max(from));
+        self.move_snapshot(to.max(from), Grounds::Based);
     }
 
     fn base_at(&self, snapshot: Epoch) -> Base {
@@ -162,7 +162,7 @@ impl State {
 
     /// Gives all that has no base yet the present snapshot, and returns that.
     fn base_on_snapshot(&mut self) -> Epoch {
-        let from = self.snapshot.expect("only a snapshot that has been taken is a base");
+        let from = self.snapshot().expect("only a snapshot that has been taken is a base");
         let base = self.base_at(from);
         let statements = &mut self.statements;
         let last = statements.bases.last().copied().unwrap_or_default();
@@ -208,7 +208,7 @@ impl State {
 
     /// The epoch on which the transaction's first writes rest.
     pub(super) fn first_base(&self) -> Option<Epoch> {
-        self.statements.bases.first().map(|base| base.snapshot).or(self.snapshot)
+        self.statements.bases.first().map(|base| base.snapshot).or(self.snapshot())
     }
 
     /// One for each base and checker.
@@ -250,7 +250,7 @@ impl State {
     /// Checkers forget, and a new one knows only the last second. So bases must not grow old.
     pub(super) fn has_old_base(&self, present: Epoch, limit: Duration) -> bool {
         let limit = limit + DELAY_FOR_EACH_WRITE * self.writes.iter().len().try_into().unwrap_or(u32::MAX);
-        let oldest = self.statements.bases.iter().map(|base| base.snapshot).min().or(self.snapshot);
+        let oldest = self.statements.bases.iter().map(|base| base.snapshot).min().or(self.snapshot());
         // A loop goes back to its old snapshot for each lock. To confirm all after each would take quadratic time.
         oldest.max(self.statements.last_confirmed).is_some_and(|oldest| present.since(oldest) > limit)
     }
@@ -346,7 +346,7 @@ impl Transaction {
 
     /// Under READ COMMITTED: the present, if the snapshot is so old that checkers may have forgotten what came after it.
     pub fn present_if_snapshot_is_old(&self) -> Option<Epoch> {
-        let snapshot = self.state().snapshot;
+        let snapshot = self.state().snapshot();
         let snapshot = snapshot.filter(|_| self.isolation() == Isolation::ReadCommitted)?;
         let present = self.database.stream(Stream::newest_epoch)?.max(snapshot);
         (present.since(snapshot) > self.database.config().confirm_statements_after).then_some(present)

@@ -7,6 +7,7 @@
 
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
+use crate::state::snapshot::Grounds;
 use crate::{Database, Error, Result, Transaction};
 use cache::Budget;
 use futures_util::future::try_join_all;
@@ -49,10 +50,7 @@ impl Transaction {
         }
         let mut state = self.state();
         compared.into_iter().for_each(|(key, counters)| state.writes.rebase(&key, counters));
-        state.schema.catalog_epoch.get_or_insert(from);
-        assert!(state.snapshot <= Some(to), "a refresh to {to} would move the snapshot back");
-        state.statements.forget_bases();
-        state.move_snapshot(to);
+        state.move_snapshot(to, Grounds::Confirmed);
         state.trace.note(format_args!("the snapshot is refreshed to {to}"));
         self.database.count(|counters| counters.refreshes += 1);
         Ok(())

@@ -11,6 +11,7 @@
 use super::buffer::{Read, Target, Write};
 use super::refresh::seen;
 use super::{State, covered, row_beside};
+use crate::state::snapshot::Grounds;
 use crate::{Database, Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
 use protocol::message::read::Scan;
@@ -68,7 +69,7 @@ impl Transaction {
             )
             .await?;
         }
-        self.state().move_snapshot(new_snapshot);
+        self.state().move_snapshot(new_snapshot, Grounds::Reread);
         self.database.count(|counters| counters.rereads += 1);
         Ok(())
     }
@@ -115,8 +116,7 @@ impl Database {
     /// A transaction that only reads, at an epoch that this gateway's stream has reached. It keeps that in use.
     pub fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
         let reader = self.begin_internal();
-        reader.state().move_snapshot(snapshot);
-        reader.state().in_use = Some(self.use_snapshot(snapshot));
+        reader.state().move_snapshot(snapshot, Grounds::First(self));
         reader.stop_tracking();
         reader
     }

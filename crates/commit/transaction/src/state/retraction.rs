@@ -22,7 +22,7 @@ impl Transaction {
         if were_shown && state.retraction.is_none() {
             let reads = state.reads.iter().take(positions.end).skip(positions.start);
             let reads = reads.filter(|read| !read.required).cloned().collect();
-            state.retraction = Some(Box::new(Retraction { snapshot: state.snapshot, reads }));
+            state.retraction = Some(Box::new(Retraction { snapshot: state.snapshot(), reads }));
         }
         state.reads.retract(positions);
     }
@@ -37,7 +37,7 @@ impl State {
     /// For the end of a statement, which has failed if it leaves a retraction.
     pub(super) fn take_retraction_back(&mut self) {
         let Some(retraction) = self.retraction.take() else { return };
-        self.is_doomed |= retraction.snapshot != self.snapshot && !retraction.reads.is_empty();
+        self.is_doomed |= retraction.snapshot != self.snapshot() && !retraction.reads.is_empty();
         retraction.reads.into_iter().for_each(|read| self.reads.push(read));
     }
 }

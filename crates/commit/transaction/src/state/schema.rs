@@ -94,13 +94,13 @@ impl Transaction {
     /// differs from the one that it had. A rollback to a savepoint undoes this.
     pub fn advance_schema(&self) -> bool {
         let State { snapshot, schema, .. } = &mut *self.state();
-        let (Some(old), Some(new)) = (schema.catalog_epoch.take(), *snapshot) else { return false };
+        let (Some(old), Some(new)) = (schema.catalog_epoch.take(), snapshot.epoch()) else { return false };
         self.database.schema_log(|log| log.version(old) != log.version(new))
     }
 
     /// A reader at the same snapshot, for loading the catalog that other transactions may share.
     pub fn without_own_writes(&self) -> Transaction {
-        self.database.begin_reading_at(self.state().snapshot.expect("the catalog has been loaded before"))
+        self.database.begin_reading_at(self.state().snapshot().expect("the catalog has been loaded before"))
     }
 
     /// Must come before reading `table`. Its definition then counts as one of the transaction's reads.
@@ -134,14 +134,14 @@ impl Transaction {
     /// Whether `table` may have changed between the caller's catalog and the snapshot, so that to use it would fail.
     pub fn has_outrun_definition(&self, table: TableId) -> bool {
         let state = self.state();
-        let epochs = state.schema.catalog_epoch.zip(state.snapshot);
+        let epochs = state.schema.catalog_epoch.zip(state.snapshot());
         epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to))
     }
 
     fn guard(&self, table: TableId, required: bool) {
         let State { snapshot, schema, statements, .. } = &mut *self.state();
         // The snapshot will go on to the newest that it has been at, with no further look at the guards.
-        let snapshot = statements.newest.filter(|_| required).or(*snapshot);
+        let snapshot = statements.newest.filter(|_| required).or(snapshot.epoch());
         if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {
             schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
         }

@@ -10,6 +10,7 @@
 use super::buffer::{Read, Write};
 use super::{Savepoint, State, Target};
 use crate::commit::machine::Validation;
+use crate::state::snapshot::Grounds;
 use crate::{Error, Expected, Result, Transaction};
 use governor::Pace;
 use protocol::message::check::{Counter, RangeRead, ReadWriteSet, Refusal};
@@ -198,7 +199,7 @@ impl Transaction {
     /// savepoint may be rolled back to.
     pub fn forget_tables(&self, tables: &[TableId]) {
         let state = &mut *self.state();
-        state.statements.forget_marks(state.snapshot);
+        state.statements.forget_marks(state.snapshot());
         state.writes.forget(|key| is_in(key, tables));
         state.writes.change_list.forget(tables);
         state.reads.forget(|key| is_in(key, tables));
@@ -266,7 +267,6 @@ impl Transaction {
             }
         }
         let state = &mut *self.state();
-        state.statements.forget_bases();
         let staged_deltas = state.writes.iter().filter_map(|(key, write)| match write {
             Write::Add { counters, .. } if state.staged.contains(key) => {
                 Some((key.clone(), counters.iter().map(|it| Counter { as_of: to, ..*it }).collect()))
@@ -280,8 +280,7 @@ impl Transaction {
             // Its reads may be stale by now, so the commit must not take them to be valid.
             state.reads.give_up();
         }
-        state.schema.catalog_epoch.get_or_insert(from);
-        state.move_snapshot(to);
+        state.move_snapshot(to.max(from), Grounds::Confirmed);
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ use crate::commit::grants::{Evidence, Grants};
 use crate::oneshot::Receiver;
 use crate::read::prefetch;
 use crate::state::State;
+use crate::state::snapshot::Grounds;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{Either, select};
 use protocol::{Epoch, Key, rarely};
@@ -43,11 +44,11 @@ impl Transaction {
         let waited = self.gain_admission().await?;
         let (mut state, newest) = (self.state(), self.database.stream(|stream| stream.newest_epoch()));
         state.waited = waited;
-        if let Some(newest) = newest.filter(|_| state.snapshot.is_none() && !state.was_held_back) {
+        if let Some(newest) = newest.filter(|_| state.snapshot().is_none() && !state.was_held_back) {
             let now = self.database.now();
             let epoch = self.database.stream(|stream| stream.tentative_epoch(newest, now));
-            (state.id, state.snapshot) = (self.database.transaction_id(newest), Some(epoch));
-            state.in_use = Some(self.database.use_snapshot(epoch));
+            state.id = self.database.transaction_id(newest);
+            state.move_snapshot(epoch, Grounds::First(&self.database));
             state.trace.note(format_args!("starts at the tentative snapshot {epoch}"));
             state.tentative =
                 Some(Tentative { fresh: self.database.first_epoch(waited), read: SmallVec::new() });
@@ -62,7 +63,7 @@ impl Transaction {
 
     /// The snapshot as it stands, which may be tentative.
     pub async fn working_snapshot(&self) -> Result<Epoch> {
-        let snapshot = self.state().snapshot;
+        let snapshot = self.state().snapshot();
         match snapshot {
             Some(snapshot) => Ok(snapshot),
             None => rarely(|| self.snapshot()).await,
@@ -135,10 +136,10 @@ impl Transaction {
         }
         let mut state = self.state();
         let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
-        let was_current = state.snapshot >= Some(fresh);
+        let was_current = state.snapshot() >= Some(fresh);
         self.database.stream(|stream| stream.was_current.set(state.id.began >= fresh));
-        let snapshot = state.snapshot.map_or(fresh, |snapshot| snapshot.max(fresh));
-        state.set_snapshot(snapshot);
+        let snapshot = state.snapshot().map_or(fresh, |snapshot| snapshot.max(fresh));
+        state.move_snapshot(snapshot, Grounds::Freshened);
         state.waited = state.waited.max(waited);
         let verdict = if is_proven { "confirms" } else { "may overtake" };
         state.trace.note(format_args!("the snapshot {fresh} has come, and {verdict} what was read"));
@@ -175,7 +176,7 @@ impl Transaction {
     /// Whether all that has been read is the same at `fresh`.
     fn evidence(&self, fresh: Epoch) -> Evidence {
         let state = self.state();
-        let (Some(tentative), Some(snapshot)) = (&state.tentative, state.snapshot) else {
+        let (Some(tentative), Some(snapshot)) = (&state.tentative, state.snapshot()) else {
             return Evidence::None;
         };
         if snapshot >= fresh {

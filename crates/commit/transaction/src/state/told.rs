@@ -71,13 +71,13 @@ impl Transaction {
     #[inline]
     pub(super) fn position_ahead(&self) -> Option<Epoch> {
         let state = self.state();
-        state.told.heeded.filter(|&position| Some(position) > state.snapshot)
+        state.told.heeded.filter(|&position| Some(position) > state.snapshot())
     }
 
     /// Due before a statement that reads. An older catalog would not even look for some of the position's rows.
     #[inline]
     pub fn check_schema_at_told_position(&self) -> Result<()> {
-        let Some(epochs) = self.position_ahead().zip(self.state().snapshot) else { return Ok(()) };
+        let Some(epochs) = self.position_ahead().zip(self.state().snapshot()) else { return Ok(()) };
         let is_same = self.database.schema_log(|log| log.version(epochs.0) == log.version(epochs.1));
         is_same.then_some(()).ok_or(Error::BehindToldPosition)
     }
