@@ -30,6 +30,7 @@ PARTNERS = dict(
     lateral_view=(", LATERAL (SELECT a.balance - fee AS rest FROM totals WHERE account = a.id AND fee <= a.balance) d", "d.rest"),
     function=(", less_fee(a.balance) d (rest)", "d.rest"),
     sql_set=(", rests(a.id, a.balance) d (rest)", "d.rest"),
+    sql_set_sum=("LEFT JOIN last_rest(a.id, a.balance) d (rest) ON true", "d.rest"),
     unnest=(", unnest(ARRAY[a.balance - 10]) d (rest)", "d.rest"))
 # The rivals called `add` change only balances, which no condition turns on.
 RIVALS = dict(add_first="UPDATE accounts SET balance = balance + 1000 WHERE id = 1", add_all="UPDATE accounts SET balance = balance + 1000",
@@ -43,7 +44,9 @@ SCHEMA = (
     "CREATE VIEW joined AS SELECT id, shop, balance + fee AS balance FROM accounts JOIN fees ON account = id",
     "CREATE VIEW totals AS SELECT account, sum(fee) AS fee, sum(fee) * 2 AS doubled FROM fees GROUP BY account",
     "CREATE FUNCTION less_fee(amount int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN amount - 10; END'",
-    "CREATE FUNCTION rests(i int, amount int) RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT amount - fee FROM fees WHERE account = i'")
+    "CREATE FUNCTION rests(i int, amount int) RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT amount - fee FROM fees WHERE account = i'",
+    """CREATE FUNCTION last_rest(i int, amount int) RETURNS SETOF int LANGUAGE sql STABLE
+       AS 'SELECT amount - sum(fee) FROM fees WHERE account = i AND fee <= amount LIMIT 1'""")
 LANES = 3
 
 

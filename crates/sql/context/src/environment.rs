@@ -125,6 +125,10 @@ impl BindContext for Context {
         self.services.samples.get(layout)
     }
 
+    fn locks_keys(&self) -> bool {
+        Context::locks_keys(self)
+    }
+
     fn runs_under_its_calendar(&self) -> bool {
         !self.settings().is_only_for_literals
     }

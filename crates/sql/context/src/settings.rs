@@ -555,8 +555,9 @@ impl Settings {
 
     fn derive_key_for_plans(&mut self) -> Result<()> {
         self.for_plans = format!(
-            "{}\0{}\0{}\0{:?}\0{}",
+            "{}\0{}\0{}\0{}\0{:?}\0{}",
             self.current_user(),
+            self.has_postgresql_read_committed,
             self.get("row_security")?,
             self.get("timezone")?,
             self.styles,

@@ -151,6 +151,9 @@ impl<'a> Execution<'a> {
         parameters: &'a [Value],
     ) -> Self {
         program.nesting.views.iter().for_each(|&view| transaction.use_schema(protocol::TableId(view)));
+        for &routine in &program.nesting.inlined_routines {
+            routine::use_definition(transaction, routine);
+        }
         Execution {
             context,
             transaction,

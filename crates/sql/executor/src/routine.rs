@@ -63,10 +63,7 @@ impl Execution<'_> {
             // It lends its owner's rights, so nothing that it writes may commit once it has been replaced or dropped.
             self.transaction.guard_schema(TableId(routine.oid));
         }
-        // Under READ COMMITTED a statement may go on with a routine that has been replaced since, as in PostgreSQL.
-        if routine.oid != 0 && self.transaction.isolation() != Isolation::ReadCommitted {
-            self.transaction.use_schema(TableId(routine.oid));
-        }
+        use_definition(self.transaction, routine.oid);
         let mut activation = Activation::new(self, &code, columns.clone());
         activation.collation = *collation;
         activation.declare_parameters(arguments);
@@ -131,6 +128,13 @@ impl Execution<'_> {
         }
         imposed.map(Imposed::lift).transpose()?;
         Ok(activation.results)
+    }
+}
+
+/// Under READ COMMITTED a statement may go on with a routine that has been replaced since, as in PostgreSQL.
+pub(crate) fn use_definition(transaction: &transaction::Transaction, routine: catalog::Oid) {
+    if routine != 0 && transaction.isolation() != Isolation::ReadCommitted {
+        transaction.use_schema(TableId(routine));
     }
 }
 

@@ -39,6 +39,7 @@ mod rewrite;
 mod routine;
 mod row_type;
 mod scope;
+mod set_function;
 mod shape;
 mod stored;
 mod text_query;
@@ -51,7 +52,7 @@ mod volatile;
 mod window;
 mod write;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -68,11 +69,13 @@ pub use self::query::{column_name, nulls_first};
 pub use self::resolve::Resolver;
 pub use self::rewrite::compile_rewrite;
 pub use self::routine::{language_named, result_columns, row_type};
+pub use self::set_function::may_be_inlined;
 pub use self::variable::{Reference, Scope, Variable, compile_in};
 pub use self::write::check_distinct;
 
 use self::cte::CteName;
 use self::scope::Level;
+use self::set_function::{Inlining, MOST_INLINED};
 use crate::optimize;
 use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{
@@ -113,6 +116,11 @@ pub trait BindContext: Environment {
 
     /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>>;
+
+    /// Whether the database has PostgreSQL's READ COMMITTED.
+    fn locks_keys(&self) -> bool {
+        false
+    }
 
     /// False if the time zone and the order of dates are only those of the literals, and the plan is run under others.
     fn runs_under_its_calendar(&self) -> bool {
@@ -218,6 +226,7 @@ pub struct Binder<'a> {
     views: Vec<Oid>,
     /// See [`Nesting::guarded_views`].
     guarded_views: Vec<Oid>,
+    inlining: Inlining<'a>,
 }
 
 #[derive(Clone)]
@@ -275,8 +284,11 @@ fn compile_with(
     let catalog = context.catalog();
     let routine = scope.and_then(|scope| scope.routine);
     let path = routine.map(|it| Binder::new(context, &catalog).path_for_body(it)).transpose()?;
-    let compile = |allow_deltas| {
+    let has_set_function = Cell::new(false);
+    let compile_inlining = |allow_deltas, most_inlined| {
+        let room = vec![OnceCell::new(); most_inlined];
         let mut binder = Binder {
+            inlining: Inlining::with(&room),
             parameters: parameters.to_vec(),
             allow_deltas,
             is_for_this_moment: for_this_moment.is_some(),
@@ -285,6 +297,7 @@ fn compile_with(
         };
         path.iter().for_each(|path| binder.search_path = path.clone());
         let query = binder.statement(statement)?;
+        has_set_function.set(binder.inlining.has_call);
         let references = binder.references.clone();
         let has_effects = binder.notifies || binder.takes_advisory_lock;
         let (made_deltas, needs_rows) = (binder.made_deltas, binder.shows_updated_rows || has_effects);
@@ -298,6 +311,14 @@ fn compile_with(
             _ => "SELECT",
         };
         Ok::<_, Error>((binder.finish(query, tag)?, references, made_deltas, needs_rows))
+    };
+    let compile = |allow_deltas| {
+        let compiled = compile_inlining(allow_deltas, 0)?;
+        let may_inline =
+            has_set_function.get() && !compiled.0.nesting.targets.is_empty() && context.locks_keys();
+        // It may become too complex, or lack a right that only a call may ask for.
+        let inlined = may_inline.then(|| compile_inlining(allow_deltas, MOST_INLINED).ok());
+        Ok::<_, Error>(inlined.flatten().unwrap_or(compiled))
     };
     let (mut program, references, made_deltas, needs_rows) = compile(true)?;
     if made_deltas {
@@ -376,6 +397,7 @@ impl<'a> Binder<'a> {
             written_views: Vec::new(),
             views: Vec::new(),
             guarded_views: Vec::new(),
+            inlining: Inlining::default(),
         }
     }
 
@@ -427,6 +449,7 @@ impl<'a> Binder<'a> {
             tables: std::mem::take(&mut self.tables),
             guarded_views: std::mem::take(&mut self.guarded_views),
             views: std::mem::take(&mut self.views),
+            inlined_routines: std::mem::take(&mut self.inlining.routines),
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
         let columns =

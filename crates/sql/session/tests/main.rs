@@ -37,6 +37,7 @@ mod scripts;
 mod sequences;
 mod serials;
 mod session;
+mod set_functions;
 mod shares;
 mod sizes;
 mod snapshot_moves;

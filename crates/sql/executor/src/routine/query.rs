@@ -8,7 +8,7 @@ use context::{Context, table_locks};
 use governor::pinned;
 use parser::plpgsql::{Precedence, Query, Sql};
 use parser::{Syntax, parse, syntax_error};
-use planner::bind::{Reference, Scope, Variable};
+use planner::bind::{Reference, Scope, Variable, may_be_inlined};
 use planner::expression::{Expr, Op};
 use planner::plan::{Action, Node, OutputColumn, Plan, Program};
 use protocol::rarely;
@@ -145,10 +145,9 @@ impl<'a> Activation<'a> {
         };
         let program = &self.code.plan(last, self.scope(), self.caller.context)?.program;
         let tables = program.nesting.tables.iter().filter(|_| !program.changes_rows);
-        let is_plain = !(routine.is_volatile() || routine.strict || routine.security_definer);
         let set = UnfinishedSet {
             tables: tables.map(|layout| layout.table.oid).collect(),
-            may_be_inlined: is_plain && routine.settings.is_empty() && statements.len() == 1,
+            may_be_inlined: may_be_inlined(routine) && statements.len() == 1,
         };
         self.caller.unfinished_sets.borrow_mut().insert(routine.oid, set);
         Ok(())
@@ -412,7 +411,7 @@ impl<'a> Activation<'a> {
         }
         let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
         let views = program.nesting.views.iter().chain(&program.nesting.guarded_views);
-        let views = views.map(|&view| protocol::TableId(view));
+        let views = views.chain(&program.nesting.inlined_routines).map(|&view| protocol::TableId(view));
         if self.caller.needs_newer_catalog(definitions.copied().chain(views)) {
             rarely(|| transaction.catch_up_with_sharers_of_rows()).await?;
         }

@@ -67,7 +67,8 @@ impl<'a> Binder<'a> {
             }
         }
         if relation.table.is_none() && !relation.is_constant {
-            relation.lockable = Some(Lockable::of(&[&plan], self.uses[earlier_uses..].to_vec()));
+            relation.lockable =
+                Some(Lockable::of(&[&plan], self.uses[earlier_uses..].to_vec(), &self.inlining));
         }
         self.add_relation(aliased(relation, alias)?)?;
         Ok(plan)
@@ -247,24 +248,33 @@ impl<'a> Binder<'a> {
         table.visible().map(output).collect()
     }
 
+    /// Binds a query that sees nothing of the statement that uses it, and may take another role.
+    pub(super) fn apart_from_statement(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<Query>,
+    ) -> Result<Query> {
+        let outer: Vec<_> =
+            self.levels.iter_mut().map(|level| std::mem::take(&mut level.relations)).collect();
+        let (within, ctes, role) = (self.within.take(), std::mem::take(&mut self.cte_names), self.role);
+        let query = bind(self);
+        (self.within, self.cte_names, self.role) = (within, ctes, role);
+        self.levels.iter_mut().zip(outer).for_each(|(level, relations)| level.relations = relations);
+        query
+    }
+
     pub(super) fn view(&mut self, view: &View) -> Result<Query> {
         let Some(Syntax::SelectStmt(select)) = parse(&view.query.text)?.pop() else {
             return Err(malformed());
         };
-        // It sees nothing of the statement that uses it.
-        let outer: Vec<_> =
-            self.levels.iter_mut().map(|level| std::mem::take(&mut level.relations)).collect();
-        let (within, ctes, role) = (self.within.take(), std::mem::take(&mut self.cte_names), self.role);
         self.views.push(view.oid);
         let is_written = self.written_views.pop_if(|next| *next == view.oid).is_some();
-        self.role = role.map(|_| {
-            if view.security.is_invoker { self.context.role() } else { self.catalog.owner(view.oid) }
-        });
-        self.enter(&view.query, 0);
-        let query = self.select(&select).and_then(|query| self.materialize_outputs(query));
-        (self.within, self.cte_names, self.role) = (within, ctes, role);
-        self.levels.iter_mut().zip(outer).for_each(|(level, relations)| level.relations = relations);
-        let mut query = query?;
+        let mut query = self.apart_from_statement(|binder| {
+            binder.role = binder.role.map(|_| {
+                if view.security.is_invoker { binder.context.role() } else { binder.catalog.owner(view.oid) }
+            });
+            binder.enter(&view.query, 0);
+            binder.select(&select).and_then(|query| binder.materialize_outputs(query))
+        })?;
         self.require_not_withdrawn(view.oid)?;
         if is_written {
             // No other filter is empty, so this tells where the view's own conditions begin.
@@ -379,7 +389,7 @@ impl<'a> Binder<'a> {
         let widths =
             calls.iter().map(|it| (it.call.ty, it.slots.len())).chain(ordinality.map(|_| (Type::INT8, 1)));
         let relation = self.name_results(source, relation, &widths.collect::<Vec<_>>())?;
-        Ok((Plan::leaf(Node::Functions { calls, ordinality }), relation))
+        Ok((self.rows_of_calls(calls, ordinality)?, relation))
     }
 
     /// `function(…) AS (name type, …)`, for a function that returns records of any shape.
@@ -408,10 +418,8 @@ impl<'a> Binder<'a> {
             let value = self.assign(Expr::slot(self.slots.len() - 1, column.ty), column)?;
             outputs.push(Output { name: column.name.as_str().into(), value });
         }
-        let plan = Plan::leaf(Node::Functions {
-            calls: vec![SetCall { call, slots, spread: true, is_in_select_list: false }],
-            ordinality: None,
-        });
+        let plan =
+            self.rows_of_calls(vec![SetCall { call, slots, spread: true, is_in_select_list: false }], None)?;
         let Query { plan, outputs: columns } = self.materialize_outputs(Query { plan, outputs })?;
         Ok((
             plan,
@@ -500,8 +508,10 @@ impl<'a> Binder<'a> {
         let middle = self.level().relations.len();
         let mut right = side(self, &join.rarg, is_outer(ast::JoinType::JoinLeft))?;
         // An alias hides the tables within the join, but not from FOR UPDATE.
-        let lockable =
-            join.alias.as_ref().map(|_| Lockable::of(&[&left, &right], self.uses[earlier_uses..].to_vec()));
+        let lockable = join
+            .alias
+            .as_ref()
+            .map(|_| Lockable::of(&[&left, &right], self.uses[earlier_uses..].to_vec(), &self.inlining));
         let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
         if condition.iter().any(Expr::is_volatile) {
             let from = if is_outer(ast::JoinType::JoinLeft) { middle } else { start };

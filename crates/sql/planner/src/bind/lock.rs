@@ -12,6 +12,7 @@ use types::{Error, Result};
 
 use super::Binder;
 use super::policy::Secured;
+use super::set_function::Inlining;
 use crate::plan::expression::{Comparison, Expr, Op, Slot, SubqueryKind};
 use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, Slots};
 
@@ -43,10 +44,11 @@ impl Lockable {
         if self.is_derived || self.has_outer_join { &[] } else { &self.tables }
     }
 
-    pub(super) fn of(plans: &[&Plan], uses: Vec<Use>) -> Rc<Lockable> {
+    pub(super) fn of(plans: &[&Plan], uses: Vec<Use>, inlining: &Inlining) -> Rc<Lockable> {
         let (mut lockable, mut plans) = (Lockable { uses, ..Lockable::default() }, plans.to_vec());
         while let Some(plan) = plans.pop() {
             match &plan.node {
+                _ if inlining.is_function(plan) => continue,
                 Node::Scan(scan) => lockable.tables.push((scan.layout.clone(), scan.first)),
                 Node::Limit(limit) => lockable.has_limit |= !limit.is_barrier(),
                 Node::Unit | Node::Values { .. } | Node::Functions { .. } | Node::CteScan { .. } => {}

@@ -244,6 +244,9 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn refer_to(&mut self, reference: Reference) -> Expr {
+        if let Some(argument) = self.inlined_argument(reference) {
+            return argument;
+        }
         let (ty, _) = self.scope.expect("a variable has been found").type_of(reference);
         let known = governor::paced(&self.references).position(|known| *known == reference);
         let place = known.unwrap_or(self.references.len());

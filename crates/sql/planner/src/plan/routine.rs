@@ -50,6 +50,8 @@ pub struct Nesting {
     pub guarded_views: Vec<catalog::Oid>,
     /// All that it reads. Their definitions count among the transaction's reads, as those of tables do.
     pub views: Vec<catalog::Oid>,
+    /// The set-returning functions whose queries are a part of its plan. Their definitions count as if it called them.
+    pub inlined_routines: Vec<catalog::Oid>,
 }
 
 impl Nesting {
