@@ -334,7 +334,9 @@ impl Transaction {
 
     /// From now on records its waits there.
     pub fn set_trace(&self, trace: Trace) {
-        self.state().trace = trace;
+        let state = &mut *self.state();
+        state.schema.guards.iter().for_each(|guard| trace.note_table(guard.table));
+        state.trace = trace;
     }
 
     #[inline]

@@ -1,7 +1,8 @@
 //! A record of what one transaction waited for, and when each wait ended.
 
-use protocol::limits;
+use protocol::{TableId, limits};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fmt::Arguments;
 use std::rc::Rc;
 
@@ -15,6 +16,8 @@ pub struct Trace(Option<Rc<Recorder>>);
 struct Recorder {
     clock: Box<dyn Fn() -> i64>,
     events: RefCell<Vec<TraceEvent>>,
+    /// At most one for each object of the catalog.
+    tables: RefCell<BTreeSet<TableId>>,
 }
 
 /// One line of a trace.
@@ -28,7 +31,8 @@ pub struct TraceEvent {
 impl Trace {
     /// It needs a clock of its own, since a gateway's node knows only the time of its last turn.
     pub fn recording(clock: impl Fn() -> i64 + 'static) -> Trace {
-        Trace(Some(Rc::new(Recorder { clock: Box::new(clock), events: RefCell::default() })))
+        let (events, tables) = Default::default();
+        Trace(Some(Rc::new(Recorder { clock: Box::new(clock), events, tables })))
     }
 
     pub fn is_recording(&self) -> bool {
@@ -43,6 +47,18 @@ impl Trace {
                 .borrow_mut()
                 .push(TraceEvent { time: (recorder.clock)(), what: what.to_string() });
         }
+    }
+
+    #[inline]
+    pub(crate) fn note_table(&self, table: TableId) {
+        self.0.iter().for_each(|recorder| _ = recorder.tables.borrow_mut().insert(table));
+    }
+
+    /// Those of whose rows the events may tell. A later statement's events tell of what earlier ones have read, so they
+    /// are forgotten only once the transaction `has_ended`.
+    pub fn tables(&self, has_ended: bool) -> BTreeSet<TableId> {
+        let tables = self.0.as_ref().map(|recorder| &recorder.tables);
+        tables.map(|it| if has_ended { it.take() } else { it.borrow().clone() }).unwrap_or_default()
     }
 
     /// The events since the last call, oldest first.

@@ -1,4 +1,4 @@
-//! The audit log: logins, changes of schema and changes of rights, each with who and from where.
+//! The audit log: logins, changes of schema and changes of rights, each with who and from where. And the log of statements.
 //!
 //! Invariant: a change is logged before its commit is sent, so a crash leaves none without a line.
 
@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use parser::Syntax;
 use tracing::Level;
+use types::{Type, Value};
 
 use crate::Context;
 use crate::failure::Failure;
@@ -34,7 +35,37 @@ pub struct Change {
     statement: String,
 }
 
+/// Where the text of a logged statement comes from.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Client,
+    /// Another statement has named or built it, for `EXECUTE`.
+    Statement,
+}
+
 impl Context {
+    /// A line for `log_statement`.
+    #[cold]
+    pub fn log_statement<'a>(
+        &self,
+        origin: Origin,
+        text: &str,
+        parameters: impl IntoIterator<Item = (&'a Value, Type)>,
+    ) {
+        let show = |(value, ty): (&Value, Type)| match value {
+            Value::Null => "NULL".to_owned(),
+            _ => format!("'{}'", crate::failure::show(value, ty, self).replace('\'', "''")),
+        };
+        let shown = Vec::from_iter(parameters.into_iter().map(show));
+        let (statement, parameters) =
+            (&*parser::without_passwords(text), (!shown.is_empty()).then(|| shown.join(", ")));
+        let what = match origin {
+            Origin::Client => "a statement",
+            Origin::Statement => "a nested statement",
+        };
+        log_for_session!("statement", Level::WARN, self, statement, parameters, "running {what}");
+    }
+
     /// Keeps a change for the log until the commit, so that one which is undone or run again leaves no trace.
     pub fn audit_change(&self, command: &'static str, statement: impl FnOnce() -> Syntax) {
         if tracing::enabled!(target: "audit", Level::INFO) {

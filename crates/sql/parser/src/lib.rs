@@ -6,6 +6,7 @@
 //! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
 
 mod deparse;
+mod passwords;
 pub mod plpgsql;
 mod printing;
 mod spans;
@@ -22,7 +23,8 @@ pub use pg_query::protobuf as ast;
 pub use version_15::{with_octal_vertical_tabs, with_vertical_tabs};
 pub use walk::walk;
 
-pub use self::printing::{print, print_without_strings, without_strings};
+pub use self::passwords::without_passwords;
+pub use self::printing::{print, print_without_strings};
 pub use self::spans::{Tokens, replace_spans};
 
 /// How far the locations in a tree from [`parse_expression`] are ahead of those in its text.

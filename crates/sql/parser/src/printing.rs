@@ -54,7 +54,7 @@ fn blank_value(set: &mut ast::VariableSetStmt) {
 }
 
 /// `text` without its comments, and with `'…'` for each string.
-pub fn without_strings(text: &str) -> Result<String> {
+fn without_strings(text: &str) -> Result<String> {
     let (tokens, mut shown) = (scan(text)?, String::new());
     let ends = tokens.iter().skip(1).map(|next| next.start as usize).chain([text.len()]);
     for (token, end) in governor::paced(&tokens).zip(ends) {

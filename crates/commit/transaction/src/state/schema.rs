@@ -139,7 +139,8 @@ impl Transaction {
     }
 
     fn guard(&self, table: TableId, required: bool) {
-        let State { snapshot, schema, statements, .. } = &mut *self.state();
+        let State { snapshot, schema, statements, trace, .. } = &mut *self.state();
+        trace.note_table(table);
         // The snapshot will go on to the newest that it has been at, with no further look at the guards.
         let snapshot = statements.newest.filter(|_| required).or(snapshot.epoch());
         if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {

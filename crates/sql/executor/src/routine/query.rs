@@ -301,6 +301,10 @@ impl<'a> Activation<'a> {
             variables.push(Variable { fields, domain, ..Variable::new("", "", ty) });
             values.push(value);
         }
+        if self.caller.context.settings().logged == context::settings::Logged::All {
+            let arguments = values.iter().zip(variables.iter().map(|variable| variable.ty));
+            self.caller.context.log_statement(context::audit::Origin::Statement, &text, arguments);
+        }
         for (table, rows) in self.variables.iter().zip(&self.values).filter(|it| it.0.table_name.is_some()) {
             variables.push(table.clone());
             values.push(rows.clone());

@@ -26,6 +26,8 @@ pub struct Portal {
     pub bound: Bound,
     pub formats: Formats,
     pub progress: Progress,
+    /// Present until `log_statement` has had its line. By then its query may have been run ahead.
+    pub parameters_to_log: Option<Rc<Vec<Value>>>,
     /// Its transaction has gone on to write while its query had to wait for its Execute.
     pub overtaken: Option<Box<Overtaken>>,
     /// It is a cursor WITH HOLD, which outlives its transaction.
@@ -160,6 +162,7 @@ pub struct HeldCursors(Vec<Portal>);
 impl HeldCursors {
     pub fn among(portals: &[Portal]) -> HeldCursors {
         let copy = |portal: &Portal| Portal {
+            parameters_to_log: portal.parameters_to_log.clone(),
             name: portal.name.clone(),
             prepared: portal.prepared.clone(),
             bound: portal.bound.clone(),
@@ -212,7 +215,13 @@ impl Session {
     ) {
         let (name, savepoints) = (name.into(), self.savepoints());
         let is_utility = prepared.statement.as_deref().is_some_and(|it| !is_planned_whole(&it.syntax));
+        let is_logged = self.context.settings().logged != context::settings::Logged::Nothing;
+        let parameters_to_log = match &progress {
+            Progress::Bound(parameters) if is_logged => Some(parameters.clone()),
+            _ => None,
+        };
         self.portals.push(Portal {
+            parameters_to_log,
             name,
             prepared,
             bound: Bound { settings: self.context.settings().clone(), tables: Vec::new(), is_utility },
@@ -291,11 +300,7 @@ impl Session {
             return Ok(());
         };
         self.context.activity.begin_statement(statement.shown.get().cloned());
-        if self.context.settings().logged != context::settings::Logged::Nothing
-            && let Progress::Bound(parameters) = &self.portals[place].progress
-        {
-            self.log_execution(&prepared, parameters)?;
-        }
+        self.log_portal(place)?;
         self.check_not_failed(statement)?;
         let is_last = matches!(self.portals[place].progress, Progress::Bound(_))
             && match &statement.syntax {
@@ -380,6 +385,7 @@ impl Session {
     ) -> Outcome<u64> {
         self.load_names_for(name).await?;
         let place = self.find_portal(name)?;
+        self.log_portal(place)?;
         let portal = &mut self.portals[place];
         if portal.is_running() {
             return Err(cannot_be_run(name).into());

@@ -1,9 +1,8 @@
 //! `log_statement`: a line for each statement that a client sends, before it runs.
 
-use context::log_for_session;
+use context::audit::Origin;
 use context::settings::Logged;
 use parser::{Syntax, ast};
-use tracing::Level;
 use types::Value;
 
 use super::{Prepared, Session};
@@ -14,15 +13,30 @@ impl Session {
     pub(super) fn log_script(&self, text: &str) -> types::Result<()> {
         context::failure::stoppable(|| {
             if self.engine.parse(text)?.iter().any(|statement| self.is_logged(&statement.syntax)) {
-                self.log_statement(text, None);
+                self.context.log_statement(Origin::Client, text, []);
             }
             Ok(())
         })
     }
 
-    /// For the first Execute message of a portal.
+    /// For whatever first asks for a portal's rows: an Execute message, or a `FETCH`.
+    #[inline]
+    pub(super) fn log_portal(&mut self, place: usize) -> types::Result<()> {
+        match self.portals[place].parameters_to_log.take() {
+            Some(parameters) => {
+                self.log_execution(Origin::Client, &self.portals[place].prepared, &parameters)
+            }
+            None => Ok(()),
+        }
+    }
+
     #[cold]
-    pub(super) fn log_execution(&self, prepared: &Prepared, parameters: &[Value]) -> types::Result<()> {
+    pub(super) fn log_execution(
+        &self,
+        origin: Origin,
+        prepared: &Prepared,
+        parameters: &[Value],
+    ) -> types::Result<()> {
         let Some(statement) = prepared.statement.as_ref().filter(|it| self.is_logged(&it.syntax)) else {
             return Ok(());
         };
@@ -31,29 +45,13 @@ impl Session {
                 Some(text) if context::activity::is_shown_whole(text) => text.to_string(),
                 _ => parser::print(statement.syntax.clone())?,
             };
-            let show = |(value, &ty): (&Value, _)| match value {
-                Value::Null => "NULL".to_owned(),
-                _ => format!("'{}'", context::failure::show(value, ty, &*self.context).replace('\'', "''")),
-            };
-            let shown: Vec<_> = parameters.iter().zip(&prepared.parameters).map(show).collect();
-            self.log_statement(&text, (!shown.is_empty()).then(|| shown.join(", ")));
+            self.context.log_statement(
+                origin,
+                &text,
+                parameters.iter().zip(prepared.parameters.iter().copied()),
+            );
             Ok(())
         })
-    }
-
-    fn log_statement(&self, text: &str, parameters: Option<String>) {
-        let (statement, parameters) = match text.to_ascii_lowercase().contains("password") {
-            true => (parser::without_strings(text).unwrap_or_default(), None),
-            false => (text.to_owned(), parameters),
-        };
-        log_for_session!(
-            "statement",
-            Level::WARN,
-            self.context,
-            statement,
-            parameters,
-            "running a statement"
-        );
     }
 
     fn is_logged(&self, statement: &Syntax) -> bool {

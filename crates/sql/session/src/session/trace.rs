@@ -1,7 +1,10 @@
 //! `SET ledgerline.trace = on`: after each statement, a notice says what it waited for and until when.
+//!
+//! Invariant: a trace counts lookups and waits, so a role gets one only if it may read all rows of the tables that were used.
 
 use std::fmt::Write;
 
+use catalog::{Catalog, Object, Oid, Privileges};
 use transaction::Trace;
 use types::{Error, code};
 
@@ -26,9 +29,18 @@ impl Session {
 
     /// The times are counted from the start of the transaction.
     pub(super) fn send_trace(&self, client: &mut dyn Client) {
-        let events = self.trace.take();
+        if !self.trace.is_recording() {
+            return;
+        }
+        let (events, tables) = (self.trace.take(), self.trace.tables(self.open.is_none()));
         if events.is_empty() {
             return;
+        }
+        let (catalog, role) = (self.context.catalog(), self.context.settings().identity.current);
+        if tables.iter().any(|table| hides_rows(&catalog, role, table.0)) {
+            let message =
+                "trace withheld, since the transaction has used a table that this role cannot read in full";
+            return client.notice("NOTICE", &Error::new(code::SUCCESSFUL_COMPLETION, message));
         }
         let (start, mut text) = (self.context.transaction_time.get(), String::from("trace"));
         for event in events {
@@ -36,4 +48,17 @@ impl Session {
         }
         client.notice("NOTICE", &Error::new(code::SUCCESSFUL_COMPLETION, text));
     }
+}
+
+/// It does not matter how the table was reached: under a policy, or by a view, a routine, a trigger or a foreign key.
+fn hides_rows(catalog: &Catalog, role: Oid, oid: Oid) -> bool {
+    let shows_all = |&oid: &Oid| match catalog.get(oid) {
+        Some(Object::Table(table)) => {
+            catalog.privileges(role, oid).contains(Privileges::SELECT)
+                && catalog.privileges(role, table.schema).contains(Privileges::USAGE)
+                && catalog.policies_for(role, table).is_none()
+        }
+        _ => false,
+    };
+    matches!(catalog.get(oid), Some(Object::Table(table)) if !shows_all(&oid) && !table.ancestors.iter().any(shows_all))
 }

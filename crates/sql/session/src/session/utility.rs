@@ -395,6 +395,9 @@ impl Session {
         refuse([(arguments.writes, "locking rows in the arguments of EXECUTE")])?;
         let parameters =
             Execution::new(&self.context, &transaction, &arguments, &[]).collect().await?.remove(0);
+        if self.context.settings().logged != context::settings::Logged::Nothing {
+            self.log_execution(context::audit::Origin::Statement, &prepared, &parameters)?;
+        }
         self.query(
             Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last: false },
             is_alone,
