@@ -17,6 +17,8 @@ Every *review* on these pages was made by a language model, separately from the 
 
 ## The decisions of 0.5
 
+- [The order of deltas](the-order-of-deltas.md): a lock before a draw, and what `SKIP LOCKED` found absent
+- [What logs and traces tell](what-logs-and-traces-tell.md): no hidden row in a trace, and no blank line in the log
 ## The fixes since 0.3
 
 - [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)

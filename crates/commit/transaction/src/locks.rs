@@ -6,6 +6,7 @@
 mod advisory;
 pub(crate) mod backoff;
 pub(crate) mod checkers;
+mod delta_order;
 pub(crate) mod earlier_deltas;
 mod escalation;
 pub(crate) mod hand_over;

@@ -75,6 +75,13 @@ pub async fn call(
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
     authorize(context, effect, &sequence, arguments)?;
+    let shows_order = match effect {
+        Effect::NextValue => !sequence.takes_blocks(),
+        _ => matches!(effect, Effect::SetValue | Effect::SequenceState),
+    };
+    if shows_order {
+        transaction.lock_rows_of_deltas(context.lock_wait()).await?;
+    }
     let remember = |value: i64| {
         let values = &mut *context.sequence_values.borrow_mut();
         let values = Rc::make_mut(values);

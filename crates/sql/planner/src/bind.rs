@@ -160,6 +160,7 @@ pub struct Binder<'a> {
     notifies: bool,
     /// The same goes for an advisory lock.
     takes_advisory_lock: bool,
+    draws_numbers: bool,
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     time_literals: Cell<TimeLiterals>,
@@ -299,7 +300,7 @@ fn compile_with(
         let query = binder.statement(statement)?;
         has_set_function.set(binder.inlining.has_call);
         let references = binder.references.clone();
-        let has_effects = binder.notifies || binder.takes_advisory_lock;
+        let has_effects = binder.notifies || binder.takes_advisory_lock || binder.draws_numbers;
         let (made_deltas, needs_rows) = (binder.made_deltas, binder.shows_updated_rows || has_effects);
         let tag = match statement {
             Syntax::InsertStmt(_) => "INSERT 0",
@@ -357,6 +358,7 @@ impl<'a> Binder<'a> {
             fires_stable: false,
             notifies: false,
             takes_advisory_lock: false,
+            draws_numbers: false,
             row_uses: Vec::new(),
             needs_literals: false,
             time_literals: Cell::default(),

@@ -7,6 +7,7 @@ mod contention;
 mod covering_indexes;
 mod crowds;
 mod databases;
+mod delta_order;
 mod deltas;
 mod exclusions;
 mod inverted_indexes;

@@ -197,6 +197,9 @@ impl State {
         divider.guard(self.guarded_tables(validated).chain(expected.guarded.iter().copied().filter(is_new)));
         let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX }, pace);
         pace.over(reads.iter()).filter(|read| validated || read.required).for_each(|read| divider.read(read));
+        for RangeRead { range, columns, filters } in pace.over(self.absences()).filter(|_| validated) {
+            divider.read_range(&range, columns, &filters);
+        }
         divider.finish_at(pace)
     }
 

@@ -74,7 +74,7 @@ impl Transaction {
     }
 
     /// Fails with [`Error::Rerun`], having moved the snapshot to `to`, if any of the keys may have changed by then.
-    pub async fn catch_up_if_changed(&self, keys: &[Key], to: Epoch) -> Result<()> {
+    pub(crate) async fn catch_up_if_changed(&self, keys: &[Key], to: Epoch) -> Result<()> {
         self.catch_up_if_changed_after(keys, Epoch::default(), to).await
     }
 

@@ -95,6 +95,7 @@ impl Transaction {
 
     /// For a statement that has found fewer free rows than it wanted. Fails if there may be more.
     pub fn check_none_is_missed(&self) -> Result<()> {
+        self.state().note_search_is_exhausted();
         match &self.state().skipping {
             Skipping::Stuck(error, true) => Err(Error::clone(error)),
             _ => Ok(()),

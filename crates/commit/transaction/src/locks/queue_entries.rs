@@ -469,6 +469,19 @@ impl State {
         );
     }
 
+    /// The rows that it has locked since `savepoint`, and to which it still adds. A number that was drawn under such a
+    /// lock outlasts a rollback, so [the lock](super::delta_order) does too.
+    fn locks_of_deltas_since(&self, savepoint: Locked) -> Vec<Key> {
+        let raised = self.queue_entries.reliances.iter().skip(savepoint.reliances);
+        let is_kept =
+            |key| self.queue_entries.is_lock(key) && matches!(self.writes.get(key), Some(Write::Add { .. }));
+        let kept = raised.filter_map(|reliance| match reliance {
+            Reliance::Raised(key, ..) if is_kept(key) => Some(key.clone()),
+            _ => None,
+        });
+        kept.collect()
+    }
+
     /// In order, so that two statements cannot deadlock by locking the same rows. A row that the transaction has
     /// staged needs no lock, since nobody else can see it. Nor does it need one to write a row that it has put.
     pub(super) fn still_to_request<'a>(
@@ -633,7 +646,9 @@ impl Transaction {
     /// After a rollback to `savepoint`: gives back what it did not rely on then, and a lock that was shared then is shared
     /// again. The lock request that tells others "in progress" stays.
     pub(crate) fn leave_queues_since(&self, state: &mut State, savepoint: Locked) {
+        let of_deltas = state.locks_of_deltas_since(savepoint);
         let mut newer = state.queue_entries.stop_relying_since(savepoint.reliances);
+        of_deltas.iter().for_each(|key| state.queue_entries.raise(key, Standing::Lock, QueueMode::Exclusive));
         newer.extend(state.queue_entries.granted_since(savepoint.grants));
         if state.keeps_starting_again() {
             // A table's new grant has the statement run again, so its handler must not lose what an earlier run got.

@@ -72,6 +72,10 @@ impl Write {
         }
     }
 
+    fn is_unlocked_delta(&self) -> bool {
+        matches!(self, Write::Add { locked: false, .. })
+    }
+
     pub(super) fn over(&self, stored: Option<Bytes>) -> Option<Bytes> {
         match self {
             Write::Put(row) => Some(row.clone()),
@@ -124,6 +128,8 @@ pub struct Writes {
     forgotten: usize,
     bytes: usize,
     counters: usize,
+    /// How many of those rows it has not locked.
+    unlocked_counters: usize,
     /// Those that have been dropped are removed when the next is added.
     pasts: Vec<Weak<RefCell<Replaced>>>,
     pub change_list: Recording,
@@ -155,7 +161,7 @@ impl Writes {
 
     /// For a transaction that has committed. Each step of the result frees one write.
     pub(super) fn take_apart(&mut self) -> impl Iterator<Item = ()> + use<> {
-        self.forgotten = self.mark();
+        (self.forgotten, self.unlocked_counters) = (self.mark(), 0);
         let (rows, undo) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.undo));
         rows.into_iter().map(drop).chain(undo.into_iter().map(drop))
     }
@@ -170,6 +176,16 @@ impl Writes {
 
     pub fn has_deltas(&self) -> bool {
         self.counters > 0
+    }
+
+    /// The rows to which it has added without a lock. The search ends at the oldest, so a loop that locks each is linear.
+    pub fn unlocked_deltas(&self) -> Vec<Key> {
+        let (mut rows, mut newest_first) = (BTreeSet::new(), self.undo.iter().rev().map(|undo| &undo.key));
+        while rows.len() < self.unlocked_counters {
+            let is_unlocked = |key: &&Key| self.rows.get(*key).is_some_and(Write::is_unlocked_delta);
+            rows.insert(newest_first.find(is_unlocked).expect("every write can be undone"));
+        }
+        rows.into_iter().cloned().collect()
     }
 
     pub fn changes_anything(&self) -> bool {
@@ -329,7 +345,8 @@ impl Writes {
         let length = key.len();
         let weigh = |write: &Option<Write>| {
             let bytes = write.as_ref().map_or(0, |write| write.size(length));
-            (bytes, usize::from(matches!(write, Some(Write::Add { .. }))))
+            let is_unlocked = write.as_ref().is_some_and(Write::is_unlocked_delta);
+            (bytes, usize::from(matches!(write, Some(Write::Add { .. }))), usize::from(is_unlocked))
         };
         let new = weigh(&write);
         let previous = match write {
@@ -339,6 +356,7 @@ impl Writes {
         let old = weigh(&previous);
         self.bytes = self.bytes + new.0 - old.0;
         self.counters = self.counters + new.1 - old.1;
+        self.unlocked_counters = self.unlocked_counters + new.2 - old.2;
         previous
     }
 

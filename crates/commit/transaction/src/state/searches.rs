@@ -1,14 +1,17 @@
 //! What `SKIP LOCKED` has read in its search for candidates.
 //!
 //! It may pass over any candidate, so others may change those, or take them away. But the client has been told that no
-//! other row matched. Only a refresh asks about these reads, since a commit shows the client nothing newer.
+//! other row matched. A commit shows the client nothing newer, so as a rule only a refresh asks about these reads.
 //!
-//! Invariant: the snapshot moves past no change that could give an earlier search a new candidate.
+//! Invariants: the snapshot moves past no change that could give an earlier search a new candidate. And a delta passes
+//! another only if no search that ran out of rows could have gained one.
 
 use super::State;
 use super::buffer::Read;
 use super::refresh::seen;
-use protocol::{Key, Seldom};
+use protocol::message::check::RangeRead;
+use protocol::row::Filter;
+use protocol::{Key, KeyRange, Seldom};
 use std::collections::BTreeMap;
 
 /// No further reads are kept, and once a statement has ended with so many, the snapshot can no longer move.
@@ -18,6 +21,8 @@ const MOST_READS: usize = 1 << 18;
 pub(super) struct Searches {
     reads: Vec<Read>,
     before_statement: usize,
+    /// How many had been made when a search last found fewer rows than it wanted.
+    exhausted: usize,
     /// The rows that met all of a search's conditions, each with how many reads had been made by then.
     candidates: Seldom<BTreeMap<Key, usize>>,
 }
@@ -49,6 +54,7 @@ impl Searches {
     pub fn undo_statement(&mut self) {
         if self.reads.len() > self.before_statement {
             self.reads.truncate(self.before_statement);
+            self.exhausted = self.exhausted.min(self.before_statement);
             self.candidates.retain(|_, reads| *reads <= self.before_statement);
         }
     }
@@ -68,9 +74,38 @@ impl State {
         }
     }
 
-    /// For a transaction that will show its client nothing more.
+    pub(crate) fn note_search_is_exhausted(&mut self) {
+        self.searches.exhausted = self.searches.reads.len();
+    }
+
+    /// For a transaction that will show its client nothing more. It keeps what its deltas depend on.
     pub(crate) fn forget_searches(&mut self) {
-        self.searches = Searches::default();
+        if self.searches.exhausted == 0 || !self.writes.has_deltas() {
+            self.searches = Searches::default();
+        } else if self.searches.is_complete() {
+            self.searches.reads.truncate(self.searches.exhausted);
+            self.searches.candidates.values_mut().for_each(|it| *it = self.searches.exhausted.min(*it));
+        } else {
+            self.reads.give_up();
+        }
+    }
+
+    /// Where the searches that ran out of rows have found none: their keys, less the candidates, which may change freely.
+    pub(crate) fn absences(&self) -> impl Iterator<Item = RangeRead> {
+        let Searches { reads, exhausted, candidates, .. } = &self.searches;
+        reads[..*exhausted].iter().enumerate().flat_map(|(place, read)| {
+            let (whole, filters) = (read.target.range(), read.selection.as_ref().map(|it| &it.filters));
+            let found = candidates.range::<Key, _>(super::past::bounds(&whole)).filter(|it| *it.1 > place);
+            let starts = [whole.start.clone()].into_iter().chain(found.clone().map(|it| it.0.successor()));
+            let ends = found.map(|it| it.0.clone()).chain([whole.end.clone()]);
+            let gaps = starts.zip(ends).map(|(start, end)| KeyRange { start, end });
+            let gap_as_read = |range| RangeRead {
+                range,
+                columns: filters.map_or(read.columns, |it| Filter::columns(it)),
+                filters: filters.cloned().unwrap_or_default(),
+            };
+            Vec::from_iter(gaps.filter(|gap| !gap.is_empty()).map(gap_as_read))
+        })
     }
 }
 

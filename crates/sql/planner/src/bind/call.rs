@@ -324,6 +324,7 @@ impl Binder<'_> {
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             self.has_effects = true;
             self.notifies |= effect == Effect::Notify;
+            self.draws_numbers |= matches!(effect, Effect::NextValue | Effect::SetValue);
             if effect == Effect::CheckSchema {
                 // It tries out the routines' changes of schema, so its statement must be run as a `DO` is.
                 let block = catalog::Routine::new(name, catalog::Language::PlPgSql, String::new());
