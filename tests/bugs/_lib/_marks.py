@@ -20,8 +20,10 @@ class Reproduction:
         self.severity, self.summary = opening[1], " ".join(opening[2].split())
         self.is_open = re.search(r"^# Expected to fail", source, re.MULTILINE) is not None
         self.least_postgres = max(map(int, re.findall(r"newer_postgres\((\d+)\)", source)), default=0)
-        self.needs_0_4_0 = "LEDGERLINE_0_4_0" in source
-        self.needs_previous_release = re.search(r"^(from|import) _upgrade\b", source, re.MULTILINE) is not None
+        # The variables that name the binaries of the older releases that it runs.
+        self.old_binaries = set(re.findall(r"LEDGERLINE_(?:0_4_[01]|PREVIOUS)\b", source))
+        if re.search(r"^(from|import) _upgrade\b", source, re.MULTILINE):
+            self.old_binaries.add("LEDGERLINE_PREVIOUS")
         self.slow_because = [reason for line in re.findall(r"^# Slow set: (.*?)\.?$", source, re.MULTILINE) for reason in line.split(", ")]
         if not set(self.slow_because) <= set(REASONS):
             sys.exit(f"{path}: after `# Slow set: ` come only these, parted by commas: {', '.join(REASONS)}")
