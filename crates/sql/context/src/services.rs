@@ -172,6 +172,11 @@ impl Services {
         }
     }
 
+    /// Whether the cluster has stopped for its standby, and takes no commits.
+    pub fn is_sealed(&self) -> bool {
+        protocol::Node::topology(&self.database).standing == protocol::Standing::Sealed
+    }
+
     /// The catalog at the snapshot of a transaction that has not changed it.
     pub async fn catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Rc<Catalog>> {
         transaction.advance_schema();

@@ -118,6 +118,8 @@ pub struct Session {
     running_time_before: Cell<std::time::Duration>,
     trace: transaction::Trace,
     reported: Option<Rc<Settings>>,
+    /// The client has been told that the cluster takes no commits.
+    has_reported_seal: bool,
     /// When the last provisional snapshot was waited for, if no statement has run since.
     preparation: Option<Range<Time>>,
 }
@@ -271,6 +273,7 @@ impl Session {
             running_time_before: Cell::default(),
             trace: transaction::Trace::default(),
             reported,
+            has_reported_seal: false,
             preparation,
         })
     }
@@ -342,14 +345,18 @@ impl Session {
     /// The reported settings that have changed since the last call, or at first all of them.
     pub fn parameter_changes(&mut self) -> Vec<(&'static str, String)> {
         let settings = self.context.settings();
-        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &settings)) {
+        // A driver chooses its host as it logs in, so a later seal is not looked for after each request.
+        let is_sealed = (self.reported.is_none() || self.has_reported_seal) && self.context.services.is_sealed();
+        let has_seal_changed = std::mem::replace(&mut self.has_reported_seal, is_sealed) != is_sealed;
+        if !has_seal_changed && self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &settings)) {
             return Vec::new();
         }
         let known = self.reported.replace(settings.clone());
-        let changed = REPORTED
-            .iter()
-            .filter(|name| known.as_ref().is_none_or(|known| known.get(name) != settings.get(name)));
-        changed.filter_map(|&name| Some((name, settings.get(name).ok()?.to_owned()))).collect()
+        let changed = REPORTED.iter().filter(|&&name| {
+            has_seal_changed && name == "in_hot_standby"
+                || known.as_ref().is_none_or(|known| known.get(name) != settings.get(name))
+        });
+        changed.filter_map(|&name| Some((name, self.context.show(name).ok()?))).collect()
     }
 
     /// Runs every statement of a Query message.
