@@ -19,6 +19,8 @@ Every *review* on these pages was made by a language model, separately from the 
 
 - [The order of deltas](the-order-of-deltas.md): a lock before a draw, and what `SKIP LOCKED` found absent
 - [What logs and traces tell](what-logs-and-traces-tell.md): no hidden row in a trace, and no blank line in the log
+- [Fencing an old primary](fencing-an-old-primary.md): `promote` waits for proof that it has stopped, and there is no lease
+
 ## The fixes since 0.3
 
 - [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)
@@ -36,7 +38,6 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Failed runs after 0.4.0](failed-runs-after-0.4.0.md): each run of the suite that failed, and why
 - [What differs in the regression scripts](what-differs-in-the-regression-scripts.md): two runs, sorted by cause
 - [Rare differences from PostgreSQL that stay](differences-that-stay.md): the marked reproductions of queries, and why
-- [Fencing an old primary](fencing-an-old-primary.md): why one that cannot reach its backup cannot know of a promotion
 - [The states of a switch](the-states-of-a-switch.md): how two clusters that share only a store agree on which one goes on
 - [Where the leads ended](where-the-leads-ended.md): what was seen on 95cb781 and had no reproduction, and four caveats
 

@@ -23,3 +23,13 @@ tests:
           - {labels: '{alertname="LedgerlineReplicaLost",machine="db1"}', value: 1}
           - {labels: '{alertname="LedgerlineLaggard",machine="db3"}', value: 1}
           - {labels: '{alertname="LedgerlineDiskFilling",machine="db3"}', value: 1}
+  - name: a seal fires at once
+    interval: 15s
+    input_series:
+      - {series: 'ledgerline_cluster_sealed{job="l",instance="a"}', values: 0 0 1 1}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 15s, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{alertname="LedgerlineSealed"}', value: 1}

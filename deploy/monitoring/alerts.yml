@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "The standby {{ $labels.job }} is over a minute behind its source."
           runbook: docs/runbook.md#lose-a-region
+      - alert: LedgerlineSealed
+        expr: >-
+          max by (job) (ledgerline_cluster_sealed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has stopped for its standby, and takes no commits."
+          runbook: docs/runbook.md#lose-a-region
       - alert: LedgerlineSinglePoint
         expr: >-
           min by (job) (ledgerline_cluster_single_points) > 0

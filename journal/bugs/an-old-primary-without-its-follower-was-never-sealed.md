@@ -16,4 +16,4 @@ The supervisor of each machine with a sequencer looks for the backup's heir ever
 
 ## Test
 
-`backup/an_old_primary_that_cannot_reach_the_backup_takes_no_commit_after_a_promotion.py`. Despite its name, it only kills the command. The cut link has a marked test of its own.
+`backup/an_old_primary_that_cannot_reach_the_backup_takes_no_commit_after_a_promotion.py`. Despite its name, it only kills the command. The cut link has a test of its own.

@@ -23,6 +23,9 @@ import psycopg
 
 BINARY = os.path.abspath(os.environ.get("LEDGERLINE", "target/release/ledgerline"))
 POSTGRES = Path(max(glob.glob("/usr/lib/postgresql/*/bin"), default="/usr/bin"))
+# No process is to reach a real object store, or to ask a real machine for its role.
+for name in [name for name in os.environ if name.startswith("AWS_")]:
+    del os.environ[name]
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 
 
@@ -144,17 +147,17 @@ def ledgerline(*words, timeout=300):
 
 
 class Cluster:
-    """`ledgerline up`, which restarts any process that dies. Keywords are its flags."""
+    """`ledgerline up`, which restarts any process that dies. Keywords but `environment` are its flags."""
 
-    def __init__(self, folder, **flags):
+    def __init__(self, folder, environment=None, **flags):
         small = dict(gateways=2, journals=2, subscribers=3, checkers=2, storage_memory=512, gateway_memory=4096)
-        self.folder, self.port = Path(folder), free_ports()
+        self.folder, self.port, self.environment = Path(folder), free_ports(), environment
         self.flags = [f"--{name.replace('_', '-')}={value}" for name, value in (small | flags).items() if value is not None]
 
     def __enter__(self):
         self.log = self.folder.with_suffix(".log")
         self.up = subprocess.Popen([BINARY, "up", "--dir", self.folder, f"--port={self.port}", *self.flags], text=True,
-                                   stdout=subprocess.PIPE, stderr=open(self.log, "a"), start_new_session=True)
+                                   stdout=subprocess.PIPE, stderr=open(self.log, "a"), start_new_session=True, env=self.environment)
         ready = next((line for line in self.up.stdout if line.startswith("ready ")), None)
         if not ready:
             raise RuntimeError(f"`up` ended without a ready line: {self.log.read_text()[-300:]}")

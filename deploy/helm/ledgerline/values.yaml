@@ -15,6 +15,16 @@ newCluster: false
 # Further options of `ledgerline run`, such as --storage-memory=4096.
 options: []
 
+# To hand over to a standby, the pods read and write the continuous backup. For a bucket, give them AWS_REGION, and
+# either a service account that has an IAM role, or a Secret with a key. Commands under `kubectl exec` get the same.
+serviceAccountName: ""
+# Such as [{name: AWS_REGION, value: eu-west-1}].
+env: []
+# Such as [{secretRef: {name: backup-key}}].
+envFrom: []
+# For a backup in a directory: a claim that all pods can write to. It is mounted at /backups.
+backupVolumeClaim: ""
+
 disk:
   size: 100Gi
   # By default the Kubernetes cluster's own.

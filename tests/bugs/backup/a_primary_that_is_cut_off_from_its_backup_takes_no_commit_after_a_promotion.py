@@ -4,8 +4,8 @@ Promise: D156.
 Cause: only the backup tells of a promotion, and no commit waits for a backup. See journal/fencing-an-old-primary.md.
 Control: with CONTROL=1 the backup stays where the primary finds it.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
+from _machines import answer_at
 from _standby import pair
 from rig import *
 
@@ -17,6 +17,11 @@ with pair() as p:
     p.await_standby()
     if not os.environ.get("CONTROL"):
         p.archive = p.archive.rename(p.folder / "beyond-the-cut")
-    p.promote().check_returncode()
+    promotion = p.promote()
     time.sleep(3)
-    expect(session("INSERT INTO orders VALUES (1)") == 1, False, what="whether the old primary acknowledges a commit after the promotion")
+    if promotion.returncode == 0:
+        expect(session("INSERT INTO orders VALUES (1)") == 1, False, what="whether the old primary acknowledges a commit after the promotion")
+    else:
+        expect_all(("whether the standby lets a client in after a refusal", answer_at(p.standby.url, "SELECT 1") == 1, False),
+                   ("whether the refusal names the way around", "--primary-is-down" in promotion.stderr, True),
+                   ("an insert at the primary after a refusal", session("INSERT INTO orders VALUES (1)"), 1))

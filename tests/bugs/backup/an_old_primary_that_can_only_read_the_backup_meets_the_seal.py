@@ -20,7 +20,7 @@ with cluster() as primary, cluster(gateways=1, journals=1, checkers=1) as standb
     try:
         Pair(primary.folder.parent, primary, standby).await_standby()
         is_full.set()
-        assert near.start("promote", "--dir", standby.folder, "--from", PATH).wait() == 0
+        assert near.start("promote", "--dir", standby.folder, "--from", PATH, "--primary-is-down").wait() == 0
         time.sleep(1)
         expect(session("INSERT INTO orders VALUES (1)"), "25006", what="an insert at the old primary, a second after the promotion")
     finally:

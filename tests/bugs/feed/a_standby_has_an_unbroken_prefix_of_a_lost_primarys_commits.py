@@ -67,7 +67,7 @@ def drill(p, is_killed):
     if is_killed:
         os.killpg(p.primary.up.pid, signal.SIGKILL)
         p.kill("backup")
-    promotion = p.promote()
+    promotion = p.promote(*["--primary-is-down"] * is_killed)
     expect(promotion.returncode, 0, what=f"the promotion ({promotion.stderr})")
     new = Session(p.standby.url)
     expect(new("INSERT INTO accounts VALUES (-1, 0)"), 1, what="the first commit")

@@ -96,6 +96,10 @@ pub struct Topology {
     /// begun a second history. From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cold_starts: Vec<Timeline>,
+    /// The cluster is sealed, and so is the backup that it is sealed for. It makes an undo that has not seen the latter
+    /// look again. From version 10 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_handed_over: bool,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -112,6 +116,11 @@ pub enum Standing {
     Promoted { backup: u64 },
     /// Another cluster has taken over. The sequencer orders no more entries, and reads go on.
     Sealed,
+}
+
+impl Standing {
+    /// A standby whose backup is not whole yet, so that it has no lag.
+    pub const WAITING: Standing = Standing::Standby { as_of: i64::MIN };
 }
 
 /// A topology is encoded by name wherever it appears, even in a message. `remote` has made the derived code, which
@@ -278,6 +287,7 @@ impl Topology {
             stand_ins: BTreeMap::new(),
             standing: Standing::Primary,
             sealed_for: BTreeMap::new(),
+            is_handed_over: false,
             unsealed: Epoch::default(),
             cold_starts: Vec::new(),
             distance: Duration::ZERO,

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -14,7 +14,7 @@ use std::fmt;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -25,6 +25,19 @@ const RETRY_PAUSES: [Duration; 3] =
 const SILENCE: Duration = Duration::from_secs(30);
 /// How a write is getting on cannot be seen. So it gets as long as its bytes take at this many a second, at first.
 const SLOWEST_WRITE: u64 = 16 << 10;
+
+/// Each says where an object store is, or who we are to it. An instance's IAM role needs no more than the region.
+const STORE_VARIABLES: [&str; 9] = [
+    "AWS_REGION",
+    "AWS_DEFAULT_REGION",
+    "AWS_ENDPOINT",
+    "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT_URL_S3",
+    "AWS_ACCESS_KEY_ID",
+    "AWS_ROLE_ARN",
+    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+];
 
 /// A directory, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables.
 #[derive(Clone)]
@@ -42,6 +55,8 @@ pub struct Store<'a> {
     objects: Arc<dyn ObjectStore>,
     /// The same, with no limit on silence.
     objects_for_writes: Arc<dyn ObjectStore>,
+    /// The same, with a checksum in each request. It is made once the store asks for that, as one with Object Lock does.
+    objects_for_locked_writes: Arc<OnceLock<Arc<dyn ObjectStore>>>,
     /// A local archive is reached through this and not by its path, so it is never made anew, or in another volume.
     directory: Option<Arc<File>>,
     pub(crate) archive: &'a Archive,
@@ -60,10 +75,14 @@ impl fmt::Display for Archive {
     }
 }
 
+/// A bucket whose address is mistyped, such as `s3:/bucket`, must not become a folder on this machine.
+fn is_directory(location: &str) -> bool {
+    !location.contains("://") && !location.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("s3:"))
+}
+
 impl Archive {
     pub fn at(location: &str) -> Archive {
-        let is_local = !location.contains("://");
-        let absolute = std::path::absolute(location).ok().filter(|_| is_local);
+        let absolute = std::path::absolute(location).ok().filter(|_| is_directory(location));
         let location = absolute.map_or(location.to_owned(), |path| path.display().to_string());
         Archive {
             location: location.trim_end_matches('/').to_owned(),
@@ -78,7 +97,12 @@ impl Archive {
     }
 
     pub(crate) fn is_local(&self) -> bool {
-        !self.location.contains("://")
+        is_directory(&self.location)
+    }
+
+    /// False for a bucket, if this process has been told of no object store. The defaults could lead to a stranger's.
+    pub(crate) fn is_configured(&self) -> bool {
+        self.is_local() || STORE_VARIABLES.iter().any(|name| std::env::var_os(name).is_some())
     }
 
     /// False for a directory that nobody has made yet.
@@ -96,7 +120,7 @@ impl Archive {
 
     pub fn open(&self) -> Result<Store<'_>> {
         let (objects, objects_for_writes, directory) = match self.location.split_once("://") {
-            None => {
+            None if self.is_local() => {
                 let directory = File::open(&self.location).map_err(|error| match error.kind() {
                     std::io::ErrorKind::NotFound => FailedRequest(format!("there is no directory {self}")),
                     _ => FailedRequest(format!("cannot open {self}: {error}")),
@@ -106,14 +130,16 @@ impl Archive {
                     Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), handle));
                 (files.clone(), files, Some(Arc::new(directory)))
             }
-            Some(("s3", path)) => (self.bucket(path, Some(SILENCE))?, self.bucket(path, None)?, None),
-            Some(_) => bail!("{self} is neither a directory nor s3://BUCKET/PREFIX"),
+            Some(("s3", path)) => {
+                (self.bucket(path, Some(SILENCE), None)?, self.bucket(path, None, None)?, None)
+            }
+            _ => bail!("{self} is neither a directory nor s3://BUCKET/PREFIX"),
         };
         let format = ClusterVersion::OLDEST.format().into();
-        Ok(Store { objects, objects_for_writes, directory, archive: self, format })
+        Ok(Store { objects, objects_for_writes, objects_for_locked_writes: Arc::default(), directory, archive: self, format })
     }
 
-    fn bucket(&self, path: &str, silence: Option<Duration>) -> Result<Arc<dyn ObjectStore>> {
+    fn bucket(&self, path: &str, silence: Option<Duration>, checksum: Option<Checksum>) -> Result<Arc<dyn ObjectStore>> {
         #[allow(deprecated, reason = "it is the one provider that is built in")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -127,12 +153,28 @@ impl Archive {
             !endpoint.starts_with("http://") || std::env::var_os("AWS_ALLOW_HTTP").is_some(),
             "{endpoint} is not encrypted. To use it all the same, set AWS_ALLOW_HTTP=true"
         );
+        // The library has another name for it than Amazon's tools do.
+        if let Ok(metadata) = std::env::var("AWS_EC2_METADATA_SERVICE_ENDPOINT") {
+            builder = builder.with_metadata_endpoint(metadata.trim_end_matches('/'));
+        }
+        if let Some(checksum) = checksum {
+            builder = builder.with_checksum_algorithm(checksum);
+        }
         if let Some(silence) = silence {
             let key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
             builder = builder.with_config(key, format!("{}s", silence.as_secs()));
         }
         Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
     }
+}
+
+/// The status is that of a missing file, and only the answer's body tells the two apart.
+fn is_bucket_missing(error: &object_store::Error) -> bool {
+    error.to_string().contains("<Code>NoSuchBucket<")
+}
+
+fn is_file_missing(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotFound { .. }) && !is_bucket_missing(error)
 }
 
 impl Store<'_> {
@@ -143,16 +185,35 @@ impl Store<'_> {
 
     /// Each of the library's errors repeats the text of its cause, so only the innermost is kept.
     fn failure(&self, verb: &str, name: &str, error: object_store::Error) -> anyhow::Error {
-        FailedRequest(format!(
-            "cannot {verb} {}: {}",
-            self.path(name),
-            anyhow::Error::new(error).root_cause()
-        ))
-        .into()
+        let hint = match error {
+            _ if is_bucket_missing(&error) => ". There is no such bucket",
+            object_store::Error::PermissionDenied { .. } if verb == "read" && !self.archive.is_local() => {
+                ". That takes s3:GetObject, and to learn that a file is not there, s3:ListBucket"
+            }
+            _ => "",
+        };
+        let error = anyhow::Error::new(error);
+        FailedRequest(format!("cannot {verb} {}: {}{hint}", self.path(name), error.root_cause())).into()
     }
 
     async fn write(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<()> {
-        let (objects, directory) = (self.objects_for_writes.clone(), self.directory.clone());
+        if let Some(objects) = self.objects_for_locked_writes.get() {
+            return self.write_to(objects.clone(), name, bytes, mode).await;
+        }
+        let outcome = self.write_to(self.objects_for_writes.clone(), name, bytes.clone(), mode.clone()).await;
+        // Not every store takes a checksum, so none is sent unasked. Amazon's and MinIO's refusals both name Content-MD5.
+        if outcome.as_ref().is_err_and(|error| error.to_string().to_lowercase().contains("content-md5"))
+            && let Some(path) = self.archive.location.strip_prefix("s3://")
+            && let Ok(objects) = self.archive.bucket(path, None, Some(Checksum::SHA256))
+        {
+            let objects = self.objects_for_locked_writes.get_or_init(|| objects).clone();
+            return self.write_to(objects, name, bytes, mode).await;
+        }
+        outcome
+    }
+
+    async fn write_to(&self, objects: Arc<dyn ObjectStore>, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<()> {
+        let directory = self.directory.clone();
         let (path, length) = (Path::from(name), bytes.len() as u64);
         let write = async move {
             let _open = directory;
@@ -193,13 +254,32 @@ impl Store<'_> {
     /// Returns false, and changes nothing, if there is such a file already, with other bytes. One with the same bytes
     /// may be from a request of ours whose answer was lost.
     pub async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
-        let (bytes, mut pauses) = (Bytes::from(bytes), RETRY_PAUSES.into_iter());
+        let bytes = Bytes::from(bytes);
+        Ok(self.create(name, &bytes).await? || self.get(name).await? == Some(bytes))
+    }
+
+    /// Fails if the store lets `name`, which must exist, be created again. It is given its own bytes, so no harm is done.
+    pub(crate) async fn ensure_writes_once(&self, name: &str) -> Result<()> {
+        if self.archive.is_local() {
+            return Ok(());
+        }
+        let bytes = self.get(name).await?.with_context(|| self.missing(name))?;
+        anyhow::ensure!(
+            !self.create(name, &bytes).await?,
+            "the store of {} ignores conditional writes (If-None-Match), so two commands could overwrite each \
+             other's files, and two clusters could both take commits. Use a store that supports them",
+            self.archive
+        );
+        Ok(())
+    }
+
+    /// Returns false if there is such a file already.
+    async fn create(&self, name: &str, bytes: &Bytes) -> Result<bool> {
+        let mut pauses = RETRY_PAUSES.into_iter();
         loop {
             match self.write(name, bytes.clone(), PutMode::Create).await {
                 Ok(()) => return Ok(true),
-                Err(object_store::Error::AlreadyExists { .. }) => {
-                    return Ok(self.get(name).await? == Some(bytes));
-                }
+                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
                 // The library does not repeat a conditional write whose connection broke.
                 Err(error) => {
                     tokio::time::sleep(pauses.next().ok_or_else(|| self.failure("write", name, error))?).await
@@ -210,7 +290,7 @@ impl Store<'_> {
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         match async { self.objects.get(&name.into()).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) if is_file_missing(&error) => Ok(None),
             read => read.map(Some).map_err(|error| self.failure("read", name, error)),
         }
     }
@@ -219,7 +299,7 @@ impl Store<'_> {
     pub(crate) async fn size(&self, name: &str) -> Result<Option<u64>> {
         let first_byte = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
         match self.objects.get_opts(&name.into(), first_byte).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) if is_file_missing(&error) => Ok(None),
             found => {
                 found.map(|file| Some(file.meta.size)).map_err(|error| self.failure("read", name, error))
             }

@@ -6,12 +6,13 @@
 mod parts;
 
 use crate::archive::{Archive, FailedRequest};
-use crate::cluster::{Cluster, persist};
+use crate::claim::Call;
+use crate::cluster::{Cluster, may_pass, persist};
 use crate::format::{Beginning, Heir, Mark, Piece, Slices};
 use crate::stream::Stream;
 use crate::switch::{STOPPED, changes_after, explain_loss, fresh_topology, seal_cluster};
 use crate::take::mark;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parts::{EpochParts, Overflow, Parts};
@@ -39,6 +40,7 @@ const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
 pub(crate) const SEAL_INTERVAL: Duration = Duration::from_millis(400);
 /// A look for the seal does not wait for the earlier ones, which may hang from an outage. It is given up after so many more.
 const LOOKS_AT_ONCE: u32 = 16;
+pub(crate) const LOOK_TIMEOUT: Duration = SEAL_INTERVAL.saturating_mul(LOOKS_AT_ONCE);
 
 /// A segment's name was taken: by a second command, or by a request of this one that had seemed to fail.
 #[derive(Debug, thiserror::Error)]
@@ -55,7 +57,7 @@ pub struct Following {
 }
 
 /// Writes a segment every `interval`, through any outage of the store, until something else fails or `interruption`
-/// ends. If it meets the archive's seal, it seals the cluster too, and returns the last epoch that the archive has.
+/// ends. If it meets a claim or the archive's seal, it seals the cluster, and returns the last epoch that the archive has.
 pub fn follow(
     cluster: &Cluster,
     archive: &Archive,
@@ -64,13 +66,12 @@ pub fn follow(
     Following { marks, has_stray_request }: &Following,
     interruption: impl Future<Output = anyhow::Error>,
 ) -> Result<Epoch> {
-    let slot = beginning.slot.as_deref().context("this backup is not continuous")?;
     let outcome = cluster.visit(async |database| {
-        let follower =
-            Follower { database, stream: Stream::new(archive, beginning)?, beginning, slot, marks };
+        let stream = Stream::new(archive, beginning)?;
+        let follower = Follower::new(database, &stream, marks, cluster.threads)?;
         let copy = async {
             loop {
-                match follower.copy_stream(interval, cluster.threads).await {
+                match follower.copy_stream(interval, Epoch(u64::MAX)).await {
                     Err(error) if error.is::<Rival>() && has_stray_request.take() => {}
                     Err(error) if error.is::<FailedRequest>() => {
                         tracing::warn!("{error:#}; trying again");
@@ -81,22 +82,19 @@ pub fn follow(
                 }
             }
         };
-        let end = tokio::select! {
-            never = follower.keep_time() => match never {},
-            error = interruption => return Err(error),
-            end = follower.await_seal() => end,
-            outcome = copy => match outcome {
-                Ok(end) => end,
-                Err(error) if error.downcast_ref() == Some(&STOPPED) => return Err(error),
-                // Whatever else ends the backup, a cluster that has been replaced is not left open.
-                Err(error) => match follower.stream.open().await?.end(beginning).await? {
-                    (end, true) => end,
-                    (_, false) => return Err(error),
-                },
-            },
+        let follow = async {
+            let outcome = tokio::select! {
+                never = follower.keep_time() => match never {},
+                () = follower.await_seal() => Ok(()),
+                () = follower.await_claim() => Ok(()),
+                outcome = copy => outcome.map(drop),
+            };
+            follower.finish(outcome).await
         };
-        ensure!(follower.stream.open().await?.heir(beginning).await? != Some(Heir::Nobody), STOPPED);
-        seal_cluster(database, archive, slot).await.map(|()| end)
+        tokio::select! {
+            error = interruption => Err(error),
+            outcome = follow => outcome,
+        }
     });
     has_stray_request.set(true);
     outcome.map_err(|error| explain_loss(error, archive))
@@ -117,12 +115,24 @@ enum Packed {
     Segment(Epoch, Slices),
 }
 
-struct Follower<'a> {
+pub(crate) struct Follower<'a> {
     database: &'a Database,
-    stream: Stream<'a>,
+    stream: &'a Stream<'a>,
     beginning: &'a Beginning,
     slot: &'a str,
     marks: &'a RefCell<VecDeque<Mark>>,
+    threads: usize,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(
+        database: &'a Database,
+        stream: &'a Stream<'a>,
+        marks: &'a RefCell<VecDeque<Mark>>,
+        threads: usize,
+    ) -> Result<Follower<'a>> {
+        Ok(Follower { database, stream, beginning: stream.beginning, slot: stream.slot()?, marks, threads })
+    }
 }
 
 impl Follower<'_> {
@@ -131,36 +141,89 @@ impl Follower<'_> {
             if self.marks.borrow().len() < MOST_MARKS
                 && let Ok(mark) = mark(self.database).await
             {
-                let mut marks = self.marks.borrow_mut();
-                match marks.back_mut().filter(|last| last.epoch == mark.epoch) {
-                    // Nothing was committed between the two, so one mark says all that both would.
-                    Some(last) => last.asked = mark.asked,
-                    None => marks.push_back(mark),
-                }
+                self.note(mark);
             }
             self.database.sleep(MARK_INTERVAL).await;
         }
     }
 
-    /// Returns the archive's last epoch. It is for the copy to report a store that fails.
-    async fn await_seal(&self) -> Epoch {
-        let look = async |()| {
-            let end = async { self.stream.glance()?.end(self.beginning).await };
-            let found = tokio::time::timeout(SEAL_INTERVAL * LOOKS_AT_ONCE, end).await;
-            if let Ok(Ok((end, true))) = found { Some(end) } else { None }
-        };
-        let ticks = stream::repeat(()).then(|()| tokio::time::sleep(SEAL_INTERVAL));
-        let seals = ticks.map(look).buffer_unordered(LOOKS_AT_ONCE as usize + 1).filter_map(ready);
-        pin!(seals).next().await.expect("the ticks never end")
+    fn note(&self, mark: Mark) {
+        let mut marks = self.marks.borrow_mut();
+        match marks.back_mut().filter(|last| last.epoch == mark.epoch) {
+            // Nothing was committed between the two, so one mark says all that both would.
+            Some(last) => last.asked = mark.asked,
+            None => marks.push_back(mark),
+        }
     }
 
-    /// Returns once the archive is sealed, with its last epoch. Reading, packing and storing go on side by side, and
-    /// the reading waits while `threads` lots are under way.
-    async fn copy_stream(&self, interval: Duration, threads: usize) -> Result<Epoch> {
+    /// It is for the copy to report a store that fails.
+    async fn await_seal(&self) {
+        let look = async |()| {
+            let end = async { self.stream.glance()?.end(self.beginning).await };
+            matches!(tokio::time::timeout(LOOK_TIMEOUT, end).await, Ok(Ok((_, true))))
+        };
+        let ticks = stream::repeat(()).then(|()| tokio::time::sleep(SEAL_INTERVAL));
+        ticks.map(look).buffer_unordered(LOOKS_AT_ONCE as usize + 1).any(ready).await;
+    }
+
+    /// Answers questions meanwhile.
+    async fn await_claim(&self) {
+        loop {
+            match Call::next(self.stream).await {
+                Call { is_claim: true, .. } => return,
+                question => {
+                    if let Err(error) = question.answer(self.database, self.stream).await {
+                        tracing::warn!("cannot answer a standby: {error:#}");
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whatever has ended the copy, a cluster that has been claimed or replaced is not left open.
+    async fn finish(&self, mut outcome: Result<()>) -> Result<Epoch> {
+        if outcome.as_ref().is_err_and(|error| error.downcast_ref() == Some(&STOPPED)) {
+            bail!(STOPPED);
+        }
+        loop {
+            let store = self.stream.open().await?;
+            ensure!(store.heir(self.beginning).await? != Some(Heir::Nobody), STOPPED);
+            let (end, is_sealed) = store.end(self.beginning).await?;
+            if is_sealed {
+                seal_cluster(self.database, self.stream.archive, self.slot).await?;
+            }
+            match Call::find(&store, self.beginning).await?.filter(|call| call.is_claim) {
+                Some(claim) => {
+                    outcome = claim.obey(self.database, self.stream, async || self.catch_up().await).await.map(drop);
+                    if outcome.as_ref().is_err_and(may_pass) {
+                        return outcome.map(|()| end);
+                    }
+                }
+                None if is_sealed => return Ok(end),
+                // Somebody else has handed over since the look above.
+                None if store.end(self.beginning).await?.1 => {}
+                None => return Err(outcome.err().unwrap_or_else(|| anyhow!("the cluster cannot hand over to its standby"))),
+            }
+        }
+    }
+
+    /// Stores what has been committed so far. If somebody else is doing the same, it may return before that.
+    pub async fn catch_up(&self) -> Result<()> {
+        let now = persist(self.database, async || mark(self.database).await).await?;
+        self.note(now);
+        match self.copy_stream(MARK_INTERVAL, now.epoch).await {
+            Err(error) if !error.is::<Rival>() => Err(explain_loss(error, self.stream.archive)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns once the archive is sealed, or reaches `goal`, with its last epoch. Reading, packing and storing go on
+    /// side by side, and the reading waits while `threads` lots are under way.
+    async fn copy_stream(&self, interval: Duration, goal: Epoch) -> Result<Epoch> {
         let topology = fresh_topology(self.database).await?;
         let released = topology.slots.get(self.slot).context(STOPPED)?.after.max(self.beginning.epoch());
         let (stored, is_sealed) = self.stream.open().await?.end(self.beginning).await?;
-        if is_sealed {
+        if is_sealed || stored >= goal {
             return Ok(stored);
         }
         ensure!(stored >= released, Error::HistoryLost);
@@ -173,7 +236,7 @@ impl Follower<'_> {
         tokio::select! {
             Err(error) = self.read_log(stored.get(), interval, sender) => Err(error),
             Err(error) = self.keep_releasing(stored.get(), &stored) => Err(error),
-            end = self.store_segments(&stored, lots.map(|lot| self.pack(lot)).buffered(threads)) => end,
+            end = self.store_segments(&stored, goal, lots.map(|lot| self.pack(lot)).buffered(self.threads)) => end,
         }
     }
 
@@ -244,12 +307,13 @@ impl Follower<'_> {
     async fn store_segments(
         &self,
         stored: &Cell<Epoch>,
+        goal: Epoch,
         files: impl futures_util::Stream<Item = Result<Packed>>,
     ) -> Result<Epoch> {
         let (database, mut files) = (self.database, pin!(files));
         // A large epoch's pieces may come before the end of an earlier segment.
         let mut pieces = BTreeMap::<Epoch, Vec<Piece>>::new();
-        loop {
+        while stored.get() < goal {
             let (through, slices) = match files.next().await.context("the log is no longer read")?? {
                 Packed::Segment(through, slices) => (through, slices),
                 Packed::Piece(first, piece) => {
@@ -272,6 +336,7 @@ impl Follower<'_> {
             self.marks.borrow_mut().drain(..count);
             stored.set(through);
         }
+        Ok(stored.get())
     }
 
     async fn keep_releasing(&self, mut released: Epoch, stored: &Cell<Epoch>) -> Result<Infallible> {

@@ -10,6 +10,10 @@
 //! EPOCH.stream/AFTER    a segment: the changes of some epochs after AFTER, and what time it was at them
 //! EPOCH.pieces/CHECKSUM the first changes of a segment that is too large for memory, in a segment's layout
 //! EPOCH.reach           how far the segments go, so that a loss of the last ones is noticed
+//! EPOCH.question        the last `promote` asks whether the primary can hand over
+//! EPOCH.answer          what the primary has said to that
+//! EPOCH.claim           that the primary is to stop, and to hand over
+//! EPOCH.handover        that the primary has stopped, and the segments have all of its commits
 //! EPOCH.heir            which standby has taken over, or that none may
 //! EPOCH.starts/TIMELINE that the segments follow this start of the whole cluster
 //! ```
@@ -26,9 +30,11 @@
 //! message. `tests/backups` holds a backup of each release, which a test restores.
 
 mod envelope;
+mod switch;
 mod v7;
 
 use self::envelope::{Contents, Envelope};
+pub(crate) use self::switch::{Answer, Heir};
 use crate::archive::{FailedRequest, Store};
 use crate::share::position_of;
 use anyhow::{Context, Result, bail, ensure};
@@ -43,7 +49,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 const ID: &str = "id.json";
-const BEGINNING: &str = "beginning.json";
+pub(crate) const BEGINNING: &str = "beginning.json";
 pub(crate) const MANIFEST: &str = "manifest.json";
 pub(crate) const SUPERSEDED: &str = "another run has started this backup afresh";
 /// That of release 0.3. The backups of 0.1 and 0.2 have another layout, which `legacy` reads.
@@ -94,15 +100,6 @@ pub(crate) enum Outcome {
     Whole,
     /// It was given up for this one, which has a later snapshot.
     Replaced(Beginning),
-}
-
-/// Who goes on from the end of a continuous backup. See [`crate::switch`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Heir {
-    /// The cluster with this id.
-    Standby(u64),
-    /// The backup's own cluster has gone on without it.
-    Nobody,
 }
 
 /// Says that a full backup is whole.
@@ -228,10 +225,6 @@ impl Beginning {
         format!("{}.outcome", self.epoch().0)
     }
 
-    fn heir_name(&self) -> String {
-        format!("{}.heir", self.epoch().0)
-    }
-
     fn start_name(&self, start: &Timeline) -> String {
         format!("{}/{}-{}", self.starts_folder(), start.since.0, start.nonce)
     }
@@ -343,7 +336,8 @@ impl Store<'_> {
     }
 
     pub(crate) async fn id(&self) -> Result<u64> {
-        self.settle(ID, &(Timestamp::now().as_microsecond() as u64)).await
+        let id = self.settle(ID, &(Timestamp::now().as_microsecond() as u64)).await?;
+        self.ensure_writes_once(ID).await.map(|()| id)
     }
 
     /// The newest, and whether its copy is whole. A slow run may have written an older one over it.
@@ -397,15 +391,6 @@ impl Store<'_> {
             }
         }
         Ok(())
-    }
-
-    pub(crate) async fn heir(&self, beginning: &Beginning) -> Result<Option<Heir>> {
-        self.unsealed(&beginning.heir_name()).await
-    }
-
-    /// Returns the heir, which is another if that was named first.
-    pub(crate) async fn settle_heir(&self, beginning: &Beginning, heir: Heir) -> Result<Heir> {
-        self.settle(&beginning.heir_name(), &heir).await
     }
 
     /// Makes `new` the first beginning, or the one after `abandoned`. Returns false, and changes nothing, if another

@@ -6,9 +6,11 @@
 //!
 //! `take` makes the full backup and `follow` adds the stream, in the `format` that an `archive` holds. A `snapshot`
 //! merges the two into the rows at one moment, and `restore` loads those into a new cluster. A `standby` goes on
-//! to apply each new segment, until a `switch` hands over to it. `legacy` reads the backups of releases 0.1 and 0.2.
+//! to apply each new segment, until a `switch` hands over to it, for which it makes a `claim`.
+//! `legacy` reads the backups of releases 0.1 and 0.2.
 
 mod archive;
+mod claim;
 mod cluster;
 mod follow;
 mod format;
@@ -31,7 +33,7 @@ pub use lookout::Lookout;
 pub use restore::{Batch, HoldsData, restore};
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};
-pub use standby::{promote, stand_by};
+pub use standby::{Promotion, promote, stand_by};
 pub use switch::{demote, stop_following, undo_demotion};
 pub use take::{begin, mark, take};
 

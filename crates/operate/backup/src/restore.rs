@@ -13,13 +13,14 @@ use crate::cluster::{Cluster, persist};
 use crate::format::Rows;
 use crate::share::{Share, bucket_at};
 use crate::snapshot::{Folded, Snapshot};
+use crate::standby::replace_standing;
 use crate::take::{POLL_INTERVAL, keys_of};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{AttemptId, Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
+use protocol::{AttemptId, Change, Changes, Epoch, Key, KeyRange, Operation, Standing, TableId};
 use std::collections::BTreeMap;
 use transaction::{Database, Isolation, Reading, Transaction};
 
@@ -259,7 +260,10 @@ impl Marker {
             transaction.commit().await.map(|_| Contents::Restoring(self))
         };
         match persist(database, close).await? {
-            Contents::Restoring(marker) if marker == self || self == Marker::WAITING => Ok(()),
+            Contents::Restoring(_) if self == Marker::WAITING => Ok(()),
+            Contents::Restoring(marker) if marker == self => {
+                replace_standing(database, Standing::WAITING, Standing::Primary).await
+            }
             Contents::Restoring(Marker { backup, epoch }) if backup == self.backup => {
                 bail!(
                     "this backup is already being restored to another moment; to go on, say --until {epoch}"

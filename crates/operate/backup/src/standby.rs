@@ -2,18 +2,19 @@
 //!
 //! Invariant: it lets clients in only once it has a whole segment, and nothing of the next. So they see one epoch of its source.
 //!
-//! The two clusters never speak to each other. To promote the standby is to seal the archive, and the old primary stops
-//! taking commits when its backup meets that seal. [`crate::switch`] has the states of the two.
+//! The two clusters never speak to each other. A standby that is to be promoted makes a [claim](crate::claim), and opens
+//! only once the primary has handed over, or on the operator's word. [`crate::switch`] has the states of the two.
 
 mod applier;
 mod writes;
 
 use crate::archive::{Archive, Store};
+use crate::claim::{ANSWER_WAIT, MAY_HAVE_STOPPED, claim};
 use crate::cluster::{Cluster, may_pass, persist};
-use crate::format::{Beginning, Heir, Manifest};
+use crate::format::{BEGINNING, Beginning, Heir, Manifest};
 use crate::restore::{Marker, ensure_is_new_enough, is_loaded, load};
 use crate::stream::Stream;
-use crate::switch::fresh_topology;
+use crate::switch::{change_topology, fresh_topology};
 use crate::take::POLL_INTERVAL;
 use crate::{Share, Snapshot, Until};
 use anyhow::{Context, Result, bail, ensure};
@@ -31,7 +32,16 @@ fn identity(manifest: &Manifest) -> u64 {
 }
 
 async fn set_standing(database: &Database, standing: Standing) -> Result<()> {
-    persist(database, async || database.change_topology(|it| it.standing = standing).await).await.map(drop)
+    change_topology(database, |it| it.standing = standing).await.map(drop)
+}
+
+pub(crate) async fn replace_standing(database: &Database, old: Standing, new: Standing) -> Result<()> {
+    let edit = |topology: &mut Topology| {
+        if topology.standing == old {
+            topology.standing = new;
+        }
+    };
+    change_topology(database, edit).await.map(drop)
 }
 
 async fn find_marker(database: &Database, manifest: &Manifest) -> Result<Option<Marker>> {
@@ -82,7 +92,10 @@ fn await_manifest(cluster: &Cluster, archive: &Archive) -> Result<Manifest> {
     };
     let mut found = look();
     if found.as_ref().map_or_else(may_pass, Option::is_none) {
-        cluster.visit(async |database| Marker::WAITING.close_cluster(database).await)?;
+        cluster.visit(async |database| {
+            Marker::WAITING.close_cluster(database).await?;
+            replace_standing(database, Standing::Primary, Standing::WAITING).await
+        })?;
         tracing::warn!("waiting for {archive} to hold a whole backup");
     }
     loop {
@@ -147,17 +160,29 @@ async fn show_time(database: &Database, as_of: i64) -> Result<()> {
             topology.standing = Standing::Standby { as_of };
         }
     };
-    persist(database, async || database.change_topology(edit).await).await.map(drop)
+    change_topology(database, edit).await.map(drop)
 }
 
-/// Brings a standby to the end of `archive`, and opens it. Unless it is a drill, the archive is sealed first. Returns the
-/// source's epoch that the cluster then has, or `None` if it had been promoted already.
-pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<Option<Epoch>> {
+/// What a promotion does about the primary.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Promotion {
+    /// It has the primary stop, and hand over all of its commits.
+    Proven,
+    /// It seals the archive where that ends. A primary that comes back stops when it meets the seal.
+    PrimaryIsDown,
+    /// It leaves the primary and the archive alone.
+    Drill,
+}
+
+/// Brings a standby to the end of `archive`, and opens it. Returns the source's epoch that the cluster then has, or
+/// `None` if it had been promoted already.
+pub fn promote(cluster: &Cluster, archive: &Archive, promotion: Promotion) -> Result<Option<Epoch>> {
+    let is_drill = promotion == Promotion::Drill;
     let manifest = runtime::block_on(async { archive.open()?.manifest().await })?;
     let (beginning, promoted) = (&manifest.beginning, Standing::Promoted { backup: identity(&manifest) });
     let ourselves = Heir::Standby(cluster.topology.cluster);
     let heir = || runtime::block_on(async { archive.open()?.heir(beginning).await });
-    // All that can fail comes before the seal, because that stops the primary.
+    // All that can fail comes before the claim or the seal, because either stops the primary.
     let Some(marker) = cluster.visit(async |database| find_marker(database, &manifest).await)? else {
         let standing = cluster.visit(async |database| Ok(fresh_topology(database).await?.standing))?;
         ensure!(standing == promoted, "this cluster is no standby of {archive}, so nothing was done");
@@ -176,11 +201,17 @@ pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<O
     cluster.visit(async |database| {
         let store = Stream::new(archive, beginning)?.open().await?;
         let (mut end, is_sealed) = store.end(beginning).await?;
-        if !is_drill && !is_sealed {
-            let rest = last_whole_epoch(database, marker).await?..end;
-            let check =
-                async { store.check_files(&store.files_of(beginning, rest).await?, Share::ALL).await };
-            check.await.context("the backup has not been sealed")?;
+        if !is_drill {
+            store.ensure_writes_once(BEGINNING).await?;
+            if !is_sealed {
+                let rest = last_whole_epoch(database, marker).await?..end;
+                let check = async { store.check_files(&store.files_of(beginning, rest).await?, Share::ALL).await };
+                check.await.context("the backup has not been sealed")?;
+            }
+            if promotion == Promotion::Proven {
+                claim(&store, beginning, cluster.topology.cluster, ANSWER_WAIT).await?;
+            }
+            ensure_is_heir(archive, store.heir(beginning).await?.unwrap_or(ourselves), ourselves)?;
             end = store.put_seal(beginning).await?;
         }
         let open = async || {
@@ -200,12 +231,22 @@ pub fn promote(cluster: &Cluster, archive: &Archive, is_drill: bool) -> Result<O
         };
         loop {
             match open().await {
-                Err(error) if error.is::<Deposed>() && find_marker(database, &manifest).await?.is_some() => {}
+                Err(error) if error.is::<Deposed>() => match find_marker(database, &manifest).await? {
+                    // Two commands that depose each other at once would never finish.
+                    Some(_) => database.sleep(LOOK_INTERVAL.mul_f64((RandomState::new().hash_one(0) % 100) as f64 / 10.0)).await,
+                    None if is_drill || store.heir(beginning).await? == Some(ourselves) => return Ok(None),
+                    None => return Err(error),
+                },
+                Err(error) if !is_drill && !error.is::<NotHeir>() => bail!("{error:#}. {MAY_HAVE_STOPPED}"),
                 outcome => return outcome,
             }
         }
     })
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}. To open this cluster all the same, with what the backup has, say --drill")]
+struct NotHeir(String);
 
 fn ensure_is_heir(archive: &Archive, heir: Heir, ourselves: Heir) -> Result<()> {
     let obstacle = match heir {
@@ -213,5 +254,5 @@ fn ensure_is_heir(archive: &Archive, heir: Heir, ourselves: Heir) -> Result<()> 
         Heir::Standby(_) => format!("another standby of {archive} has been promoted"),
         Heir::Nobody => format!("{archive} has been stopped, and its cluster has gone on without it"),
     };
-    bail!("{obstacle}. To open this cluster all the same, with what the backup has, say --drill")
+    bail!(NotHeir(obstacle))
 }

@@ -5,7 +5,7 @@
 
 use crate::archive::{Archive, Store};
 use crate::format::Beginning;
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 pub(crate) struct Stream<'a> {
     pub archive: &'a Archive,
@@ -20,12 +20,16 @@ impl<'a> Stream<'a> {
         Ok(Stream { archive, beginning, remote })
     }
 
+    pub fn slot(&self) -> Result<&'a str> {
+        self.beginning.slot.as_deref().with_context(|| format!("{} is not a continuous backup", self.archive))
+    }
+
     pub async fn open(&self) -> Result<Store<'a>> {
         let store = self.glance()?;
         store.ensure_holds(self.beginning).await.map(|()| store)
     }
 
-    /// Only to look for a segment, whose name is this backup's own. That there is none proves nothing.
+    /// Only to look for a file whose name is this backup's own. That there is none proves nothing.
     pub fn glance(&self) -> Result<Store<'a>> {
         self.remote.clone().map_or_else(|| self.archive.open(), Ok)
     }

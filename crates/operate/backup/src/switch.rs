@@ -1,23 +1,28 @@
 //! The primary's side of a switch to its standby.
 //!
-//! A switch is in three places, and every command reads them afresh before it acts, and again before it reports:
+//! A switch is in four places, and every command reads them afresh before it acts, and again before it reports:
 //!
 //! | where | what | who changes it |
 //! |---|---|---|
 //! | The primary | Open or sealed | `demote`, `--follow` and a [lookout](crate::Lookout) seal it, and `--undo` opens it |
-//! | The archive's stream | Open or sealed, for good | `demote` and `promote` |
+//! | The archive's stream | Open or sealed, for good | Whoever hands over, and `promote --primary-is-down` |
+//! | The archive's handover | Missing or there, for good | `demote`, and whoever meets a [claim](crate::claim) |
 //! | The archive's [`Heir`] | None, a standby, or nobody, for good | `promote` names its standby. `--undo` and `--stop` name nobody |
 //!
 //! Invariant: a standby opens only as the archive's heir. A primary leaves an archive behind, and goes on, only if the
 //! heir is nobody. The heir is written once, so only one of the two happens. `--drill` and `--force` are the ways around.
+//!
+//! Invariant: once the handover is there, the archive has every commit, and the primary takes no more unless it leaves
+//! the archive behind. A primary hands over to one archive at most.
 
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
-use crate::format::{Beginning, Heir};
+use crate::format::{BEGINNING, Beginning, Heir};
 use crate::stream::Stream;
 use crate::take::{drop_slot, location_in, mark, slot_prefix};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use protocol::{Changes, ClusterVersion, Epoch, KeyRange, Node, Standing, Topology, timing};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use transaction::{Database, Error, GatherParts, LogQuery, LogReader, Tables};
@@ -31,7 +36,7 @@ pub(crate) const STOPPED: &str = "this backup has been stopped; begin a new one 
 #[error("a standby of {0} has been promoted")]
 struct Promoted(String);
 
-async fn change_topology(database: &Database, edit: impl Fn(&mut Topology)) -> Result<Arc<Topology>> {
+pub(crate) async fn change_topology(database: &Database, edit: impl Fn(&mut Topology)) -> Result<Arc<Topology>> {
     persist(database, async || database.change_topology(&edit).await).await
 }
 
@@ -41,8 +46,12 @@ pub(crate) async fn fresh_topology(database: &Database) -> Result<Arc<Topology>>
 
 /// Stops all commits for the sake of the archive that has `slot`. Fails, and changes nothing, if that has been stopped.
 pub(crate) async fn seal_cluster(database: &Database, archive: &Archive, slot: &str) -> Result<()> {
+    seal_if(database, archive, slot, |_| true).await
+}
+
+async fn seal_if(database: &Database, archive: &Archive, slot: &str, may: impl Fn(&Topology) -> bool) -> Result<()> {
     let seal = |topology: &mut Topology| {
-        if topology.slots.contains_key(slot) {
+        if topology.slots.contains_key(slot) && may(topology) {
             topology.standing = Standing::Sealed;
             if topology.cluster_version >= ClusterVersion::V9 {
                 topology.sealed_for.insert(slot.to_owned(), archive.to_string());
@@ -100,11 +109,13 @@ async fn look(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Lo
     let Stream { archive, beginning, .. } = stream;
     loop {
         let store = stream.open().await?;
-        let released = fresh_topology(database).await?.slots.get(slot).map(|slot| slot.after);
+        let topology = fresh_topology(database).await?;
+        let released = topology.slots.get(slot).map(|slot| slot.after);
         let has_no_heir = store.heir(beginning).await? == Some(Heir::Nobody);
         let Some(released) = released.filter(|_| !has_no_heir) else {
             bail!("the backup to {archive} has been stopped")
         };
+        ensure_has_no_rival(&topology, slot)?;
         let (end, is_sealed) = store.end(beginning).await?;
         store.keep_to_history(beginning, &database.topology(), end, end).await?;
         store.ensure_unbroken(beginning, released.max(beginning.epoch())..end).await?;
@@ -117,17 +128,41 @@ async fn look(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Lo
     }
 }
 
+/// The standbys of two backups know nothing of each other, so only the primary can keep both from opening.
+fn ensure_has_no_rival(topology: &Topology, slot: &str) -> Result<()> {
+    let rival = topology.sealed_for.iter().find(|(other, _)| *other != slot);
+    rival.map_or(Ok(()), |(_, other)| bail!("the primary has stopped for the standby of another backup, {other}"))
+}
+
+impl Look {
+    fn ensure_can_catch_up(&self, archive: &Archive) -> Result<()> {
+        ensure!(!(self.is_sealed && self.lacks_commits), "{archive} was sealed at {}, and lacks later commits", self.end);
+        Ok(())
+    }
+}
+
+/// Changes nothing.
+pub(crate) async fn ensure_can_hand_over(database: &Database, stream: &Stream<'_>) -> Result<()> {
+    look(database, stream, stream.slot()?).await?.ensure_can_catch_up(stream.archive)
+}
+
 /// Seals a primary, waits until `archive` has all of its commits, and seals that too. Returns the archive's last epoch.
 pub fn demote(cluster: &Cluster, archive: &Archive) -> Result<Epoch> {
     cluster.visit(async |database| {
-        let beginning = archive.open()?.manifest().await?.beginning;
+        let store = archive.open()?;
+        let beginning = store.manifest().await?.beginning;
         ensure!(beginning.cluster == cluster.topology.cluster, "{archive} is a backup of another cluster");
-        let slot =
-            beginning.slot.as_ref().with_context(|| format!("{archive} is not a continuous backup"))?;
-        let stream = Stream::new(archive, &beginning)?;
-        look(database, &stream, slot).await?;
-        seal_cluster(database, archive, slot).await?;
-        let outcome = hand_over(database, &stream, slot).await;
+        store.ensure_writes_once(BEGINNING).await?;
+        let warn_at = Cell::new(Some(database.now() + timing::IDLE_TIMEOUT));
+        let wait_for_follower = async || {
+            database.sleep(LOOK_INTERVAL).await;
+            if warn_at.get().is_some_and(|at| database.now() >= at) {
+                warn_at.set(None);
+                tracing::warn!("commits have stopped; waiting for `backup --follow` to store the last of them");
+            }
+            Ok(())
+        };
+        let outcome = step_down(database, &Stream::new(archive, &beginning)?, wait_for_follower).await;
         if database.topology().standing == Standing::Sealed {
             return outcome.context("this cluster takes no more commits, but the switch is not made");
         }
@@ -135,26 +170,48 @@ pub fn demote(cluster: &Cluster, archive: &Archive) -> Result<Epoch> {
     })
 }
 
-async fn hand_over(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Epoch> {
-    let mut warn_at = Some(database.now() + timing::IDLE_TIMEOUT);
+/// Stops all commits, and hands over. `catch_up` is called while the archive lacks some. Any number may do this at once.
+pub(crate) async fn step_down(
+    database: &Database,
+    stream: &Stream<'_>,
+    catch_up: impl AsyncFn() -> Result<()>,
+) -> Result<Epoch> {
+    let slot = stream.slot()?;
+    look(database, stream, slot).await?;
+    seal_if(database, stream.archive, slot, |topology| !is_sealed_for_another(topology, slot)).await?;
+    hand_over(database, stream, slot, catch_up).await
+}
+
+async fn hand_over(
+    database: &Database,
+    stream: &Stream<'_>,
+    slot: &str,
+    catch_up: impl AsyncFn() -> Result<()>,
+) -> Result<Epoch> {
+    let mut has_seen_seal = false;
     loop {
+        // An undo that has found the archive open may still be under way. After this change it can no longer succeed.
+        let note_seal = |topology: &mut Topology| {
+            topology.is_handed_over |= has_seen_seal
+                && topology.sealed_for.contains_key(slot)
+                && topology.cluster_version >= ClusterVersion::V10;
+        };
         // This comes before the look, so that the archive has all of a moment at which the cluster was sealed.
+        let topology = change_topology(database, note_seal).await?;
         ensure!(
-            fresh_topology(database).await?.standing == Standing::Sealed,
+            topology.standing == Standing::Sealed,
             "the switch has been undone meanwhile, and the cluster takes commits"
         );
-        match look(database, stream, slot).await? {
-            Look { end, is_sealed: true, lacks_commits: false } => return Ok(end),
-            Look { end, is_sealed: true, lacks_commits: true } => {
-                bail!("{} was sealed at {end}, and lacks later commits", stream.archive)
+        ensure_has_no_rival(&topology, slot)?;
+        let look = look(database, stream, slot).await?;
+        look.ensure_can_catch_up(stream.archive)?;
+        match look {
+            Look { lacks_commits: true, .. } => catch_up().await?,
+            Look { end, is_sealed: false, .. } => {
+                has_seen_seal = stream.open().await?.put_seal_at(stream.beginning, end).await?;
             }
-            Look { end, is_sealed: false, lacks_commits: false } => {
-                stream.open().await?.put_seal_at(stream.beginning, end).await?;
-            }
-            Look { is_sealed: false, lacks_commits: true, .. } => database.sleep(LOOK_INTERVAL).await,
-        }
-        if warn_at.take_if(|at| database.now() >= *at).is_some() {
-            tracing::warn!("commits have stopped; waiting for `backup --follow` to store the last of them");
+            Look { .. } if !has_seen_seal => has_seen_seal = true,
+            Look { end, .. } => return stream.open().await?.put_handover(stream.beginning, end).await.map(|()| end),
         }
     }
 }
@@ -165,36 +222,70 @@ pub fn undo_demotion(cluster: &Cluster, is_forced: bool) -> Result<()> {
 }
 
 async fn undo(database: &Database, is_forced: bool) -> Result<()> {
+    meet_claims(database).await?;
     let mut topology = fresh_topology(database).await?;
     ensure!(topology.standing == Standing::Sealed, "this cluster is not sealed");
     while topology.standing == Standing::Sealed {
-        let mut ended = Vec::new();
-        for (slot, location) in backups(&topology) {
-            let archive = Archive::at(location);
-            match call_off(&archive, slot, topology.slots.contains_key(slot)).await {
-                Ok(has_ended) => ended.extend(has_ended.then_some(slot)),
-                // It may be on another machine's disk.
-                Err(error) if !error.is::<Promoted>() && is_sealed_for_another(&topology, slot) => {
-                    tracing::warn!("{error:#}")
-                }
-                Err(error) if is_forced => {
-                    tracing::warn!("{error:#}");
-                    ended.push(slot);
-                }
-                Err(error) => bail!("{error:#}. If you are sure that no standby takes commits, say --force"),
-            }
-        }
-        // The slots go in the same change, so that no `--follow` can seal the cluster again for a switch that is off.
-        let open = |now: &mut Topology| {
-            if now.sealed_for == topology.sealed_for && now.slots.keys().eq(topology.slots.keys()) {
-                now.standing = Standing::Primary;
-                now.sealed_for.clear();
-                now.slots.retain(|name, _| !ended.contains(&name.as_str()));
-            }
-        };
-        topology = change_topology(database, open).await?;
+        let ended = call_all_off(&topology, is_forced).await?;
+        topology = open_if_unchanged(database, &topology, &ended).await?;
     }
     Ok(())
+}
+
+/// A claim that nobody has met yet would stop the cluster later. Once it has been met, it can be undone like any other.
+async fn meet_claims(database: &Database) -> Result<()> {
+    let topology = fresh_topology(database).await?;
+    for (slot, location) in backups(&topology).into_iter().filter(|_| topology.standing != Standing::Sealed) {
+        let archive = Archive::at(location);
+        let is_claimed = async {
+            let store = archive.open()?;
+            store.is_claimed(&beginning_with(&store, slot).await?).await
+        };
+        match is_claimed.await {
+            Ok(true) => seal_cluster(database, &archive, slot).await?,
+            Ok(false) => {}
+            Err(error) => tracing::warn!("{error:#}"),
+        }
+    }
+    Ok(())
+}
+
+/// Returns the slots of the backups that have ended.
+async fn call_all_off(topology: &Topology, is_forced: bool) -> Result<Vec<&str>> {
+    let mut ended = Vec::new();
+    for (slot, location) in backups(topology) {
+        let archive = Archive::at(location);
+        // Before version 10, only the heir can keep a handover that is under way from counting.
+        let is_guarded = topology.cluster_version >= ClusterVersion::V10 || is_sealed_for_another(topology, slot);
+        match call_off(&archive, slot, is_guarded && topology.slots.contains_key(slot)).await {
+            Ok(has_ended) => ended.extend(has_ended.then_some(slot)),
+            // It may be on another machine's disk.
+            Err(error) if !error.is::<Promoted>() && is_sealed_for_another(topology, slot) => {
+                tracing::warn!("{error:#}")
+            }
+            Err(error) if is_forced => {
+                tracing::warn!("{error:#}");
+                ended.push(slot);
+            }
+            Err(error) => bail!("{error:#}. If you are sure that no standby takes commits, say --force"),
+        }
+    }
+    Ok(ended)
+}
+
+/// The slots go in the same change, so that nobody can seal the cluster again for a switch that is off.
+async fn open_if_unchanged(database: &Database, seen: &Topology, ended: &[&str]) -> Result<Arc<Topology>> {
+    let open = |now: &mut Topology| {
+        if now.is_handed_over == seen.is_handed_over
+            && now.sealed_for == seen.sealed_for
+            && now.slots.keys().eq(seen.slots.keys())
+        {
+            (now.standing, now.is_handed_over) = (Standing::Primary, false);
+            now.sealed_for.clear();
+            now.slots.retain(|name, _| !ended.contains(&name.as_str()));
+        }
+    };
+    change_topology(database, open).await
 }
 
 /// The slots and the archives whose standbys may have been promoted.
@@ -217,10 +308,11 @@ pub(crate) async fn beginning_with(store: &Store<'_>, slot: &str) -> Result<Begi
 }
 
 /// Returns whether the backup has ended. No standby can take it over then.
-async fn call_off(archive: &Archive, slot: &str, is_followed: bool) -> Result<bool> {
+async fn call_off(archive: &Archive, slot: &str, may_go_on: bool) -> Result<bool> {
     let store = archive.open()?;
     let beginning = beginning_with(&store, slot).await?;
-    if is_followed && !store.end(&beginning).await?.1 {
+    // A claim would stop the cluster again.
+    if may_go_on && !store.end(&beginning).await?.1 && !store.is_claimed(&beginning).await? {
         return Ok(false);
     }
     let heir = store.settle_heir(&beginning, Heir::Nobody).await?;

@@ -7,7 +7,7 @@
 
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, TableScan, persist};
-use crate::format::{Beginning, Manifest, Mark, Rows, SUPERSEDED};
+use crate::format::{BEGINNING, Beginning, Manifest, Mark, Rows, SUPERSEDED};
 use crate::share::{Share, bucket_at};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -22,6 +22,11 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Chooses the snapshot, or finds the one that an earlier run or another machine has chosen.
 pub fn begin(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: bool) -> Result<Beginning> {
+    let beginning = choose_beginning(cluster, archive, share, is_continuous)?;
+    runtime::block_on(async { archive.open()?.ensure_writes_once(BEGINNING).await }).map(|()| beginning)
+}
+
+fn choose_beginning(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: bool) -> Result<Beginning> {
     cluster.visit(async |database| {
         let store = archive.create()?;
         let is_ours = |beginning: &Beginning| beginning.cluster == cluster.topology.cluster;

@@ -2,7 +2,7 @@
 
 use crate::warnings::{slow_disks, standby_lag};
 use crate::{Monitor, Process};
-use protocol::{NodeId, Report, Role, Topology};
+use protocol::{NodeId, Report, Role, Standing, Topology};
 use runtime::Exposition;
 use std::collections::BTreeSet;
 
@@ -18,6 +18,7 @@ impl Monitor {
         page.add(&Vec::new(), "cluster_losses", status.losses.len() as u64);
         page.add(&Vec::new(), "cluster_single_points", status.single_points.len() as u64);
         page.add(&Vec::new(), "cluster_slow_disks", slow_disks(&status.processes).len() as u64);
+        page.add(&Vec::new(), "cluster_sealed", (state.topology.standing == Standing::Sealed).into());
         let lag = standby_lag(&state.topology).unwrap_or_default();
         page.add(&Vec::new(), "standby_lag_milliseconds", lag.as_millis() as u64);
         for (role, ready) in fewest_ready_replicas(&state.topology, &status.processes) {

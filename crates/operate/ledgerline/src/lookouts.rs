@@ -1,9 +1,9 @@
-//! Keeps a [`Lookout`] on each continuous backup, while this site has a sequencer and the cluster takes commits.
+//! Keeps a [`Lookout`] on each continuous backup, while this site has a sequencer.
 
 use crate::directory::Site;
 use backup::{Cluster, Lookout};
 use console::Monitor;
-use protocol::{Node, Role, Standing, Topology, timing};
+use protocol::{Node, Role, Topology, timing};
 use runtime::Access;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -14,8 +14,7 @@ pub async fn keep(site: &Site, access: &Access, monitor: &Monitor) -> Infallible
     let mut posted = BTreeMap::<(String, Vec<u8>), watch::Sender<Arc<Topology>>>::new();
     loop {
         let topology = monitor.topology();
-        let is_on_duty = topology.standing != Standing::Sealed
-            && topology.nodes.values().any(|node| node.role == Role::Sequencer && site.runs(&node.machine));
+        let is_on_duty = topology.nodes.values().any(|node| node.role == Role::Sequencer && site.runs(&node.machine));
         let slots = topology.slots.iter().filter(|_| is_on_duty);
         let wanted = Vec::from_iter(slots.map(|(name, slot)| (name.clone(), slot.state.to_vec())));
         posted.retain(|slot, news| wanted.contains(slot) && news.send(topology.clone()).is_ok());

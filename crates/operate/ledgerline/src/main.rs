@@ -64,7 +64,7 @@ enum Command {
     Backup(backups::Backup),
     /// Load a backup, as of any moment, into a new cluster, or one of its tables into a running one
     Restore(backups::Restore),
-    /// Let a standby take commits, and seal its backup so that the old primary stops
+    /// Have the primary stop and hand over all of its commits, and then let its standby take commits
     Promote(backups::standby::Promote),
     /// Stop a primary's commits, and wait until its backup has them all, so that a standby takes over with no loss
     Demote(backups::standby::Demote),

@@ -5,6 +5,7 @@
 //! | it sends | the answer |
 //! |---|---|
 //! | `GET /ready` | 200 with the weight, from 0 to 100, or 503 if this gateway cannot serve |
+//! | `GET /ready?or-standby` | the same, except that a standby counts as serving |
 //! | `GET /weights` | the same, and after a space the weight for a pool that only writes |
 //! | `writers`, as HAProxy's agent check does | the weight for such a pool, as `100%` |
 //! | `GET /weights?writers=40`, `writers 40%` or `readers 60%` | the weights for [pools] of that share of the gateways |
@@ -100,7 +101,8 @@ async fn answer(
         }
         let [percent, for_writers] = Clients::BOTH.map(|clients| publish(clients, share.flatten()));
         let header = request.headers().get(ServerState::HEADER).and_then(|value| value.to_str().ok());
-        let is_ready = crew.is_ready() && !crew.is_stopping() && !reach.borrow().is_cut_off();
+        let is_closed = reach.borrow().is_standby && request.uri().query() != Some("or-standby");
+        let is_ready = crew.is_ready() && !crew.is_stopping() && !reach.borrow().is_cut_off() && !is_closed;
         let excess = header.and_then(ServerState::from_header).map_or(0, |state| state.excess(is_ready));
         if excess > 0 {
             crew.shed(balancer, excess.min(MAX_SHED_PER_CHECK));

@@ -15,6 +15,10 @@ spec:
     metadata:
       labels: {{- include "ledgerline.selector" . | nindent 8 }}
     spec:
+      {{- with .Values.serviceAccountName }}
+      serviceAccountName: {{ . }}
+      {{- end }}
+      # An IAM role comes with a token of its own.
       automountServiceAccountToken: false
       enableServiceLinks: false
       terminationGracePeriodSeconds: 630
@@ -42,6 +46,9 @@ spec:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST, value: "$(POD).{{ .Release.Name }}"}
             - {name: LEDGERLINE_LOG, value: "warn,audit=info"}
+            {{- range .Values.env }}
+            - {{ toJson . }}
+            {{- end }}
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -64,6 +71,9 @@ spec:
             - {{ quote . }}
             {{- end }}
           env: *env
+          {{- with .Values.envFrom }}
+          envFrom: {{ toJson . }}
+          {{- end }}
           securityContext: *confined
           resources: {{ toJson .Values.resources }}
           ports:
@@ -74,7 +84,8 @@ spec:
             - name: balancer
               containerPort: {{ include "ledgerline.port" (list . "balancer") }}
           readinessProbe:
-            httpGet: {path: /ready, port: balancer}
+            # A standby's pods must count as ready, or none could be restarted or drained.
+            httpGet: {path: "/ready?or-standby", port: balancer}
             periodSeconds: 2
           lifecycle:
             # A ready gateway does not mean that its pod's replicas have caught up. So the next pod to be
@@ -87,6 +98,9 @@ spec:
             - {name: config, mountPath: /etc/ledgerline}
             - {name: credentials, mountPath: /credentials}
             - {name: spill, mountPath: /var/tmp}
+            {{- if .Values.backupVolumeClaim }}
+            - {name: backups, mountPath: /backups}
+            {{- end }}
       volumes:
         - name: config
           configMap:
@@ -96,6 +110,9 @@ spec:
             secretName: {{ .Values.credentialsSecret | default .Release.Name }}
         - {name: credentials, emptyDir: {medium: Memory}}
         - {name: spill, emptyDir: {}}
+        {{- with .Values.backupVolumeClaim }}
+        - {name: backups, persistentVolumeClaim: {claimName: {{ . }} }}
+        {{- end }}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -133,6 +133,7 @@ impl World {
             stand_ins: BTreeMap::new(),
             standing: Default::default(),
             sealed_for: Default::default(),
+            is_handed_over: false,
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),

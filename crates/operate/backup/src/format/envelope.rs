@@ -3,7 +3,7 @@
 //! The first line has the checksum of all the bytes after it. So a file can be verified without knowing its type, and
 //! the types may gain fields.
 
-use super::{Beginning, Heir, Manifest, Outcome, v7};
+use super::{Answer, Beginning, Heir, Manifest, Outcome, v7};
 use protocol::codec::{self, named};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,8 @@ macro_rules! contents {
 }
 
 contents!(u64: u64, protocol::Epoch: u64, Beginning: v7::Beginning, Outcome: v7::Outcome, Manifest: v7::Manifest);
-// Format 7 had no such file.
-contents!(Heir: Heir);
+// Format 7 had no such files.
+contents!(Heir: Heir, Answer: Answer);
 
 /// It never changes, so any release can tell which made a backup.
 #[derive(Deserialize)]

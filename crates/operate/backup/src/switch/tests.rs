@@ -1,8 +1,10 @@
 //! The orders of a switch's steps, on a simulated cluster and a real directory.
 
 use super::*;
-use crate::format::Slices;
+use crate::claim::{Call, claim};
+use crate::format::{Answer, Slices};
 use bytes::Bytes;
+use std::time::Duration;
 
 const SLOT: &str = "backup:somewhere#1";
 
@@ -38,6 +40,10 @@ async fn catch_up(database: &Database, stream: &Stream<'_>) -> String {
     name
 }
 
+async fn lacks_nothing() -> Result<()> {
+    panic!("the archive lacks commits")
+}
+
 fn complaint<T>(outcome: Result<T>) -> String {
     format!("{:#}", outcome.map(drop).unwrap_err())
 }
@@ -47,7 +53,7 @@ fn a_switch_is_not_made_once_it_has_been_undone() {
     with_backup(async |database, stream| {
         seal_cluster(database, stream.archive, SLOT).await.unwrap();
         undo(database, false).await.unwrap();
-        assert!(complaint(hand_over(database, stream, SLOT).await).contains("undone"));
+        assert!(complaint(hand_over(database, stream, SLOT, lacks_nothing).await).contains("undone"));
         assert!(!stream.open().await.unwrap().end(stream.beginning).await.unwrap().1);
     });
 }
@@ -58,7 +64,7 @@ fn a_switch_is_not_made_by_a_seal_that_came_before_a_commit() {
         stream.open().await.unwrap().put_seal(stream.beginning).await.unwrap();
         commit(database).await.unwrap();
         seal_cluster(database, stream.archive, SLOT).await.unwrap();
-        assert!(complaint(hand_over(database, stream, SLOT).await).contains("lacks later commits"));
+        assert!(complaint(hand_over(database, stream, SLOT, lacks_nothing).await).contains("lacks later commits"));
     });
 }
 
@@ -78,7 +84,7 @@ fn an_undo_leaves_no_heir_and_nobody_who_could_seal_again() {
         commit(database).await.unwrap();
         seal_cluster(database, stream.archive, SLOT).await.unwrap();
         catch_up(database, stream).await;
-        hand_over(database, stream, SLOT).await.unwrap();
+        hand_over(database, stream, SLOT, lacks_nothing).await.unwrap();
         undo(database, false).await.unwrap();
         assert_eq!(complaint(seal_cluster(database, stream.archive, SLOT).await), STOPPED);
         commit(database).await.unwrap();
@@ -177,5 +183,166 @@ fn a_backup_of_another_history_is_refused() {
             complaint(store.keep_to_history(stream.beginning, &topology, since, Epoch(since.0 + 1)).await)
                 .contains("gone back")
         );
+    });
+}
+
+/// Runs `promote`'s side of a claim, beside a `primary` that only writes to the archive.
+fn claim_beside(stream: &Stream<'_>, primary: impl AsyncFnOnce(&Store<'_>, u64)) -> Result<()> {
+    runtime::block_on(async {
+        let store = stream.open().await?;
+        let earlier = store.question(stream.beginning).await?;
+        let primary = async {
+            loop {
+                if let Some(question) = store.question(stream.beginning).await?.filter(|it| Some(*it) != earlier) {
+                    primary(&store, question).await;
+                    return std::future::pending().await;
+                }
+            }
+        };
+        tokio::select! {
+            outcome = claim(&store, stream.beginning, 7, Duration::from_secs(2)) => outcome,
+            failure = primary => failure,
+        }
+    })
+}
+
+async fn pending_call(stream: &Stream<'_>) -> Option<Call> {
+    Call::find(&stream.open().await.unwrap(), stream.beginning).await.unwrap()
+}
+
+/// Leaves the archive as a `promote` does that has just made its claim.
+async fn make_claim(stream: &Stream<'_>) -> Call {
+    let store = stream.open().await.unwrap();
+    store.put_question(stream.beginning, 1).await.unwrap();
+    store.put_claim(stream.beginning, 7).await.unwrap();
+    pending_call(stream).await.unwrap()
+}
+
+async fn has_proof(stream: &Stream<'_>) -> bool {
+    stream.open().await.unwrap().is_handed_over(stream.beginning).await.unwrap()
+}
+
+#[test]
+fn an_answer_that_comes_too_late_stops_nothing_then_or_later() {
+    with_backup(async |database, stream| {
+        assert!(complaint(claim_beside(stream, async |_, _| {})).contains("Nothing has been changed"));
+        let late = pending_call(stream).await.unwrap();
+        assert!(!late.is_claim);
+        late.answer(database, stream).await.unwrap();
+        assert!(complaint(claim_beside(stream, async |_, _| {})).contains("Nothing has been changed"));
+        assert!(!pending_call(stream).await.unwrap().is_claim);
+        commit(database).await.unwrap();
+    });
+}
+
+#[test]
+fn neither_an_answer_nor_a_seal_is_proof() {
+    with_backup(async |_, stream| {
+        let outcome = claim_beside(stream, async |store, question| {
+            store.put_answer(stream.beginning, &Answer { question, obstacle: None }).await.unwrap();
+            store.put_seal(stream.beginning).await.unwrap();
+        });
+        assert!(complaint(outcome).contains("may have stopped"));
+    });
+}
+
+#[test]
+fn a_primary_that_could_not_hand_over_says_so_and_goes_on() {
+    with_backup(async |database, stream| {
+        let lost = catch_up(database, stream).await;
+        catch_up(database, stream).await;
+        std::fs::remove_file(&lost).unwrap();
+        let store = stream.open().await.unwrap();
+        let obstacle = Some(complaint(ensure_can_hand_over(database, stream).await));
+        let outcome = claim_beside(stream, async |store, question| {
+            store.put_answer(stream.beginning, &Answer { question, obstacle }).await.unwrap()
+        });
+        assert!(complaint(outcome).contains(&lost));
+        assert!(!store.is_claimed(stream.beginning).await.unwrap());
+        // The same if the file is lost between the answer and the claim.
+        assert!(complaint(make_claim(stream).await.obey(database, stream, lacks_nothing).await).contains(&lost));
+        assert!(pending_call(stream).await.is_none());
+        commit(database).await.unwrap();
+    });
+}
+
+#[test]
+fn the_proof_comes_only_after_the_last_commit_is_stored() {
+    with_backup(async |database, stream| {
+        commit(database).await.unwrap();
+        let was_stored = Cell::new(false);
+        let store_rest = async || {
+            assert!(matches!(commit(database).await, Err(Error::Sealed)) && !has_proof(stream).await);
+            catch_up(database, stream).await;
+            was_stored.set(true);
+            Ok(())
+        };
+        make_claim(stream).await.obey(database, stream, store_rest).await.unwrap();
+        assert!(was_stored.get() && pending_call(stream).await.is_none());
+        claim_beside(stream, async |_, _| {}).unwrap();
+    });
+}
+
+#[test]
+fn an_undo_that_a_handover_has_overtaken_opens_nothing() {
+    with_backup(async |database, stream| {
+        seal_cluster(database, stream.archive, SLOT).await.unwrap();
+        let seen = fresh_topology(database).await.unwrap();
+        let ended = call_all_off(&seen, false).await.unwrap();
+        assert!(ended.is_empty());
+        catch_up(database, stream).await;
+        hand_over(database, stream, SLOT, lacks_nothing).await.unwrap();
+        assert_eq!(open_if_unchanged(database, &seen, &ended).await.unwrap().standing, Standing::Sealed);
+    });
+}
+
+#[test]
+fn an_undo_before_version_10_ends_the_backup() {
+    with_backup(async |database, stream| {
+        seal_cluster(database, stream.archive, SLOT).await.unwrap();
+        let seen = Topology { cluster_version: ClusterVersion::V9, ..Topology::clone(&database.topology()) };
+        assert_eq!(call_all_off(&seen, false).await.unwrap(), [SLOT]);
+    });
+}
+
+#[test]
+fn a_claim_that_has_been_undone_stops_the_primary_no_more() {
+    with_backup(async |database, stream| {
+        let slow = make_claim(stream).await;
+        seal_cluster(database, stream.archive, SLOT).await.unwrap();
+        undo(database, false).await.unwrap();
+        assert!(slow.obey(database, stream, lacks_nothing).await.is_err());
+        assert!(pending_call(stream).await.is_none() && !has_proof(stream).await);
+        commit(database).await.unwrap();
+    });
+}
+
+#[test]
+fn a_claim_can_be_undone_before_it_is_met() {
+    with_backup(async |database, stream| {
+        let other = Archive::at(&format!("{}-other", stream.archive));
+        let slot = format!("{}1", slot_prefix(&other));
+        database.create_slot(&slot, Bytes::new()).await.unwrap();
+        let beginning = Beginning { slot: Some(slot), ..stream.beginning.clone() };
+        assert!(other.create().unwrap().put_beginning(&beginning, None).await.unwrap());
+        assert!(complaint(undo(database, false).await).contains("not sealed"));
+        let stream = Stream::new(&other, &beginning).unwrap();
+        make_claim(&stream).await;
+        undo(database, false).await.unwrap();
+        assert!(pending_call(&stream).await.is_none());
+        commit(database).await.unwrap();
+    });
+}
+
+#[test]
+fn a_primary_hands_over_to_one_backup_only() {
+    with_backup(async |database, stream| {
+        let other = Archive::at(&format!("{}-other", stream.archive));
+        let slot = format!("{}1", slot_prefix(&other));
+        database.create_slot(&slot, Bytes::new()).await.unwrap();
+        seal_cluster(database, &other, &slot).await.unwrap();
+        catch_up(database, stream).await;
+        let outcome = make_claim(stream).await.obey(database, stream, lacks_nothing).await;
+        assert!(complaint(outcome).contains("another backup") && !has_proof(stream).await);
     });
 }

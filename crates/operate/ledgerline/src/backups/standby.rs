@@ -2,7 +2,7 @@
 
 use super::Target;
 use anyhow::Result;
-use backup::{Archive, Cluster};
+use backup::{Archive, Cluster, Promotion};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use protocol::timing;
@@ -17,6 +17,9 @@ pub struct Promote {
     /// Leave the backup unsealed, so that its cluster goes on. This one then follows it no longer
     #[arg(long)]
     drill: bool,
+    /// Do not ask the primary to stop. Only if you have shut it off: commits that have not reached the backup are left behind
+    #[arg(long, conflicts_with = "drill")]
+    primary_is_down: bool,
 }
 
 #[derive(clap::Args)]
@@ -34,9 +37,14 @@ pub struct Demote {
     force: bool,
 }
 
-pub fn promote(Promote { target, from, drill }: Promote) -> Result<()> {
+pub fn promote(Promote { target, from, drill, primary_is_down }: Promote) -> Result<()> {
     let archive = Archive::at(&from);
-    match backup::promote(&target.reach()?, &archive, drill)? {
+    let promotion = match (drill, primary_is_down) {
+        (true, _) => Promotion::Drill,
+        (_, true) => Promotion::PrimaryIsDown,
+        _ => Promotion::Proven,
+    };
+    match backup::promote(&target.reach()?, &archive, promotion)? {
         Some(epoch) => {
             crate::say(format_args!("The cluster takes commits. It has all of {archive} through {epoch}."))
         }
@@ -49,7 +57,7 @@ pub fn demote(Demote { target, to, undo: _, force }: Demote) -> Result<()> {
     let Some(archive) = to.as_deref().map(Archive::at) else {
         backup::undo_demotion(&cluster, force)?;
         return crate::say(
-            "The cluster takes commits again. If its backup was sealed, that has ended: begin another.",
+            "The cluster takes commits again. If its `backup --follow` says that the backup has been stopped, begin another.",
         );
     };
     let epoch = backup::demote(&cluster, &archive)?;

@@ -19,6 +19,10 @@ pub const SMALL: &str = "--gateways 2 --journals 2 --subscribers 6";
 pub fn ledgerline(line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
     command.args(line.split_whitespace());
+    // No process is to reach a real object store, or to ask a real machine for its role.
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
+        command.env_remove(name);
+    }
     command
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::message::admin::Admin;
-use protocol::{Context, NodeId, Report, Time, Topology};
+use protocol::{Context, NodeId, Report, Standing, Time, Topology};
 
 use super::weight::peers;
 
@@ -34,11 +34,14 @@ pub struct Reach {
     /// The gateways that are being asked, with the age of each one's answer and what it misses, if it serves.
     peers: BTreeMap<NodeId, Option<(u32, Option<u64>)>>,
     next_round: Time,
+    /// The cluster is a standby, so it refuses every login, however much this gateway reaches.
+    pub is_standby: bool,
 }
 
 impl Reach {
     /// Returns when it wants its next turn.
     pub fn tick(&mut self, topology: &Topology, context: &mut Context) -> Time {
+        self.is_standby = matches!(topology.standing, Standing::Standby { .. });
         if context.now >= self.next_round {
             self.next_round = context.now + ROUND;
             self.follow(topology);

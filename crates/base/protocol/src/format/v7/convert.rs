@@ -84,6 +84,7 @@ impl TryFrom<v7::Topology> for Topology {
             stand_ins: Default::default(),
             standing: Default::default(),
             sealed_for: Default::default(),
+            is_handed_over: false,
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),
