@@ -14,8 +14,8 @@ use std::fmt;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const RETRY_PAUSES: [Duration; 3] =
@@ -136,10 +136,22 @@ impl Archive {
             _ => bail!("{self} is neither a directory nor s3://BUCKET/PREFIX"),
         };
         let format = ClusterVersion::OLDEST.format().into();
-        Ok(Store { objects, objects_for_writes, objects_for_locked_writes: Arc::default(), directory, archive: self, format })
+        Ok(Store {
+            objects,
+            objects_for_writes,
+            objects_for_locked_writes: Arc::default(),
+            directory,
+            archive: self,
+            format,
+        })
     }
 
-    fn bucket(&self, path: &str, silence: Option<Duration>, checksum: Option<Checksum>) -> Result<Arc<dyn ObjectStore>> {
+    fn bucket(
+        &self,
+        path: &str,
+        silence: Option<Duration>,
+        checksum: Option<Checksum>,
+    ) -> Result<Arc<dyn ObjectStore>> {
         #[allow(deprecated, reason = "it is the one provider that is built in")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -212,7 +224,13 @@ impl Store<'_> {
         outcome
     }
 
-    async fn write_to(&self, objects: Arc<dyn ObjectStore>, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<()> {
+    async fn write_to(
+        &self,
+        objects: Arc<dyn ObjectStore>,
+        name: &str,
+        bytes: Bytes,
+        mode: PutMode,
+    ) -> object_store::Result<()> {
         let directory = self.directory.clone();
         let (path, length) = (Path::from(name), bytes.len() as u64);
         let write = async move {

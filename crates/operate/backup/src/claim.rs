@@ -33,8 +33,14 @@ const WAY_AROUND: &str = "If you cannot wait for the primary, shut it off for ce
 
 /// Returns once the primary has handed over, or the archive has an heir. Gives up if for `patience` no answer comes,
 /// or afterwards no segment. The error says whether the primary may have stopped.
-pub(crate) async fn claim(store: &Store<'_>, beginning: &Beginning, claimant: u64, patience: Duration) -> Result<()> {
-    let is_settled = async || anyhow::Ok(store.is_handed_over(beginning).await? || store.heir(beginning).await?.is_some());
+pub(crate) async fn claim(
+    store: &Store<'_>,
+    beginning: &Beginning,
+    claimant: u64,
+    patience: Duration,
+) -> Result<()> {
+    let is_settled =
+        async || anyhow::Ok(store.is_handed_over(beginning).await? || store.heir(beginning).await?.is_some());
     if is_settled().await? {
         return Ok(());
     }
@@ -48,7 +54,9 @@ pub(crate) async fn claim(store: &Store<'_>, beginning: &Beginning, claimant: u6
         while !is_settled().await? {
             // Another `promote` may have asked since, and the answer to that is as good.
             match store.answer(beginning).await?.filter(|answer| Some(answer) != earlier.as_ref()) {
-                Some(Answer { obstacle: Some(obstacle), .. }) => bail!("the primary cannot hand over: {obstacle}"),
+                Some(Answer { obstacle: Some(obstacle), .. }) => {
+                    bail!("the primary cannot hand over: {obstacle}")
+                }
                 Some(_) if !is_claimed => {
                     // A request that fails may have been carried out.
                     is_claimed = true;
@@ -77,7 +85,9 @@ pub(crate) async fn claim(store: &Store<'_>, beginning: &Beginning, claimant: u6
     };
     outcome.await.map_err(|error| match is_claimed || was_sealed {
         true => anyhow!("{error:#}. {MAY_HAVE_STOPPED}. {WAY_AROUND}"),
-        false => anyhow!("{error:#}. Nothing has been changed, so the primary may still take commits. {WAY_AROUND}"),
+        false => anyhow!(
+            "{error:#}. Nothing has been changed, so the primary may still take commits. {WAY_AROUND}"
+        ),
     })
 }
 

@@ -194,7 +194,10 @@ impl Follower<'_> {
             }
             match Call::find(&store, self.beginning).await?.filter(|call| call.is_claim) {
                 Some(claim) => {
-                    outcome = claim.obey(self.database, self.stream, async || self.catch_up().await).await.map(drop);
+                    outcome = claim
+                        .obey(self.database, self.stream, async || self.catch_up().await)
+                        .await
+                        .map(drop);
                     if outcome.as_ref().is_err_and(may_pass) {
                         return outcome.map(|()| end);
                     }
@@ -202,7 +205,11 @@ impl Follower<'_> {
                 None if is_sealed => return Ok(end),
                 // Somebody else has handed over since the look above.
                 None if store.end(self.beginning).await?.1 => {}
-                None => return Err(outcome.err().unwrap_or_else(|| anyhow!("the cluster cannot hand over to its standby"))),
+                None => {
+                    return Err(outcome
+                        .err()
+                        .unwrap_or_else(|| anyhow!("the cluster cannot hand over to its standby")));
+                }
             }
         }
     }

@@ -81,7 +81,10 @@ impl Lookout {
                 }
             }
             seal_cluster(database, &self.archive, &self.slot).await?;
-            tracing::warn!("a standby of {} has been promoted, so this cluster takes no more commits", self.archive);
+            tracing::warn!(
+                "a standby of {} has been promoted, so this cluster takes no more commits",
+                self.archive
+            );
             Ok(true)
         })
     }
@@ -98,7 +101,10 @@ impl Lookout {
     }
 
     async fn await_heir(&self, stream: &Stream<'_>, is_wanted: impl Fn() -> bool) -> Result<()> {
-        while !matches!(self.read(async { stream.glance()?.heir(stream.beginning).await }).await?, Some(Heir::Standby(_))) {
+        while !matches!(
+            self.read(async { stream.glance()?.heir(stream.beginning).await }).await?,
+            Some(Heir::Standby(_))
+        ) {
             ensure!(is_wanted(), "nobody waits for the heir any more");
             sleep(SEAL_INTERVAL).await;
         }
@@ -125,7 +131,10 @@ impl Lookout {
             follower.catch_up().await
         };
         call.obey(database, stream, catch_up).await?;
-        tracing::warn!("this cluster has handed over to a standby of {}, and takes no more commits", self.archive);
+        tracing::warn!(
+            "this cluster has handed over to a standby of {}, and takes no more commits",
+            self.archive
+        );
         Ok(())
     }
 }

@@ -205,7 +205,8 @@ pub fn promote(cluster: &Cluster, archive: &Archive, promotion: Promotion) -> Re
             store.ensure_writes_once(BEGINNING).await?;
             if !is_sealed {
                 let rest = last_whole_epoch(database, marker).await?..end;
-                let check = async { store.check_files(&store.files_of(beginning, rest).await?, Share::ALL).await };
+                let check =
+                    async { store.check_files(&store.files_of(beginning, rest).await?, Share::ALL).await };
                 check.await.context("the backup has not been sealed")?;
             }
             if promotion == Promotion::Proven {
@@ -233,7 +234,13 @@ pub fn promote(cluster: &Cluster, archive: &Archive, promotion: Promotion) -> Re
             match open().await {
                 Err(error) if error.is::<Deposed>() => match find_marker(database, &manifest).await? {
                     // Two commands that depose each other at once would never finish.
-                    Some(_) => database.sleep(LOOK_INTERVAL.mul_f64((RandomState::new().hash_one(0) % 100) as f64 / 10.0)).await,
+                    Some(_) => {
+                        database
+                            .sleep(
+                                LOOK_INTERVAL.mul_f64((RandomState::new().hash_one(0) % 100) as f64 / 10.0),
+                            )
+                            .await
+                    }
                     None if is_drill || store.heir(beginning).await? == Some(ourselves) => return Ok(None),
                     None => return Err(error),
                 },

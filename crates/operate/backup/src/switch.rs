@@ -36,7 +36,10 @@ pub(crate) const STOPPED: &str = "this backup has been stopped; begin a new one 
 #[error("a standby of {0} has been promoted")]
 struct Promoted(String);
 
-pub(crate) async fn change_topology(database: &Database, edit: impl Fn(&mut Topology)) -> Result<Arc<Topology>> {
+pub(crate) async fn change_topology(
+    database: &Database,
+    edit: impl Fn(&mut Topology),
+) -> Result<Arc<Topology>> {
     persist(database, async || database.change_topology(&edit).await).await
 }
 
@@ -49,7 +52,12 @@ pub(crate) async fn seal_cluster(database: &Database, archive: &Archive, slot: &
     seal_if(database, archive, slot, |_| true).await
 }
 
-async fn seal_if(database: &Database, archive: &Archive, slot: &str, may: impl Fn(&Topology) -> bool) -> Result<()> {
+async fn seal_if(
+    database: &Database,
+    archive: &Archive,
+    slot: &str,
+    may: impl Fn(&Topology) -> bool,
+) -> Result<()> {
     let seal = |topology: &mut Topology| {
         if topology.slots.contains_key(slot) && may(topology) {
             topology.standing = Standing::Sealed;
@@ -131,12 +139,18 @@ async fn look(database: &Database, stream: &Stream<'_>, slot: &str) -> Result<Lo
 /// The standbys of two backups know nothing of each other, so only the primary can keep both from opening.
 fn ensure_has_no_rival(topology: &Topology, slot: &str) -> Result<()> {
     let rival = topology.sealed_for.iter().find(|(other, _)| *other != slot);
-    rival.map_or(Ok(()), |(_, other)| bail!("the primary has stopped for the standby of another backup, {other}"))
+    rival.map_or(Ok(()), |(_, other)| {
+        bail!("the primary has stopped for the standby of another backup, {other}")
+    })
 }
 
 impl Look {
     fn ensure_can_catch_up(&self, archive: &Archive) -> Result<()> {
-        ensure!(!(self.is_sealed && self.lacks_commits), "{archive} was sealed at {}, and lacks later commits", self.end);
+        ensure!(
+            !(self.is_sealed && self.lacks_commits),
+            "{archive} was sealed at {}, and lacks later commits",
+            self.end
+        );
         Ok(())
     }
 }
@@ -158,7 +172,9 @@ pub fn demote(cluster: &Cluster, archive: &Archive) -> Result<Epoch> {
             database.sleep(LOOK_INTERVAL).await;
             if warn_at.get().is_some_and(|at| database.now() >= at) {
                 warn_at.set(None);
-                tracing::warn!("commits have stopped; waiting for `backup --follow` to store the last of them");
+                tracing::warn!(
+                    "commits have stopped; waiting for `backup --follow` to store the last of them"
+                );
             }
             Ok(())
         };
@@ -211,7 +227,9 @@ async fn hand_over(
                 has_seen_seal = stream.open().await?.put_seal_at(stream.beginning, end).await?;
             }
             Look { .. } if !has_seen_seal => has_seen_seal = true,
-            Look { end, .. } => return stream.open().await?.put_handover(stream.beginning, end).await.map(|()| end),
+            Look { end, .. } => {
+                return stream.open().await?.put_handover(stream.beginning, end).await.map(|()| end);
+            }
         }
     }
 }
@@ -256,7 +274,8 @@ async fn call_all_off(topology: &Topology, is_forced: bool) -> Result<Vec<&str>>
     for (slot, location) in backups(topology) {
         let archive = Archive::at(location);
         // Before version 10, only the heir can keep a handover that is under way from counting.
-        let is_guarded = topology.cluster_version >= ClusterVersion::V10 || is_sealed_for_another(topology, slot);
+        let is_guarded =
+            topology.cluster_version >= ClusterVersion::V10 || is_sealed_for_another(topology, slot);
         match call_off(&archive, slot, is_guarded && topology.slots.contains_key(slot)).await {
             Ok(has_ended) => ended.extend(has_ended.then_some(slot)),
             // It may be on another machine's disk.

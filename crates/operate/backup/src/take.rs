@@ -26,7 +26,12 @@ pub fn begin(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: 
     runtime::block_on(async { archive.open()?.ensure_writes_once(BEGINNING).await }).map(|()| beginning)
 }
 
-fn choose_beginning(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: bool) -> Result<Beginning> {
+fn choose_beginning(
+    cluster: &Cluster,
+    archive: &Archive,
+    share: Share,
+    is_continuous: bool,
+) -> Result<Beginning> {
     cluster.visit(async |database| {
         let store = archive.create()?;
         let is_ours = |beginning: &Beginning| beginning.cluster == cluster.topology.cluster;

@@ -70,7 +70,9 @@ fn standing(topology: &Topology) -> Option<String> {
         );
     }
     if topology.standing == Standing::WAITING {
-        return Some("the cluster waits for the backup that it is to follow, and lets no client in".to_owned());
+        return Some(
+            "the cluster waits for the backup that it is to follow, and lets no client in".to_owned(),
+        );
     }
     let seconds = standby_lag(topology)?.as_secs_f64();
     Some(format!("the cluster is a standby, {seconds:.1} s behind its source, and lets no client in"))

@@ -4,9 +4,11 @@
 //! last, so an export that has it is whole. One that fails deletes what it had written.
 
 use crate::columns::Columns;
-use crate::schema::{Schema, storage_of};
-use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, Rows, Store, TableScan, persist};
+use crate::difference::{Side, compare};
+use crate::schema::{Schema, storage_of, stored_catalog};
+use anyhow::{Context, Result, ensure};
+use backup::{Archive, Cluster, Rows, Snapshot, Store, TableScan, persist};
+use bytes::Bytes;
 use catalog::{Oid, Table};
 use jiff::Timestamp;
 use protocol::{BUCKETS, Epoch, Key, KeyRange};
@@ -35,6 +37,13 @@ struct Job {
     buckets: Range<usize>,
 }
 
+impl Job {
+    /// For the backup's rows that the cluster has updated or deleted. No table's folder has a dot in its name.
+    fn replaced_folder(&self) -> String {
+        format!("{}.replaced", self.folder)
+    }
+}
+
 /// All that the threads of an export share.
 struct Plan {
     time: Timestamp,
@@ -52,17 +61,28 @@ const CLAIM: &str = "_export.claim";
 thread_local! {
     /// A catalog cannot leave its thread, so each of an export's threads reads the rows for itself.
     static SCHEMA: OnceCell<Rc<Schema>> = const { OnceCell::new() };
+    /// The same of the backup that the tables are compared with.
+    static OLD_SCHEMA: OnceCell<Rc<Schema>> = const { OnceCell::new() };
 }
 
-/// Exports the named tables of a database, or all of them if none is named.
+/// Exports the named tables of a database, or all of them if none is named. With `missing_from`, only what differs from that backup.
 pub fn export(
     cluster: &Cluster,
     archive: &Archive,
     database_name: &str,
     tables: &[String],
+    missing_from: Option<&Snapshot>,
 ) -> Result<Exported> {
+    let mut old_catalog_rows = Rows::new();
+    if let Some(backup) = missing_from {
+        ensure!(backup.cluster() == cluster.topology.cluster, "{backup} is of another cluster");
+        old_catalog_rows = stored_catalog(backup)?;
+        Schema::of(database_name, &old_catalog_rows).with_context(|| format!("in {backup}"))?;
+    }
     let plan = cluster.visit(async |database| {
-        let plan = plan(database, database_name, tables).await?;
+        // A backup is read a table at a time.
+        let most_jobs = if missing_from.is_some() { 1 } else { BUCKETS };
+        let plan = plan(database, database_name, tables, most_jobs).await?;
         let (store, ours) = (archive.create()?, rand::random::<u128>().to_string().into_bytes());
         ensure!(
             store.list("").await?.is_empty() && store.put_new(CLAIM, ours).await?,
@@ -75,16 +95,18 @@ pub fn export(
     let outcome = cluster.holding(plan.epoch, || {
         let progress = backup::progress("exporting", plan.jobs.len());
         let counts = cluster.for_each(archive, &progress, &plan.jobs, async |database, store, job| {
-            let read = || {
-                let schema = Schema::of(database_name, &plan.catalog_rows).expect("the plan has read it");
-                Schema { names_objects: true, ..schema }.into()
+            let read = |cell: &OnceCell<Rc<Schema>>, rows| {
+                let schema = || Schema::of(database_name, rows).expect("it has been read before");
+                cell.get_or_init(|| Schema { names_objects: true, ..schema() }.into()).clone()
             };
-            let schema = SCHEMA.with(|schema| schema.get_or_init(read).clone());
-            Ok((job.folder.clone(), write_files(database, store, plan.epoch, &schema, job).await?))
+            let schema = SCHEMA.with(|cell| read(cell, &plan.catalog_rows));
+            let old_schema = missing_from.map(|_| OLD_SCHEMA.with(|cell| read(cell, &old_catalog_rows)));
+            let missing_from = missing_from.zip(old_schema.as_deref());
+            write_files(database, store, plan.epoch, &schema, job, missing_from).await
         })?;
         progress.finish_and_clear();
         let mut rows = BTreeMap::new();
-        counts.into_iter().for_each(|(folder, count)| *rows.entry(folder).or_default() += count);
+        counts.into_iter().flatten().for_each(|(folder, count)| *rows.entry(folder).or_default() += count);
         let summary = serde_json::json!({
             "database": database_name, "time": time.to_string(), "epoch": plan.epoch, "rows": rows,
         });
@@ -104,6 +126,9 @@ pub fn export(
             }
             for job in plan.jobs.iter().filter(|job| job.buckets.start == 0) {
                 store.clear(&job.folder).await?;
+                if missing_from.is_some() {
+                    store.clear(&job.replaced_folder()).await?;
+                }
             }
             store.delete(CLAIM).await
         });
@@ -111,7 +136,7 @@ pub fn export(
     outcome
 }
 
-async fn plan(database: &Database, database_name: &str, names: &[String]) -> Result<Plan> {
+async fn plan(database: &Database, database_name: &str, names: &[String], most_jobs: usize) -> Result<Plan> {
     let (snapshot, catalog_rows) = crate::schema::living_catalog(database).await?;
     let (epoch, time) = (snapshot.epoch, snapshot.time());
     let schema = Schema::of(database_name, &catalog_rows)?;
@@ -137,7 +162,7 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
         schema.catalog.require_up_to_date(&table).map_err(crate::schema::plain)?;
         let ranges: Vec<_> = (0..BUCKETS).map(|bucket| keys_of(&table, bucket)).collect();
         let measure = async || database.begin(Isolation::Snapshot).size_bytes(ranges.clone()).await;
-        let count = (persist(database, measure).await? / JOB_BYTES).clamp(1, BUCKETS as u64) as usize;
+        let count = (persist(database, measure).await? / JOB_BYTES).clamp(1, most_jobs as u64) as usize;
         let folder = [schema.catalog.schema_name(table.schema), &table.name].map(file_name).join("/");
         jobs.extend((0..count).map(|index| Job {
             table: table.oid,
@@ -162,34 +187,79 @@ fn keys_of(table: &Table, bucket: usize) -> KeyRange {
     KeyRange::with_prefix(Key::new(bucket as u8, storage_of(table), &[]))
 }
 
-/// Returns the number of rows.
+/// The files of one job in one folder.
+struct Files<'a> {
+    store: &'a Store<'a>,
+    schema: &'a Schema,
+    table: &'a Table,
+    job: &'a Job,
+    folder: String,
+    columns: Columns<'a>,
+    count: usize,
+    rows: u64,
+}
+
+impl<'a> Files<'a> {
+    fn new(store: &'a Store<'a>, schema: &'a Schema, job: &'a Job, folder: String) -> Files<'a> {
+        let table = schema.catalog.table(job.table);
+        Files { store, schema, table, job, folder, columns: Columns::new(schema, table), count: 0, rows: 0 }
+    }
+
+    async fn push(&mut self, row: &Bytes) -> Result<()> {
+        if self.columns.bytes >= FILE_BYTES {
+            self.write().await?;
+        }
+        self.columns.push(row)
+    }
+
+    async fn write(&mut self) -> Result<()> {
+        let columns = std::mem::replace(&mut self.columns, Columns::new(self.schema, self.table));
+        let name = format!("{}/{:03}-{:04}.parquet", self.folder, self.job.buckets.start, self.count);
+        self.count += 1;
+        self.rows += columns.rows;
+        self.store.put(&name, columns.into_file()?).await
+    }
+
+    /// Returns the folder, and the number of rows.
+    async fn finish(mut self) -> Result<(String, u64)> {
+        // Even an empty table has a file, which tells a reader its columns.
+        if self.columns.rows > 0 || self.job.buckets.start == 0 {
+            self.write().await?;
+        }
+        Ok((self.folder, self.rows))
+    }
+}
+
+/// Returns the number of rows that it has written to each folder.
 async fn write_files(
     database: &Database,
     store: &Store<'_>,
     epoch: Epoch,
     schema: &Schema,
     job: &Job,
-) -> Result<u64> {
-    let table = schema.catalog.table(job.table);
-    let (mut columns, mut files, mut rows) = (Columns::new(schema, table), 0, 0);
-    let mut write = async |columns: Columns| {
-        let name = format!("{}/{:03}-{files:04}.parquet", job.folder, job.buckets.start);
-        files += 1;
-        rows += columns.rows;
-        store.put(&name, columns.into_file()?).await
-    };
+    missing_from: Option<(&Snapshot, &Schema)>,
+) -> Result<Vec<(String, u64)>> {
+    let (table, mut files) =
+        (schema.catalog.table(job.table), Files::new(store, schema, job, job.folder.clone()));
+    if let Some((backup, old_schema)) = missing_from {
+        let is_old = old_schema.catalog.tables().any(|old| old.oid == table.oid);
+        let mut replaced =
+            Files::new(store, if is_old { old_schema } else { schema }, job, job.replaced_folder());
+        let storages = [storage_of(table), storage_of(replaced.table)];
+        let push = async |side, row: &Bytes| match side {
+            Side::Cluster => files.push(row).await,
+            Side::Backup => replaced.push(row).await,
+        };
+        compare(database, epoch, backup, storages, push).await?;
+        return Ok(vec![files.finish().await?, replaced.finish().await?]);
+    }
     for bucket in job.buckets.clone() {
         let mut scan = TableScan::new(database, epoch, keys_of(table, bucket)).await?;
         while let Some(page) = scan.next_page().await? {
-            if columns.bytes >= FILE_BYTES {
-                write(std::mem::replace(&mut columns, Columns::new(schema, table))).await?;
+            for (_, row) in page {
+                files.push(&row).await?;
             }
-            page.iter().try_for_each(|(_, row)| columns.push(row))?;
         }
     }
-    // Even an empty table has a file, which tells a reader its columns.
-    if columns.rows > 0 || job.buckets.start == 0 {
-        write(columns).await?;
-    }
-    Ok(rows)
+    Ok(vec![files.finish().await?])
 }

@@ -5,6 +5,7 @@
 //! An [`Upgrade`] reads the tables of an old release's backup, and stores them as this release does.
 
 mod columns;
+mod difference;
 mod export;
 mod outdated;
 mod own_session;

@@ -9,10 +9,10 @@
 mod definition;
 
 use crate::own_session::{self, Loader, Piece};
-use crate::schema::{Schema, decode, living_catalog, plain, storage_of};
+use crate::schema::{Schema, decode, living_catalog, plain, storage_of, stored_catalog};
 use anyhow::{Context, Result};
 use backup::{Cluster, Rows, Snapshot, TIMEOUT};
-use catalog::{CATALOG, Catalog, Column, FOUNDER, FOUNDER_NAME, Table};
+use catalog::{Catalog, Column, FOUNDER, FOUNDER_NAME, Table};
 use definition::Catalogs;
 use parser::split_identifiers;
 use std::time::{Duration, Instant};
@@ -31,12 +31,7 @@ pub fn restore_table(
     table: &str,
     new_name: Option<&str>,
 ) -> Result<(String, u64)> {
-    let mut catalog_rows = Rows::new();
-    let gather = async |rows| {
-        catalog_rows.extend(rows);
-        Ok(())
-    };
-    runtime::block_on(snapshot.scan(CATALOG, Some(0), gather))?;
+    let catalog_rows = stored_catalog(snapshot)?;
     let found = Schema::of(database, &catalog_rows).and_then(|schema| Ok((schema.table(table)?, schema)));
     let (table, schema) = found.with_context(|| format!("in {snapshot}"))?;
     let parts = match new_name {

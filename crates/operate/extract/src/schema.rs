@@ -21,6 +21,17 @@ pub fn plain(error: types::Error) -> anyhow::Error {
     anyhow!("{}", error.message)
 }
 
+/// The catalog's rows in a backup.
+pub fn stored_catalog(snapshot: &backup::Snapshot) -> Result<Rows> {
+    let mut catalog_rows = Rows::new();
+    let gather = async |rows| {
+        catalog_rows.extend(rows);
+        Ok(())
+    };
+    runtime::block_on(snapshot.scan(CATALOG, Some(0), gather))?;
+    Ok(catalog_rows)
+}
+
 /// A fresh snapshot, when it was asked for, and the rows of the catalog's own table at it.
 pub async fn living_catalog(database: &Database) -> Result<(Mark, Rows)> {
     let snapshot = persist(database, async || mark(database).await).await?;

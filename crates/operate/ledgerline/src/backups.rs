@@ -94,6 +94,9 @@ pub struct Export {
     /// Only this table. Give it once for each [default: all]
     #[arg(long = "table", value_name = "NAME")]
     tables: Vec<String>,
+    /// Only the rows that differ from this backup, such as an old primary's late commits [default: all rows]
+    #[arg(long, value_name = "PATH")]
+    missing_from: Option<String>,
 }
 
 /// Loads a backup that has been checked.
@@ -263,10 +266,13 @@ pub fn restore(arguments: Restore) -> Result<()> {
     crate::say(format_args!("Restored {what} in {:.1?}.", started.elapsed()))
 }
 
-pub fn export(Export { target, to, database, tables }: Export) -> Result<()> {
+pub fn export(Export { target, to, database, tables, missing_from }: Export) -> Result<()> {
     let (started, archive) = (Instant::now(), Archive::exactly_at(&to));
-    let extract::Exported { time, rows } = extract::export(&target.reach()?, &archive, &database, &tables)?;
+    let backup = missing_from.map(|path| Snapshot::open(&Archive::at(&path), None)).transpose()?;
+    let extract::Exported { time, rows } =
+        extract::export(&target.reach()?, &archive, &database, &tables, backup.as_ref())?;
+    let tables = rows.keys().filter(|folder| !folder.contains('.')).count();
     rows.iter()
         .try_for_each(|(folder, rows)| crate::say(format_args!("{rows:>12} rows in {archive}/{folder}")))?;
-    crate::say(format_args!("Exported {} tables as of {time} in {:.1?}.", rows.len(), started.elapsed()))
+    crate::say(format_args!("Exported {tables} tables as of {time} in {:.1?}.", started.elapsed()))
 }

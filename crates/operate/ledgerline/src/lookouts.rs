@@ -14,7 +14,8 @@ pub async fn keep(site: &Site, access: &Access, monitor: &Monitor) -> Infallible
     let mut posted = BTreeMap::<(String, Vec<u8>), watch::Sender<Arc<Topology>>>::new();
     loop {
         let topology = monitor.topology();
-        let is_on_duty = topology.nodes.values().any(|node| node.role == Role::Sequencer && site.runs(&node.machine));
+        let is_on_duty =
+            topology.nodes.values().any(|node| node.role == Role::Sequencer && site.runs(&node.machine));
         let slots = topology.slots.iter().filter(|_| is_on_duty);
         let wanted = Vec::from_iter(slots.map(|(name, slot)| (name.clone(), slot.state.to_vec())));
         posted.retain(|slot, news| wanted.contains(slot) && news.send(topology.clone()).is_ok());

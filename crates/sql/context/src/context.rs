@@ -360,7 +360,9 @@ impl Context {
         Ok(match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" if self.is_stricter_than_named() => "repeatable read".into(),
             "transaction_isolation" => self.isolation.get().into(),
-            "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only || self.services.is_sealed()),
+            "transaction_read_only" => {
+                settings::on_or_off(self.state.borrow().read_only || self.services.is_sealed())
+            }
             "in_hot_standby" => settings::on_or_off(self.services.is_sealed()),
             "transaction_deferrable" => return Err(Error::unsupported("showing transaction_deferrable")),
             own if self.own_settings.borrow().contains(own) => {

@@ -346,9 +346,11 @@ impl Session {
     pub fn parameter_changes(&mut self) -> Vec<(&'static str, String)> {
         let settings = self.context.settings();
         // A driver chooses its host as it logs in, so a later seal is not looked for after each request.
-        let is_sealed = (self.reported.is_none() || self.has_reported_seal) && self.context.services.is_sealed();
+        let is_sealed =
+            (self.reported.is_none() || self.has_reported_seal) && self.context.services.is_sealed();
         let has_seal_changed = std::mem::replace(&mut self.has_reported_seal, is_sealed) != is_sealed;
-        if !has_seal_changed && self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &settings)) {
+        if !has_seal_changed && self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &settings))
+        {
             return Vec::new();
         }
         let known = self.reported.replace(settings.clone());

@@ -64,7 +64,9 @@ fn a_switch_is_not_made_by_a_seal_that_came_before_a_commit() {
         stream.open().await.unwrap().put_seal(stream.beginning).await.unwrap();
         commit(database).await.unwrap();
         seal_cluster(database, stream.archive, SLOT).await.unwrap();
-        assert!(complaint(hand_over(database, stream, SLOT, lacks_nothing).await).contains("lacks later commits"));
+        assert!(
+            complaint(hand_over(database, stream, SLOT, lacks_nothing).await).contains("lacks later commits")
+        );
     });
 }
 
@@ -193,7 +195,9 @@ fn claim_beside(stream: &Stream<'_>, primary: impl AsyncFnOnce(&Store<'_>, u64))
         let earlier = store.question(stream.beginning).await?;
         let primary = async {
             loop {
-                if let Some(question) = store.question(stream.beginning).await?.filter(|it| Some(*it) != earlier) {
+                if let Some(question) =
+                    store.question(stream.beginning).await?.filter(|it| Some(*it) != earlier)
+                {
                     primary(&store, question).await;
                     return std::future::pending().await;
                 }
@@ -260,7 +264,9 @@ fn a_primary_that_could_not_hand_over_says_so_and_goes_on() {
         assert!(complaint(outcome).contains(&lost));
         assert!(!store.is_claimed(stream.beginning).await.unwrap());
         // The same if the file is lost between the answer and the claim.
-        assert!(complaint(make_claim(stream).await.obey(database, stream, lacks_nothing).await).contains(&lost));
+        assert!(
+            complaint(make_claim(stream).await.obey(database, stream, lacks_nothing).await).contains(&lost)
+        );
         assert!(pending_call(stream).await.is_none());
         commit(database).await.unwrap();
     });
