@@ -1,7 +1,5 @@
 # A bound write follows a partition's name
 
-**This bug is open.**
-
 ## Who found it
 
 The tester of the upgrade's renewals, a model.
@@ -16,8 +14,9 @@ A bound `DELETE` that named both a partition and its parent deleted from another
 
 ## Fix
 
-None was tried.
+The binder lists the tables and views that the statement's names stand for, in order. At the Execute, the list of the Bind must still be there in that order, or the statement fails with 0A000.
+A set would not do. Three neighbours of the bug kept the set of tables as it was, and deleted other rows too: a swap of two tables that the statement names, of two partitions, and of two views of one table.
 
 ## Test
 
-`tests/bugs/outcomes/a_bound_write_does_not_follow_the_name_of_a_partition.py` is expected to fail.
+In `tests/bugs/outcomes`: `a_bound_write_does_not_follow_the_name_of_a_partition.py` and `a_bound_write_does_not_follow_names_that_are_swapped.py`.

@@ -4,7 +4,6 @@ Promise: D37. PostgreSQL passes over such a row, with or without `SKIP LOCKED`, 
 Cause: a lock passes over what the statement's routines have written, but the statement's own writes are gathered until its end.
 Shows every time, at both meanings of READ COMMITTED. 0.4.0 has it too. It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 PICK = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"

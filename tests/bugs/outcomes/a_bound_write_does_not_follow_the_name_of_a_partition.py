@@ -5,7 +5,6 @@ Cause: `note_bound_tables` (crates/sql/session/src/session/portal.rs) leaves out
 It shows every time. 5ce9f70e had closed this, by its code, and b959da90 opened it again: the binary before both has it too.
 It holds with ON_POSTGRES=1. The first case is the control.
 """
-# Expected to fail until its bug is fixed.
 from _pipelines import Wire, bind, execute
 from rig import Session, expect_all, server
 

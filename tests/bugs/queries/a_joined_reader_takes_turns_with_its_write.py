@@ -3,7 +3,6 @@
 Promise: D50. The write stores the right rows. PostgreSQL's answer depends on its plan in general, but this join has only one: the write's rows drive it.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

@@ -3,7 +3,6 @@
 Promise: D50. Nothing is stored, and the error is a real one. With no handler and no volatile routine, the write runs whole before its first row is read.
 Control: it holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect, server
 
 with server() as s:

@@ -267,11 +267,14 @@ impl<'a> Load<'a> {
         if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None }
     }
 
+    fn take_changes(&mut self) -> Changes {
+        let rows = self.rows.drain(..).map(|row| Change::Row { old: None, new: Some(row) }).collect();
+        Changes { layout: self.layout.clone(), rows }
+    }
+
     async fn write(&mut self) -> Outcome<()> {
-        let rows: Vec<_> = self.rows.drain(..).map(|row| Change::Row { old: None, new: Some(row) }).collect();
-        if !rows.is_empty() {
-            let wait = self.wait();
-            let changes = vec![Changes { layout: self.layout.clone(), rows }];
+        if !self.rows.is_empty() {
+            let (wait, changes) = (self.wait(), vec![self.take_changes()]);
             let write = self.transaction.fold_reads_into_writes(apply(self.statement, changes, wait));
             let write = self.statement.keeping_to_its_source(Box::pin(write));
             if wait.is_some() && self.locks_only_new_keys() {
@@ -412,10 +415,17 @@ pub async fn insert_rows_of_query(
     let writing = Writing::AtTheEnd(context.lock_wait());
     let mut load = Load::new(&execution, write.layout.clone(), writing);
     let (mut cursor, mut count) = (execution.open(&program.plan.inputs[0]), 0);
-    while load.alongside(cursor.next()).await? {
-        let row = load.alongside(execution.proposed_row(write, None, values)).await?;
-        load.push(row.expect("only a trigger skips a row")).await?;
-        count += 1;
+    let made = async {
+        while load.alongside(cursor.next()).await? {
+            let row = load.alongside(execution.proposed_row(write, None, values)).await?;
+            load.push(row.expect("only a trigger skips a row")).await?;
+            count += 1;
+        }
+        Ok(())
+    };
+    if let Err(failure) = made.await {
+        // Rows that have gone to a stage are not looked at.
+        return Err(Box::pin(execution.earliest_failure_after(load.take_changes(), failure)).await);
     }
     load.finish().await?;
     execution.finish().await.map(|()| count)

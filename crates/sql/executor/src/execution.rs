@@ -225,8 +225,10 @@ impl<'a> Execution<'a> {
 
     /// Makes the statement's writes, once all its rows have been taken.
     pub async fn finish(&self) -> Outcome<()> {
-        if self.program.ctes.iter().any(|cte| cte.writes) {
-            Box::pin(self.run_unread_writes()).await?;
+        if self.program.ctes.iter().any(|cte| cte.writes)
+            && let Err(failure) = Box::pin(self.run_unread_writes()).await
+        {
+            return Err(Box::pin(self.earliest_failure(failure)).await);
         }
         if !self.agenda.is_empty() {
             self.end_operations()?;

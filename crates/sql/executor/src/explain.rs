@@ -54,8 +54,14 @@ pub async fn analyze(
     let mut execution = Execution::new(context, transaction, program, parameters);
     execution.profile = Some(Box::default());
     let (mut cursor, mut row) = (execution.start(), Vec::new());
-    while cursor.next().await? {
-        execution.output(&mut row).await?;
+    let made = async {
+        while cursor.next().await? {
+            execution.output(&mut row).await?;
+        }
+        Ok(())
+    };
+    if let Err(failure) = made.await {
+        return Err(Box::pin(execution.earliest_failure(failure)).await);
     }
     execution.finish().await?;
     let milliseconds = (context.services.host.now_micros() - started) as f64 / 1000.0;

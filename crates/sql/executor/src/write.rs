@@ -7,6 +7,7 @@ mod checks;
 pub(crate) mod conflicts;
 pub(crate) mod deferred;
 pub(crate) mod exclusion;
+pub(crate) mod first_error;
 pub(crate) mod foreign;
 mod lost_entries;
 mod merge;
@@ -97,6 +98,7 @@ impl Execution<'_> {
             return self.gather_in_leaves(family, operation.map_or(&[], |it| &it.assigned), change);
         }
         self.agenda.note(Step::Row(layout.table.oid));
+        self.hide_from_locks(layout, &change);
         self.returned().inspect(|returned| returned.note_change(layout.table.oid));
         let mut all = self.changes.borrow_mut();
         let has_several = all.len() > 1;
@@ -184,18 +186,11 @@ impl Execution<'_> {
     /// `outgrows` says whether its rows take more than so many bytes, or than memory allows.
     pub(super) fn is_too_large(&self, write: &Write, outgrows: impl Fn(usize) -> bool) -> bool {
         let (context, transaction, layout) = (self.context, self.transaction, &write.layout);
-        // Only an ordinary write puts the steps of rows in order that pass unique values on.
-        let may_change_unique_keys = || {
-            let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
-            matches!(write.action, Action::Update(_))
-                && unique.any(|(index, _)| {
-                    index.keys.iter().chain(&index.predicate).any(|it| may_change(write, it))
-                })
-        };
         if !self.may_rewrite || !outgrows(context.services.bulk.changed_bytes) {
             false
         } else if change_list::may_stage_steps(context, transaction, &layout.table) {
-            outgrows(usize::MAX) || !may_change_unique_keys()
+            // Only an ordinary write puts the steps of rows in order that pass unique values on.
+            outgrows(usize::MAX) || !may_change_unique_keys(write)
         } else {
             !change_list::is_rewritten_reluctantly(context, transaction, &layout.table)
         }
@@ -356,6 +351,13 @@ fn is_constant(value: &Expr) -> bool {
         Op::Cast(_) | Op::Call(_) => part.op.volatility() != Volatility::Immutable,
         _ => true,
     })
+}
+
+fn may_change_unique_keys(write: &Write) -> bool {
+    let mut unique =
+        write.layout.indexes.iter().zip(&write.layout.table.indexes).filter(|it| it.1.is_unique());
+    matches!(write.action, Action::Update(_))
+        && unique.any(|(index, _)| index.keys.iter().chain(&index.predicate).any(|it| may_change(write, it)))
 }
 
 /// Whether an update may give `value` of its row another result.

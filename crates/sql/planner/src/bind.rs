@@ -227,6 +227,8 @@ pub struct Binder<'a> {
     views: Vec<Oid>,
     /// See [`Nesting::guarded_views`].
     guarded_views: Vec<Oid>,
+    /// See [`Nesting::named_relations`].
+    named_relations: Vec<Oid>,
     inlining: Inlining<'a>,
 }
 
@@ -399,6 +401,7 @@ impl<'a> Binder<'a> {
             written_views: Vec::new(),
             views: Vec::new(),
             guarded_views: Vec::new(),
+            named_relations: Vec::new(),
             inlining: Inlining::default(),
         }
     }
@@ -438,6 +441,7 @@ impl<'a> Binder<'a> {
             is_calm_merge: false,
             targets: Vec::new(),
             shared_keys: Vec::new(),
+            locks_pass_over_changes: false,
             calls_volatile,
             calls_stable: self.calls_stable,
             fires_stable: self.fires_stable,
@@ -451,6 +455,7 @@ impl<'a> Binder<'a> {
             tables: std::mem::take(&mut self.tables),
             guarded_views: std::mem::take(&mut self.guarded_views),
             views: std::mem::take(&mut self.views),
+            named_relations: std::mem::take(&mut self.named_relations),
             inlined_routines: std::mem::take(&mut self.inlining.routines),
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();

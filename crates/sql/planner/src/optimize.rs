@@ -14,6 +14,7 @@ mod join;
 mod liveness;
 mod order;
 mod outer_join;
+mod own_changes;
 mod partition;
 mod postpone;
 mod read_in_part;
@@ -76,6 +77,7 @@ pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Ca
 
 /// Optimizes by cost if the plan calls for it, and if there are `statistics` for all of its tables.
 pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
+    program.nesting.locks_pass_over_changes = own_changes::are_passed_over(program);
     liveness::prune(program);
     let (mut may_join, only_reads) = (false, !program.writes);
     each_operator(program, &mut |plan| {

@@ -27,6 +27,7 @@ use crate::query::scan::{Bounding, locks_to_request_ahead};
 use crate::routine::nesting::Caller;
 use crate::write::apply::{self, Change, Changes, InPlace, complete_row};
 use crate::write::conflicts::find_conflicts;
+use crate::write::first_error::is_of_a_row;
 use crate::write::foreign;
 use crate::write::update::Updating;
 use crate::{Execution, Lookout};
@@ -48,6 +49,8 @@ pub struct Writer<'a> {
     frame: Frame<'a>,
     output: Output<'a>,
     count: u64,
+    /// It has made all of its rows, and can no longer give up.
+    is_writing: bool,
     /// Is shown the first row that is found or made.
     pub lookout: Option<Lookout<'a>>,
     /// Present if this is a routine's statement.
@@ -100,6 +103,7 @@ impl<'a> Writer<'a> {
             frame,
             output,
             count: 0,
+            is_writing: false,
             lookout: None,
             caller: None,
             most_rows,
@@ -117,6 +121,10 @@ impl<'a> Writer<'a> {
         };
         match done {
             Ok(()) => Ok(Some(self.count)),
+            // The operators find out whether an earlier row has an error of its own.
+            Err(Halt::Failed(failure)) if self.count > 0 && !self.is_writing && is_of_a_row(&failure) => {
+                Ok(None)
+            }
             Err(Halt::Failed(failure)) => Err(failure),
             Err(Halt::GivenUp) => Ok(None),
         }
@@ -280,6 +288,7 @@ impl<'a> Writer<'a> {
                 changes.push(Change::Row { old, new: Some(new) });
             }
         }
+        self.is_writing = true;
         if !in_place.is_empty() {
             apply::write_in_place(self.frame.context, self.transaction, &layout.table, in_place)?;
             self.caller.inspect(|caller| caller.execution.note_written(layout));
@@ -338,6 +347,7 @@ impl<'a> Writer<'a> {
             self.emit_new(write, &row)?;
             changes.push(Change::Row { old: None, new: Some(row) });
         }
+        self.is_writing = true;
         if !changes.is_empty() {
             pinned(|| self.write(changes)).await?;
         }

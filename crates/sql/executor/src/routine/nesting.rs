@@ -6,7 +6,7 @@
 //! - Before an inner statement touches a table, the changes that its callers have gathered for it are written.
 //! - An outer statement, and each stable function that it calls, reads that buffer as it was when the statement began.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 
 use catalog::{Oid, Table};
@@ -19,6 +19,7 @@ use types::{Error, Result, Value, code};
 use crate::write::apply::{self, Changes};
 use crate::write::change_list;
 use crate::write::exclusion::Broken;
+use crate::write::first_error::Unreached;
 use crate::write::returned::Returned;
 use crate::{Cursor, Execution};
 
@@ -43,6 +44,7 @@ pub(crate) struct Interference {
     pub broken: Broken,
     /// Present if its rows are kept even if it fails.
     pub returned: OnceCell<Box<Returned>>,
+    pub unreached: Cell<Option<Box<Unreached>>>,
 }
 
 impl<'a> Execution<'a> {
@@ -202,9 +204,10 @@ impl<'a> Execution<'a> {
             }
     }
 
-    /// Whether the transaction has written the row at `key` since this statement began.
+    /// Whether the transaction has written the row at `key` since this statement began, or the statement is about to.
     pub(crate) fn is_overtaken_at(&self, key: &Key) -> bool {
         self.past.as_ref().is_some_and(|past| self.transaction.has_replaced_since(past, key))
+            || self.is_hidden_from_locks(key)
     }
 
     /// Fails if a routine has changed a row that this statement read and is about to change. One that it has rewritten with

@@ -513,8 +513,7 @@ impl<'a> Activation<'a> {
         let has_made_all = made.is_ok();
         let done = match made {
             Ok(()) => execution.finish().await,
-            Err(failure) if returned.is_some() => Err(Box::pin(execution.earliest_failure(failure)).await),
-            failed => failed,
+            Err(failure) => Err(Box::pin(execution.earliest_failure(failure)).await),
         };
         if wanted == Wanted::EvenIfItFails {
             let has_given_all = has_made_all || execution.resumable().is_some_and(|it| it.is_ending.get());

@@ -110,8 +110,7 @@ impl ChangedRow {
 impl Agenda {
     #[inline]
     pub fn of(program: &Program) -> Agenda {
-        let writes = program.ctes.iter().filter(|cte| cte.writes).count();
-        let has_steps = (writes > 1 || writes == 1 && program.tag != "SELECT")
+        let has_steps = program.has_several_writes()
             && program.nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
         Agenda { steps: has_steps.then(RefCell::default), ..Agenda::default() }
     }
@@ -157,6 +156,13 @@ impl Operation {
             .visible()
             .filter(|(_, it)| it.domain.is_some() && it.generated != Generated::Stored);
         of_domains.map(|it| it.0).filter(|&it| !self.assigned.contains(&it) && old[it] == new[it]).collect()
+    }
+
+    /// Whether it is an update that takes this row out of its partition. A trigger may keep it out of the next.
+    fn moves(&self, old: &Option<Vec<Value>>, new: &Option<Vec<Value>>) -> bool {
+        let (Event::Update, Some(family)) = (self.event, &self.layout.family) else { return false };
+        let [from, to] = [old, new].map(|row| row.as_ref().map(|row| family.leaf_of(row).layout.table.oid));
+        from != to
     }
 
     pub(crate) fn has_triggers_before_row(&self) -> bool {
@@ -270,8 +276,15 @@ impl Execution<'_> {
 
     /// Keeps a change that is going to be made, if an AFTER trigger wants it.
     pub(crate) fn after_row(&self, operation: &Rc<Operation>, change: &Change) {
-        if let Change::Row { old, new } = change {
-            self.agenda.transitions.note(operation, [old, new]);
+        match change {
+            // As in PostgreSQL, the transition tables have such a move as a deletion and an insertion. Not so an UPDATE's.
+            Change::Row { old, new } if self.program.tag == "MERGE" && operation.moves(old, new) => {
+                let of = |event| Operation { layout: operation.layout.clone(), event, assigned: Vec::new() };
+                self.agenda.transitions.note(&of(Event::Delete), [old, &None]);
+                self.agenda.transitions.note(&of(Event::Insert), [&None, new]);
+            }
+            Change::Row { old, new } => self.agenda.transitions.note(operation, [old, new]),
+            Change::Add { .. } => {}
         }
         self.queue_row(operation, change);
     }

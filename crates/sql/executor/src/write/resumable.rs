@@ -4,7 +4,7 @@
 //! An operator belongs to its consumer, so here the statement's own cursor keeps these writes. A reader that lacks a row
 //! names the write and suspends itself, and that cursor runs the write until it has one more.
 //!
-//! This shows only to a volatile routine, or in the rows that come before a caught error. Other statements do without it.
+//! This shows to a volatile routine and to a locking clause, and in which error comes first.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use context::failure::{Failure, Outcome};
 use context::pace;
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Expr, Op, Slot, SubqueryKind};
-use planner::plan::{Action, Node, Plan, Union};
+use planner::plan::{Action, Join, JoinMethod, Node, Plan, Union};
 use types::Value;
 
 use crate::{Cursor, Execution, Reservation};
@@ -92,6 +92,11 @@ impl<'a> GradualReaders<'a> {
                 _ => return,
             },
             Node::Lock(_) => return,
+            // Its right input is run again for each row.
+            Node::Join(Join { method: JoinMethod::Loop, .. }) => {
+                self.add_of_plan(&plan.inputs[0], is_gradual);
+                return self.add_of_plan(&plan.inputs[1], false);
+            }
             _ => {}
         }
         let is_gradual = match &plan.node {
@@ -129,8 +134,7 @@ impl Execution<'_> {
     /// The statement's cursor, if it has writes to keep.
     pub(crate) fn start_with_resumable_writes(&self) -> Option<Cursor<'_>> {
         let program = self.program;
-        let may_show = program.nesting.calls_volatile || self.returned().is_some();
-        if !may_show || !program.ctes.iter().any(|cte| cte.writes && cte.references > 0) {
+        if !program.ctes.iter().any(|cte| cte.writes && cte.references > 0) {
             return None;
         }
         let (mut readers, mut resumable) = (GradualReaders::default(), Resumable::default());

@@ -17,6 +17,7 @@ use types::{Error, Result, Value, code};
 use super::apply::{Change, remove_if_left_over};
 use super::conflicts::find_conflicts;
 use super::exclusion::{Claims, Excluder};
+use super::first_error::is_of_a_row;
 use super::{routing, unsteady};
 use crate::Execution;
 
@@ -146,14 +147,25 @@ impl Execution<'_> {
         let mut all_unwritten = BTreeMap::new();
         loop {
             let mut proposals = Vec::new();
-            while proposals.len() < batch && cursor.next().await? {
-                let Some(row) = self.proposed_row(write, inserting.as_ref(), values).await? else {
-                    continue;
-                };
-                memory.add_row(&row)?;
-                let arbiters = Arbiters::of(self, layout, clause, &row);
-                let own = arbiters.leaf.map(|leaf| leaf.own_row(&row));
-                proposals.push((arbiters.keys(own.as_deref().unwrap_or(&row), &mut scratch)?, row));
+            let proposing = async {
+                while proposals.len() < batch && cursor.next().await? {
+                    let Some(row) = self.proposed_row(write, inserting.as_ref(), values).await? else {
+                        continue;
+                    };
+                    memory.add_row(&row)?;
+                    let arbiters = Arbiters::of(self, layout, clause, &row);
+                    let own = arbiters.leaf.map(|leaf| leaf.own_row(&row));
+                    proposals.push((arbiters.keys(own.as_deref().unwrap_or(&row), &mut scratch)?, row));
+                }
+                Ok(())
+            };
+            // A row's error waits for the rows before it, which may have their own. But a write that has failed in WITH
+            // must not be asked for rows again.
+            let proposed = proposing.await;
+            if proposed.as_ref().is_err_and(|failure| {
+                proposals.is_empty() || self.program.has_several_writes() || !is_of_a_row(failure)
+            }) {
+                return proposed;
             }
             let is_last = proposals.len() < batch;
             let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
@@ -216,7 +228,7 @@ impl Execution<'_> {
                 self.emit().await;
             }
             if is_last {
-                return Ok(());
+                return proposed;
             }
         }
     }

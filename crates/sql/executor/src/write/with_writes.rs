@@ -2,7 +2,7 @@
 //!
 //! As in PostgreSQL, one that is read changes each row as it is asked for, and those that nobody has read come at the
 //! end, last first. One whose only reader is sure to ask for every row takes turns with that. Any other is
-//! [resumable](super::resumable) where that could show, and else is run whole.
+//! [resumable](super::resumable), unless PostgreSQL's plan would decide how its rows are asked for. Then it is run whole.
 //!
 //! Invariant: each runs once, and to its end.
 
@@ -12,8 +12,9 @@ use std::collections::BTreeSet;
 use catalog::Oid;
 use context::failure::Outcome;
 use planner::expression::Slot;
-use planner::plan::{Action, Node, Plan};
-use transaction::Wait;
+use planner::plan::{Action, Layout, Node, Plan};
+use protocol::{Key, Seldom};
+use transaction::{Wait, existence_key};
 
 use super::apply::{Change, Changes, write_part};
 use super::change_list::Noted;
@@ -26,6 +27,8 @@ pub(crate) struct Progress {
     under_way: RefCell<BTreeSet<usize>>,
     pub(super) resumable: OnceCell<Box<Resumable>>,
     have_ended: Cell<bool>,
+    /// The keys by which the rows that have been replaced or deleted would be locked, if a lock is to pass over those.
+    replaced: RefCell<Seldom<BTreeSet<Key>>>,
     /// How many rows of a table had been changed when a write began that PostgreSQL too makes after all of those.
     borders: RefCell<Vec<(Oid, usize)>>,
 }
@@ -46,18 +49,14 @@ fn drains(plan: &Plan, scan: &Plan) -> bool {
 }
 
 impl Execution<'_> {
-    /// Whether `cte` is a write that takes turns with its reader, `scan`. It does only where that could show.
+    /// Whether `cte` is a write that takes turns with its reader, `scan`.
     pub(crate) fn writes_in_turns(&self, cte: usize, scan: &Plan) -> bool {
-        let (program, nesting) = (self.program, &self.program.nesting);
+        let program = self.program;
         let mut writes = program.ctes.iter().filter(|cte| cte.writes);
         // A routine may want only the first row of a query.
         let runs_to_its_end = program.tag != "SELECT" || self.caller.is_none() || self.returned().is_some();
         program.ctes[cte].writes
             && program.ctes[cte].references == 1
-            && (nesting.has_effects
-                || nesting.is_interleaved
-                || self.agenda.has_steps()
-                || self.returned().is_some())
             && (runs_to_its_end && drains(&program.plan, scan) || writes.any(|it| drains(&it.plan, scan)))
     }
 
@@ -107,6 +106,21 @@ impl Execution<'_> {
         }
         self.with_writes.have_ended.set(true);
         Ok(())
+    }
+
+    /// Must be told of each change that is gathered.
+    #[inline]
+    pub(super) fn hide_from_locks(&self, layout: &Layout, change: &Change) {
+        if self.program.nesting.locks_pass_over_changes
+            && let Change::Row { old: Some(old), .. } = change
+        {
+            let key = layout.row_key(old, &mut Vec::new());
+            self.with_writes.replaced.borrow_mut().extend([existence_key(&key), key]);
+        }
+    }
+
+    pub(crate) fn is_hidden_from_locks(&self, key: &Key) -> bool {
+        self.with_writes.replaced.borrow().contains(key)
     }
 
     pub(super) fn has_borders(&self) -> bool {

@@ -211,6 +211,7 @@ impl<'a> Binder<'a> {
     pub(super) fn table_relation(&mut self, layout: Rc<Layout>, name: &str) -> Relation {
         let first = self.slots.len();
         let known = self.tables.len();
+        self.named_relations.push(layout.table.oid);
         match &layout.family {
             Some(family) => {
                 self.tables.extend(family.root.forks().iter().map(|fork| fork.layout.clone()));
@@ -267,6 +268,7 @@ impl<'a> Binder<'a> {
             return Err(malformed());
         };
         self.views.push(view.oid);
+        self.named_relations.push(view.oid);
         let is_written = self.written_views.pop_if(|next| *next == view.oid).is_some();
         let mut query = self.apart_from_statement(|binder| {
             binder.role = binder.role.map(|_| {

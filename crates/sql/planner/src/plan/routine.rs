@@ -40,6 +40,8 @@ pub struct Nesting {
     pub targets: Vec<(catalog::Oid, usize)>,
     /// The first slots of those of which it locks nothing but the keys.
     pub shared_keys: Vec<usize>,
+    /// It has a locking clause, which leaves out the rows that the statement has changed by then.
+    pub locks_pass_over_changes: bool,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
     /// It changes or locks rows itself.
@@ -50,6 +52,8 @@ pub struct Nesting {
     pub guarded_views: Vec<catalog::Oid>,
     /// All that it reads. Their definitions count among the transaction's reads, as those of tables do.
     pub views: Vec<catalog::Oid>,
+    /// The tables and views that its names stand for, in the order of binding. A partition counts only if it is named.
+    pub named_relations: Vec<catalog::Oid>,
     /// The set-returning functions whose queries are a part of its plan. Their definitions count as if it called them.
     pub inlined_routines: Vec<catalog::Oid>,
 }

@@ -92,7 +92,9 @@ impl Bound {
             let path = with_settings(context, self.settings.clone(), || context.search_path());
             plan_under(present.for_names_along(path)?)?;
         }
-        let is_used = |oid: &catalog::Oid| program.nesting.tables.iter().any(|it| it.table.oid == *oid);
+        // Two tables may have swapped their names, so the order counts. A new policy may name further ones.
+        let mut named = program.nesting.named_relations.iter();
+        let is_used = |oid: &catalog::Oid| named.any(|it| it == oid);
         refuse([(
             !self.tables.iter().all(is_used),
             "giving a table's name to another between Bind and Execute",
@@ -251,11 +253,7 @@ impl Session {
             if let Some(statement) = portal.unnoted_statement()
                 && let Ok(program) = portal.as_bound(&self.context).plan(statement, &self.context)
             {
-                // A partition that it reaches through an ancestor may come and go.
-                let tables = || program.nesting.tables.iter().map(|it| &it.table);
-                let oids = std::collections::BTreeSet::from_iter(tables().map(|it| it.oid));
-                let named = tables().filter(|it| !it.ancestors.iter().any(|above| oids.contains(above)));
-                portal.bound.tables = named.map(|it| it.oid).collect();
+                portal.bound.tables.clone_from(&program.nesting.named_relations);
             }
         }
     }

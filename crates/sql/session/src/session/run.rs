@@ -496,31 +496,37 @@ pub(super) async fn stream(
     program.columns.iter().for_each(|columns| sink.begin(columns));
     // PostgreSQL would pause a query that only locks. Here it may have to start again, so it cannot.
     let (wanted, mut ahead) = (sink.wanted.filter(|_| !program.ctes.iter().any(|cte| cte.writes)), None);
-    loop {
-        if wanted == Some(count) {
-            ahead = Some(context.get_ahead_of_client());
-        }
-        if !cursor.next().await? {
-            break;
-        }
-        if count == 0 {
-            transaction.begin_answering();
-        }
-        count += 1;
-        let Some(columns) = &program.columns else { continue };
-        execution.output(&mut row).await?;
-        sink.send(&row, columns, context)?;
-        if program.writes && sink.kept.as_ref().is_some_and(|kept| kept.len() > sink.locked.len()) {
-            sink.locked.push_back(execution.locked_rows());
-        }
-        if holds_rows {
-            memory.add_row(&row)?;
-        } else if sink.is_full() {
-            sink.client.flush().await?;
-            context.rights.note_news();
+    let made: Outcome<()> = async {
+        loop {
+            if wanted == Some(count) {
+                ahead = Some(context.get_ahead_of_client());
+            }
+            if !cursor.next().await? {
+                return Ok(());
+            }
+            if count == 0 {
+                transaction.begin_answering();
+            }
+            count += 1;
+            let Some(columns) = &program.columns else { continue };
+            execution.output(&mut row).await?;
+            sink.send(&row, columns, context)?;
+            if program.writes && sink.kept.as_ref().is_some_and(|kept| kept.len() > sink.locked.len()) {
+                sink.locked.push_back(execution.locked_rows());
+            }
+            if holds_rows {
+                memory.add_row(&row)?;
+            } else if sink.is_full() {
+                sink.client.flush().await?;
+                context.rights.note_news();
+            }
         }
     }
-    drop(ahead);
+    .await;
+    drop((ahead, cursor));
+    if let Err(failure) = made {
+        return Err(rarely(|| execution.earliest_failure(failure)).await);
+    }
     execution.finish().await?;
     Ok(count)
 }
