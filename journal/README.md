@@ -23,6 +23,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [What logs and traces tell](what-logs-and-traces-tell.md): no hidden row in a trace, and no blank line in the log
 - [Fencing an old primary](fencing-an-old-primary.md): `promote` waits for proof that it has stopped, and there is no lease
 
+- [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 ## The fixes since 0.3
 
 - [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)

@@ -1,6 +1,6 @@
 # A reader saw a commit that old images then dropped
 
-Found by a model, as what [the fix of K2](barely-later-journals-were-dropped-in-silence.md) had left. **It is open.**
+Found by a model, as what [the fix of K2](barely-later-journals-were-dropped-in-silence.md) had left.
 
 **How it showed.** The only journal stalled between a commit's entry and its cut. Another session read the row while the writer still waited. Then the power failed, and all machines but the journals' were put back to images.
 The cluster was healthy, and lacked the row. If the journal went on before the power failed, the alarm came.
@@ -21,4 +21,7 @@ So the entry must either be committed at the start, or not be shown until a jour
 
 The last would close it. It needs new messages and a new cluster version, and was not built.
 
-**Test.** `cluster/a_commit_that_a_reader_has_seen_is_kept_or_missed.py` is expected to fail.
+**Fix.** "No start can notice" was too strong. It holds only for images from just before the covering cut, and the test's were two seconds older.
+The gateway now sends its newest cut [ahead of each append](../every-witness-is-heard.md#a-cut-ahead-of-each-entry), and waits for nothing.
+
+**Test.** `cluster/a_commit_that_a_reader_has_seen_is_kept_or_missed.py`.

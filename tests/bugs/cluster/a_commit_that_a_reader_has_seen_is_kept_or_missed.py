@@ -4,7 +4,6 @@ The only journal stalls between a commit's entry and its cut. The writer is stil
 Promise: D146. Cause: only the writer waits for a journal to keep the cut. See journal/bugs/a-reader-saw-a-commit-that-images-dropped.md.
 With CONTROL=1 the journal goes on before the power fails, and the alarm is raised.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 from _machines import *

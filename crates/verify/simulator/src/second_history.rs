@@ -10,7 +10,7 @@ use crate::disk::Disk;
 use crate::network::{Disturbance, Effect};
 use crate::plan::Settings;
 use crate::run::Run;
-use crate::world::Wiretap;
+use crate::world::{KeptCuts, Wiretap};
 use futures_util::FutureExt;
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::row::{self, Columns};
@@ -144,7 +144,11 @@ impl Run {
         let kind = self.dice.between(0..=7);
         let mut has_proof = kind < 6 || self.dice.percent(67);
         // As witnesses, the journals have their proof only from routers (6) or only from gateways (7).
-        self.cluster.world.feigns_kept_cuts = kind == 6 || !has_proof;
+        self.cluster.world.kept_cuts = match kind {
+            _ if kind == 6 || !has_proof => KeptCuts::None,
+            7 => self.dice.clone().pick(&[KeptCuts::AheadOfEntries, KeptCuts::Awaited]),
+            _ => KeptCuts::All,
+        };
         if kind == 7 || !has_proof {
             // The journals take entries, and hear of no later cut from a router before they lose their power.
             // They are told of one at intervals, and whenever storage has flushed.
@@ -185,7 +189,7 @@ impl Run {
         }
         self.work(record);
 
-        self.cluster.world.feigns_kept_cuts = false;
+        self.cluster.world.kept_cuts = KeptCuts::All;
         self.note(format_args!("FAULT all but {witnesses:?} go back; memory kept: {keeps_memory}"));
         self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), timeline);
         let mut others = Vec::from_iter(topology.nodes.keys().copied().chain(gateways));

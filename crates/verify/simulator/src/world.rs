@@ -34,8 +34,7 @@ pub struct World {
     pub(crate) switches: Switches,
     pub trace: Trace,
     pub wiretap: Wiretap,
-    /// Gateways are told that journals have kept their cuts, which never get there. That is how it is before version 9.
-    pub feigns_kept_cuts: bool,
+    pub kept_cuts: KeptCuts,
     /// The nodes that have stopped themselves, with their reasons.
     pub stopped: Vec<(NodeId, String)>,
     /// The counters of every process that has ended, summed by name.
@@ -54,6 +53,26 @@ pub struct World {
     agenda: BinaryHeap<Reverse<(Time, u64, Event)>>,
     events_made: u64,
     woken: Arc<Mutex<Vec<NodeId>>>,
+}
+
+/// Which of the cuts that gateways send get to the journals. Gateways are told that the others have been kept too.
+#[derive(Clone, Copy, PartialEq)]
+pub enum KeptCuts {
+    All,
+    /// As if the journals stalled between each entry and the cut that covers it.
+    AheadOfEntries,
+    /// Only those that commits wait for.
+    Awaited,
+    /// That is how it is before version 9.
+    None,
+}
+
+impl KeptCuts {
+    /// `next` is the message that follows the cut, to the same journal.
+    fn admit(self, next: Option<&Message>) -> bool {
+        let is_entry = matches!(next, Some(Message::Append(append)) if append.entry.is_some());
+        self == KeptCuts::All || self == if is_entry { KeptCuts::AheadOfEntries } else { KeptCuts::Awaited }
+    }
 }
 
 /// A process whose machine has been given up on.
@@ -122,7 +141,7 @@ impl World {
             slow_disks: BTreeMap::new(),
             dice,
             wiretap,
-            feigns_kept_cuts: false,
+            kept_cuts: KeptCuts::All,
             processes: HashMap::default(),
             refusing: HashSet::default(),
             agenda: BinaryHeap::new(),
@@ -336,12 +355,15 @@ impl World {
     fn send(&mut self, from: NodeId, outbox: &[(NodeId, Message)], departure: Time) {
         let mut encoded = Vec::new();
         for messages in outbox.chunk_by(|one, next| one.0 == next.0) {
-            let to = messages[0].0;
+            let (to, mut following) = (messages[0].0, messages[1..].iter().map(|(_, message)| message));
             let one_by_one = self.network.is_disturbed(self.clock.now(), from, to);
             for messages in messages.chunks(if one_by_one { 1 } else { messages.len() }) {
                 let mut write = Vec::with_capacity(128);
                 for (_, message) in messages {
-                    if let (true, Message::KeepCut(KeepCut(cut))) = (self.feigns_kept_cuts, message) {
+                    let next = following.next();
+                    if let Message::KeepCut(KeepCut(cut)) = message
+                        && !self.kept_cuts.admit(next)
+                    {
                         self.inject(to, from, &AppendReply::Kept(cut.epoch).into());
                         continue;
                     }

@@ -414,10 +414,10 @@ impl Attempts {
             self.placed.retain(|(id, ..)| self.live.contains_key(id));
             self.next_review = now + REVIEW_INTERVAL;
         }
-        self.append_granted(journals, stream, checkers, config, context);
-        let next_repetition = self.repeat_lost_checks(context);
         let next_hedge =
             self.unacknowledged.tick(stream.newest_cut(), journals, stream.topology(), config, context);
+        self.append_granted(journals, stream, checkers, config, context);
+        let next_repetition = self.repeat_lost_checks(context);
         self.next_review.min(next_repetition).min(next_hedge).min(journals.survey(
             stream.topology(),
             config,
@@ -541,6 +541,11 @@ impl Attempts {
                     is_urgent: live.is_urgent || checkers.is_awaited(live.transaction),
                     ..Append::default()
                 };
+                if self.unacknowledged.is_in_force {
+                    // A reader may see this entry before any journal has the cut that covers it. This earlier cut
+                    // shares the entry's batch, and exposes a sequencer that has gone back any further.
+                    journals.keep_cut_if_newer(stream.newest_cut(), context);
+                }
                 journals.append(journal, *id, append, context);
             }
             self.granted.pop_front();

@@ -15,8 +15,8 @@ use crate::Config;
 use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
-use protocol::message::append::{Append, AppendReply};
-use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
+use protocol::message::append::{Append, AppendReply, KeepCut};
+use protocol::{AttemptId, Context, CutId, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
@@ -64,6 +64,8 @@ struct Journal {
     unanswered: VecDeque<Unanswered>,
     /// A refusal of a request up to this number is old news.
     settled: u64,
+    /// The newest cut that this leader has been asked to keep.
+    cut: CutId,
 }
 
 struct Unanswered {
@@ -147,9 +149,19 @@ impl Journals {
         Some(chosen)
     }
 
-    /// That of the journal which was chosen last.
-    pub fn current_leader(&self) -> Option<NodeId> {
-        self.journals.get(&self.current?.0).map(|journal| journal.leader)
+    /// Asks the journal that was chosen last to keep `cut`, and returns its leader.
+    pub fn keep_cut(&mut self, cut: CutId, context: &mut Context) -> Option<NodeId> {
+        let journal = self.journals.get_mut(&self.current?.0)?;
+        journal.cut = cut;
+        context.send(journal.leader, KeepCut(cut));
+        Some(journal.leader)
+    }
+
+    /// The same, unless it has been asked for as much. Under load it has, for the sake of an earlier commit.
+    pub fn keep_cut_if_newer(&mut self, cut: CutId, context: &mut Context) {
+        if self.current.and_then(|(id, _)| self.journals.get(&id)).is_some_and(|journal| journal.cut < cut) {
+            self.keep_cut(cut, context);
+        }
     }
 
     /// How many appends the journal has left unanswered for longer than `due`.
@@ -211,8 +223,7 @@ impl Journals {
     /// Takes `leader` for the journal's leader. It is given no appends until it has answered.
     fn turn_to(&mut self, id: JournalId, leader: NodeId) {
         let journal = self.journals.entry(id).or_default();
-        *journal =
-            Journal { leader, term: journal.term, unanswered: VecDeque::new(), settled: self.last_number };
+        *journal = Journal { leader, term: journal.term, settled: self.last_number, ..Journal::default() };
         self.selector.forget(id);
     }
 

@@ -4,7 +4,8 @@
 //! ordered, and would be dropped in silence. A journal that has the commit's cut raises the alarm.
 //!
 //! Invariant: no commit is acknowledged until a quorum of some journal has synced its cut, or a later one.
-//! Only the client waits for that. The checkers free its rows, and readers see it, by the cut alone.
+//! Only the client waits for that. The checkers free its rows, and readers see it, by the cut alone. For their sake the
+//! gateway's newest cut also goes ahead of each append, and nobody waits for that one.
 
 use crate::commit::attempts::Fate;
 use crate::commit::journals::Journals;
@@ -90,8 +91,7 @@ impl Unacknowledged {
             journals.choose(topology, config, context);
         }
         if has_news || is_overdue {
-            let leader = journals.current_leader();
-            leader.inspect(|leader| context.send(*leader, KeepCut(newest)));
+            let leader = journals.keep_cut(newest, context);
             // A journal that is full keeps cuts too, although it is never chosen.
             if is_overdue || leader.is_none() {
                 let other = topology.journals.values().filter(|spec| spec.open).choose(&mut context.random);
