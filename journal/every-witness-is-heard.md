@@ -18,3 +18,29 @@ The gateway now sends `KeepCut` with its newest cut ahead of each append. The cu
 
 **What is left:** images of the sequencer from between that cut and the one that covers the entry. As a rule that is a few milliseconds. The disks are then bit for bit what a loss of power leaves, so no start can notice.
 The commit was never acknowledged to its writer.
+
+## A start waits for gateways too
+
+All machines with data went back to images while a gateway that had acknowledged later commits was paused. [The roll call](the-roll-call.md) did not wait for it, so one primary key was inserted twice before it woke.
+
+From version 10 on the list has every gateway, router and checker. The last two remember cuts just as a gateway does. Those that are draining, or that wait for a lost zone, are left out.
+
+- A router's usual report is its answer. A checker answers the call as a store does.
+- A gateway's threads are visitors, and nobody can call them. Each notes its newest cut in memory that the process shares, in the turn in which it learns of it, and the proxy answers from that.
+- A supervisor already shows the sequencer its disk's topology after each start, until the first answer. That now also excuses its machine's processes without a disk. So a gateway that cannot start holds nobody up.
+
+| other options | why not |
+|---|---|
+| The proxy answers with the cuts that it has passed on | It passes on none to a gateway that only reads, or in a cluster of over 64 gateways |
+| It answers from the reports that the threads publish | They are a moment old, and that moment has the last commits before the pause |
+| Give a silent gateway some seconds | It may be paused for a day |
+| The supervisor repeats its word until the roll is over | A gateway that it had started long before may have seen anything |
+
+**The price.** After a start of the whole cluster, a machine that has only a gateway and stays off now needs `force-rejoin --trust-disks`, as one with data did. The larger the fleet, the likelier is one such machine after a loss of power.
+`status` names it and the command. A start with all machines needs no step, and waits for nothing more, since stores open more slowly than gateways.
+
+**What is left.** A supervisor that has reached no leader since its start excuses a gateway that has. For that to hide commits, the gateway alone must be paused while all disks are put back.
+A witness that joined after the images were taken is not in their topology. Nor is `backup --follow`. These still raise the alarm when they are heard.
+
+**What failed on the way.** Seed 48 of `second-history` tripped a checker's assertion that generations rise. The longer roll is struck off in more steps, so the second history sooner has a higher version than the first, with an earlier generation.
+A checker that had been told the first's topology, and streamed nothing under it, took both. It now ignores the second, as it might be a witness.

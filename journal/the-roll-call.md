@@ -30,6 +30,8 @@ So `a_cluster_starts_after_a_loss_of_power_without_one_machine.py` stays marked.
 | Tell a copy by its files' inodes or times of birth | Both tests would pass, since theirs are copies of files. An image of a volume keeps both, and the seat would be sold twice again |
 | Allow reads meanwhile | They would lack acknowledged commits |
 
+Since version 10 the list also has [gateways, routers and checkers](every-witness-is-heard.md#a-start-waits-for-gateways-too).
+
 Under `ledgerline up` there is one machine, so nobody is waited for.
 
 ## Cost

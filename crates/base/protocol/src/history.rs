@@ -10,6 +10,7 @@ use crate::message::cut::ToSequencer;
 use crate::{Context, Epoch, Era, NodeId, Report, Time, Topology, limits, timing};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Beyond this many timelines the oldest is forgotten, and its cuts are taken on trust.
 const MOST_TIMELINES: usize = 1024;
@@ -164,8 +165,9 @@ impl Ancestry {
     }
 }
 
-/// Shows the sequencer now and then which cuts a Raft replica knows of. Other nodes do that by way of their routers.
-#[derive(Default)]
+/// Shows the sequencer now and then which cuts a Raft replica knows of. Other nodes do that by way of their routers,
+/// and when the roll is called.
+#[derive(Debug, Default)]
 pub struct CutsSeen {
     /// The first that this process knew of, as a rule from its disk. It is kept, since `newest` may be of a second history.
     first: Option<CutId>,
@@ -196,13 +198,26 @@ impl CutsSeen {
         if context.now < self.show_at {
             return;
         }
-        // A roll call also waits for one that has seen none.
-        let first = self.first.unwrap_or_default();
         self.show_at = context.now + timing::RENEWAL_INTERVAL;
         let me = context.me;
         for replica in sequencer.iter().filter(|replica| **replica != me) {
-            context.send(*replica, ToSequencer::Seen([first, self.newest]));
+            context.send(*replica, self.message());
         }
+    }
+
+    /// A roll call also waits for one that has seen none.
+    pub fn message(&self) -> ToSequencer {
+        ToSequencer::Seen([self.first.unwrap_or_default(), self.newest])
+    }
+}
+
+/// What all threads of one gateway have seen. They are visitors, so their proxy answers a roll call for them.
+#[derive(Clone, Debug, Default)]
+pub struct SharedCutsSeen(Arc<Mutex<CutsSeen>>);
+
+impl SharedCutsSeen {
+    pub fn lock(&self) -> MutexGuard<'_, CutsSeen> {
+        self.0.lock().expect("no holder of this lock panics")
     }
 }
 

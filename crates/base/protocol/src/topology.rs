@@ -85,7 +85,7 @@ pub struct Topology {
     /// The storage nodes whose disks are down to their reserve. Empty before [`ClusterVersion::V9`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub full_disks: Vec<NodeId>,
-    /// After a start of the whole cluster: the nodes with data that have yet to show the sequencer their newest cut. Any of
+    /// After a start of the whole cluster: the nodes that have yet to show the sequencer their newest cut. Any of
     /// them may be the only one to know that the other disks are old, so nothing is read or committed. Since version 9.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited: BTreeSet<NodeId>,

@@ -25,12 +25,10 @@ impl Checker {
         let mine = Some(PartitionOwner { node: context.me, incarnation: self.incarnation });
         let partitions = topology.checkers.pieces().iter().filter(|(_, owner)| *owner == mine);
         let ranges: Vec<KeyRange> = partitions.map(|(range, _)| range.clone()).collect();
-        assert!(
-            self.generation <= topology.generation,
-            "{} came after {}",
-            topology.generation,
-            self.generation
-        );
+        if topology.generation < self.generation {
+            // One of the two is of a lost history. To stop would destroy the cuts by which we may be the one to prove that.
+            return tracing::warn!(%topology.generation, %self.generation, "ignoring a topology of another history");
+        }
         self.generation = topology.generation;
         let old = std::mem::replace(&mut self.assigned_by, topology.clone());
         if topology.generation != old.generation && topology.succession.from != old.generation {

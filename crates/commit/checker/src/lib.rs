@@ -31,6 +31,7 @@ use protocol::message::admin::Admin;
 use protocol::message::check::{
     self, Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker, WaitLimit,
 };
+use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::detour::Detour;
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
@@ -582,6 +583,10 @@ impl Node for Checker {
             }
             Message::Partitioning(message) => return self.hear_placement(from, message, context),
             Message::Admin(Admin::Stop) => return self.leave_at = context.now,
+            // It is calling the roll.
+            Message::FromSequencer(FromSequencer::Leader { .. }) => {
+                return context.send(from, ToSequencer::Seen([self.subscriber.seen().cut(); 2]));
+            }
             _ => return,
         };
         self.waits.count(Stage::Thread);

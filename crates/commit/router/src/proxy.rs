@@ -4,14 +4,15 @@
 //! same rule, and passes on each cut, from which a thread can tell that its entry has committed. Both reach
 //! the gateway sooner than by way of a router: a snapshot by a round trip, and a commit by half of one.
 //!
-//! Nothing depends on it. While it is silent, the threads ask routers and wait for their receipts.
+//! While it is silent, the threads ask routers and wait for their receipts. Only a start of the whole cluster waits for
+//! it, to hear which cuts they have seen.
 
 use crate::Config;
 use crate::snapshots::Snapshots;
 use protocol::message::cut::{FromSequencer, Snapshot, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate, timing,
+    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, SharedCutsSeen, Time, Topology, TopologyUpdate, timing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,10 +34,11 @@ pub struct Proxy {
     forwarded: Snapshot,
     /// Until then, the sequencer need not be reminded that the threads want its cuts.
     listen_at: Time,
+    seen: SharedCutsSeen,
 }
 
 impl Proxy {
-    pub fn new(seed: Arc<Topology>, config: Config) -> Proxy {
+    pub fn new(seed: Arc<Topology>, config: Config, seen: SharedCutsSeen) -> Proxy {
         Proxy {
             config,
             gateways: seed.nodes_in(Role::Gateway).count(),
@@ -45,6 +47,7 @@ impl Proxy {
             listeners: BTreeMap::new(),
             forwarded: Snapshot::default(),
             listen_at: Time::ZERO,
+            seen,
         }
     }
 
@@ -97,6 +100,7 @@ impl Node for Proxy {
                     .keys()
                     .for_each(|thread| context.send(*thread, FromSequencer::Cut(cut.clone())));
             }
+            Message::FromSequencer(FromSequencer::Leader { .. }) => context.send(from, self.seen.lock().message()),
             Message::FromRouter(FromRouter::Topology(update)) => {
                 update.apply(&self.topology).iter().for_each(|topology| self.learn(topology));
             }

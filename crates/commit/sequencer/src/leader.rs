@@ -128,6 +128,7 @@ impl Leader {
         if matches!(self.continuity.check(router, seen), Relation::Ahead | Relation::Diverged) {
             return;
         }
+        self.roll_call.hear(router, &self.proposed.topology);
         self.watermark.joined(router, &self.proposed.topology, self.clock.now);
         let State { cut, topology, .. } = history.newest.clone();
         let timelines = history.ancestry.timelines_through(cut.epoch).to_vec();
@@ -147,6 +148,7 @@ impl Leader {
         if self.continuity.check(router, holdings.seen) != Relation::Within {
             return;
         }
+        self.roll_call.hear(router, &self.proposed.topology);
         if !known.is_empty() && self.proposed.topology.cluster_version >= ClusterVersion::V9 {
             context.send(router, FromSequencer::KnownCuts(known));
         }
@@ -183,6 +185,10 @@ impl Leader {
         if relations.iter().all(|it| matches!(it, Relation::Within | Relation::Overridden)) {
             self.roll_call.hear(node, &self.proposed.topology);
         }
+    }
+
+    pub fn hear_restart(&mut self, node: NodeId) {
+        self.roll_call.hear_restart(node, &self.proposed.topology);
     }
 
     pub fn hear_leaving(&mut self, node: NodeId, incarnation: u64) {
@@ -475,7 +481,7 @@ impl Leader {
         if voids_entries {
             let next = self.next_topology.get_or_insert_with(|| Topology::clone(current));
             if self.config.calls_roll {
-                next.awaited = roll_call::nodes_with_data(current);
+                next.awaited = roll_call::witnesses(current);
             }
         }
         let lists_start = std::mem::take(&mut self.lists_start);

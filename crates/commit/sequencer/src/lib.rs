@@ -334,6 +334,7 @@ impl Node for Sequencer {
                     && let Some(is_kept) = leader.continuity.check_origin(origin, witness)
                     && self.alarm.losses.cuts.is_empty()
                 {
+                    witness.into_iter().for_each(|node| leader.hear_restart(node));
                     context.send(from, Admin::OriginChecked { is_kept });
                 }
             }

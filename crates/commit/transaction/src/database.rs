@@ -58,6 +58,8 @@ pub struct Config {
     pub gateway: Option<NodeId>,
     /// The node in this process that gets snapshots and cuts straight from the sequencer.
     pub proxy: Option<NodeId>,
+    /// Shared with that gateway's other threads, and its proxy.
+    pub cuts_seen: protocol::SharedCutsSeen,
     /// What has been learned of the application's transactions. Clones of a `Config` share it.
     pub shapes: Shapes,
     /// The rows that this process keeps at hand, if something feeds them.
@@ -113,6 +115,7 @@ impl Default for Config {
             has_room: None,
             gateway: None,
             proxy: None,
+            cuts_seen: Default::default(),
             shapes: Shapes::default(),
             cache: None,
             subscriber: subscriber::Config::default(),

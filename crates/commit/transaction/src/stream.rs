@@ -52,6 +52,8 @@ pub struct Stream {
     advanced: Time,
     /// The last cut from the proxy, and when it came.
     last_cut: Option<(Arc<Cut>, Time)>,
+    /// The newest cut that the gateway would show in a roll call for this thread's sake.
+    shared_cut: CutId,
     settled: settled::Settled,
     /// The newest generation that any snapshot has named.
     pub generation: Generation,
@@ -112,6 +114,7 @@ impl Stream {
             position: None,
             advanced: Time::ZERO,
             last_cut: None,
+            shared_cut: CutId::default(),
             settled: Default::default(),
             generation: Generation::default(),
             was_current: Cell::new(false),
@@ -356,6 +359,11 @@ impl Stream {
     }
 
     pub fn tick(&mut self, attempts: &Attempts, config: &Config, context: &mut Context) -> Time {
+        // The lock is taken once for each cut, and not in each turn.
+        let newest = self.newest_cut();
+        if std::mem::replace(&mut self.shared_cut, newest) != newest {
+            config.cuts_seen.lock().note(newest);
+        }
         if self.is_awaited(attempts, context.now) {
             self.eager_until = context.now + EAGER_TIME;
         }

@@ -197,8 +197,8 @@ fn awaited(topology: &Topology) -> Option<String> {
     let specs = topology.awaited.iter().filter_map(|node| topology.nodes.get(node));
     let machines = Vec::from_iter(BTreeSet::from_iter(specs.map(|spec| &*spec.machine))).join(", ");
     let problem = format!(
-        "the whole cluster has restarted, and serves nothing until it has heard from {machines}, which may have later \
-         data. If that is gone and no disk is an old image, run `ledgerline force-rejoin --trust-disks`"
+        "the whole cluster has restarted, and serves nothing until it has heard from {machines}, which may have seen \
+         later commits. If that is gone and no disk is an old image, run `ledgerline force-rejoin --trust-disks`"
     );
     (!machines.is_empty()).then_some(problem)
 }

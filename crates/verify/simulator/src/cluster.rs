@@ -11,7 +11,7 @@ use crate::trace::Trace;
 use crate::world::{Device, World};
 use futures_util::future::LocalBoxFuture;
 use protocol::message::stream::ToRouter;
-use protocol::{Fatal, Node, NodeId, NodeSpec, Report, Role, Time, Topology, timing};
+use protocol::{Fatal, Node, NodeId, NodeSpec, Report, Role, SharedCutsSeen, Time, Topology, timing};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -45,6 +45,8 @@ pub struct Cluster {
     pub(crate) crashes: BTreeMap<NodeId, Rc<Cell<u32>>>,
     /// Where each gateway's thread and each placement runs.
     visitors_machines: BTreeMap<NodeId, String>,
+    /// What each proxy's process shares with the threads that start while it runs.
+    cuts_seen: BTreeMap<NodeId, SharedCutsSeen>,
     visitors: u64,
 }
 
@@ -221,6 +223,7 @@ impl Cluster {
             crashes: BTreeMap::new(),
             dice,
             visitors_machines: BTreeMap::new(),
+            cuts_seen: BTreeMap::new(),
             visitors: 0,
         };
         for &id in seed.nodes.keys() {
@@ -334,7 +337,10 @@ impl Cluster {
                 let engine = disk.open();
                 Box::new(storage::Storage::new(id, seed, engine, settings.storage))
             }
-            Role::Gateway => Box::new(router::Proxy::new(seed, settings.router)),
+            Role::Gateway => {
+                let seen = self.cuts_seen.entry(id).insert_entry(Default::default()).get().clone();
+                Box::new(router::Proxy::new(seed, settings.router, seen))
+            }
         })
     }
 
@@ -359,6 +365,7 @@ impl Cluster {
         let config = transaction::Config {
             cache,
             proxy,
+            cuts_seen: proxy.and_then(|proxy| self.cuts_seen.get(&proxy).cloned()).unwrap_or_default(),
             shapes: Default::default(),
             machine: machine.map(str::to_owned),
             ..self.plan.settings.gateway.clone()

@@ -204,7 +204,13 @@ impl Run {
                 let placement = Some(placement::Config { rounds_until_dead: 3, ..Default::default() });
                 plan.settings = crate::plan::Settings { placement, ..Default::default() };
             }
-            Scenario::SecondHistory => plan.settings = crate::second_history::settings(),
+            Scenario::SecondHistory => {
+                plan.settings = crate::second_history::settings();
+                // The rules of version 10 would hide a fault in those that a cluster has until its upgrade.
+                if seed % 5 == 4 {
+                    Arc::make_mut(&mut plan.topology).cluster_version = protocol::ClusterVersion::V9;
+                }
+            }
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             // A storm's ranges fit in one page, and only a range of many pages is copied as a file.
             Scenario::Storm if seed % 8 == 7 => {

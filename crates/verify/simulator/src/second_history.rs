@@ -12,9 +12,10 @@ use crate::plan::Settings;
 use crate::run::Run;
 use crate::world::{KeptCuts, Wiretap};
 use futures_util::FutureExt;
+use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::row::{self, Columns};
-use protocol::{JournalId, JournalSpec, Key, Message, NodeId, Report, Role, TableId, Time, Timeline};
+use protocol::{ClusterVersion, JournalId, JournalSpec, Key, Message, NodeId, Report, Role, TableId, Time, Timeline};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -102,6 +103,8 @@ impl Run {
         self.work(&record);
         if self.dice.percent(20) {
             self.reboot_beside_a_silent_store(&record);
+        } else if self.dice.clone().percent(15) {
+            self.reboot_all_beside_a_silent_gateway(&record);
         }
         match self.dice.percent(70) {
             true => self.forget_cuts(&record, gateways),
@@ -123,6 +126,27 @@ impl Run {
         self.pass(DRAIN_TIME);
         self.await_commits(record);
         self.cluster.world.pause(store, false);
+        self.work(record);
+    }
+
+    /// The roll call waits for it until its supervisor says that its machine has restarted.
+    fn reboot_all_beside_a_silent_gateway(&mut self, record: &Record) {
+        let (topology, sequencer) = (self.cluster.topology(), self.all(Role::Sequencer));
+        let gateway = self.all(Role::Gateway)[0];
+        self.note(format_args!("FAULT the sequencer reboots while {gateway} is paused"));
+        self.cluster.world.pause(gateway, true);
+        self.restore(&sequencer, &BTreeMap::new());
+        let restored_at = self.now();
+        self.pass(NOTICE_TIME);
+        assert!(
+            topology.cluster_version < ClusterVersion::V10 || record.last_commit.get() < restored_at,
+            "commit in a second history: {gateway} had yet to agree"
+        );
+        let (supervisor, report) =
+            (self.cluster.visitor_id(), Admin::CheckOrigin { origin: topology.origin(), witness: Some(gateway) });
+        sequencer.iter().for_each(|id| self.cluster.world.inject(supervisor, *id, &report.clone().into()));
+        self.await_commits(record);
+        self.cluster.world.pause(gateway, false);
         self.work(record);
     }
 
@@ -165,14 +189,22 @@ impl Run {
             (self.cluster.oracle.borrow().newest_timeline(), self.cluster.topology().version);
         self.pass(DRAIN_TIME);
         let topology = self.cluster.topology();
-        let (mut keeps_memory, mut blocks_commits) = (true, false);
+        let calls_everybody = topology.cluster_version >= ClusterVersion::V10;
+        let (mut keeps_memory, mut blocks_commits) = (true, calls_everybody && matches!(kind, 0 | 3));
         let witnesses = match kind {
             0 => vec![self.dice.pick(&self.all(Role::Router))],
             1 => {
                 blocks_commits = true;
                 self.dice.pick(topology.shards.pieces()).1
             }
-            2 => vec![self.dice.pick(&gateways)],
+            2 => {
+                // A thread is a visitor, which nobody waits for unless it is part of a gateway's process.
+                let thread = self.dice.pick(&gateways);
+                blocks_commits = calls_everybody && self.dice.clone().percent(60);
+                let is_its_proxy = |id: &NodeId| self.cluster.machine_of(*id) == self.cluster.machine_of(thread);
+                let proxy = topology.nodes_in(Role::Gateway).find(is_its_proxy).filter(|_| blocks_commits);
+                [thread].into_iter().chain(proxy).collect()
+            }
             3 => vec![self.dice.pick(&self.all(Role::Checker))],
             4 | 5 => {
                 (keeps_memory, blocks_commits) = (self.dice.percent(50), true);
@@ -237,7 +269,7 @@ impl Run {
         self.pass(absence / 2 + NOTICE_TIME);
         assert!(
             !blocks_commits || record.last_commit.get().max(record.last_cover.get()) < restored_at,
-            "commit in a second history: a store, or every router of one shard, has yet to agree"
+            "commit in a second history: {witnesses:?} had yet to agree"
         );
         match has_proof {
             true => self.expect_a_stop(record, false),

@@ -42,7 +42,8 @@ pub enum Admin {
     /// The driver calls that node at its address, and passes on its [`Admin::ProcessNonce`] if it gets one.
     GetProcessNonceOf(NodeId),
     /// Asks the sequencer's leader whether a [`Topology::origin`] is of its history. If it has forgotten that cut, it
-    /// gives no answer, and raises the alarm in the name of the `witness`, if there is one.
+    /// gives no answer, and raises the alarm in the name of the `witness`, if there is one. A supervisor names one of its
+    /// nodes so only from its start until the first answer. That tells a roll call that its machine has restarted.
     CheckOrigin {
         origin: (Timeline, Epoch),
         witness: Option<NodeId>,

@@ -148,7 +148,7 @@ pub enum ToSequencer {
     /// Sent to every replica a few times a second, so that each goes on pushing cuts. A gateway's thread sends it to
     /// its proxy, while it has writers.
     Listen,
-    /// From a replica of a journal or of the sequencer. See [`crate::CutsSeen`].
+    /// From a replica of a journal or of the sequencer, and from whoever answers a roll call. See [`crate::CutsSeen`].
     Seen([CutId; 2]),
     /// Between the sequencer's replicas.
     Alarm(Losses),
