@@ -14,9 +14,13 @@ The gateway now sends `KeepCut` with its newest cut ahead of each append. The cu
 | Readers wait until a journal has their cut | Tried earlier. No read is answered while the journals stall |
 | A cut in each `Append` | A new encoding for the busiest message, to say what `KeepCut` says already |
 | `KeepCut` ahead of every append | A message and an answer more for each commit |
-| **The same, unless this leader has been sent that cut** | A busy thread sends nearly every cut anyway, for its earlier commits. What is left travels in the packets of the append and of its answer |
+| The same, unless this leader has been sent that cut | Built first. The crowd of the simulator's `beat.rs` sent 225 for 1,500 commits, in place of 173 |
+| **The same, unless it has been sent one from the last 10 ms** | A busy thread has done so for its earlier commits, and sends next to none more. An idle one's travels in the append's packet |
 
-**What is left:** images of the sequencer from between that cut and the one that covers the entry. As a rule that is a few milliseconds. The disks are then bit for bit what a loss of power leaves, so no start can notice.
+The first form failed `a_crowd_shares_batches_cuts_and_snapshots`, because one gateway had strayed to another machine's journal while it measured. That is no effect of the cuts: among 20 sizes of the crowd it happens in 6 with them, and in 5 without.
+The test holds by a margin of 2% when it does.
+
+**What is left:** images of the sequencer from between that cut and the one that covers the entry. That is about 15 ms under load, and up to the 100 ms between an idle cluster's cuts, or longer while the sequencer stalls. The disks are then bit for bit what a loss of power leaves, so no start can notice.
 The commit was never acknowledged to its writer.
 
 ## A start waits for gateways too

@@ -16,7 +16,7 @@ use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
 use protocol::message::append::{Append, AppendReply, KeepCut};
-use protocol::{AttemptId, Context, CutId, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
+use protocol::{AttemptId, Context, CutId, Epoch, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
@@ -65,7 +65,7 @@ struct Journal {
     /// A refusal of a request up to this number is old news.
     settled: u64,
     /// The newest cut that this leader has been asked to keep.
-    cut: CutId,
+    cut: Epoch,
 }
 
 struct Unanswered {
@@ -152,14 +152,15 @@ impl Journals {
     /// Asks the journal that was chosen last to keep `cut`, and returns its leader.
     pub fn keep_cut(&mut self, cut: CutId, context: &mut Context) -> Option<NodeId> {
         let journal = self.journals.get_mut(&self.current?.0)?;
-        journal.cut = cut;
+        journal.cut = cut.epoch;
         context.send(journal.leader, KeepCut(cut));
         Some(journal.leader)
     }
 
-    /// The same, unless it has been asked for as much. Under load it has, for the sake of an earlier commit.
+    /// The same, unless it has been asked for one that is nearly as new. Under load it has, for an earlier commit's sake.
     pub fn keep_cut_if_newer(&mut self, cut: CutId, context: &mut Context) {
-        if self.current.and_then(|(id, _)| self.journals.get(&id)).is_some_and(|journal| journal.cut < cut) {
+        let is_behind = |journal: &Journal| cut.epoch.since(journal.cut) > timing::JITTER;
+        if self.current.and_then(|(id, _)| self.journals.get(&id)).is_some_and(is_behind) {
             self.keep_cut(cut, context);
         }
     }
