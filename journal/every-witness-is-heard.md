@@ -14,11 +14,17 @@ The gateway now sends `KeepCut` with its newest cut ahead of each append. The cu
 | Readers wait until a journal has their cut | Tried earlier. No read is answered while the journals stall |
 | A cut in each `Append` | A new encoding for the busiest message, to say what `KeepCut` says already |
 | `KeepCut` ahead of every append | A message and an answer more for each commit |
-| The same, unless this leader has been sent that cut | Built first. The crowd of the simulator's `beat.rs` sent 225 for 1,500 commits, in place of 173 |
+| The same, unless this leader has been sent that cut | Built first. A crowd in the simulator sent a third more of them |
 | **The same, unless it has been sent one from the last 10 ms** | A busy thread has done so for its earlier commits, and sends next to none more. An idle one's travels in the append's packet |
 
-The first form failed `a_crowd_shares_batches_cuts_and_snapshots`, because one gateway had strayed to another machine's journal while it measured. That is no effect of the cuts: among 20 sizes of the crowd it happens in 6 with them, and in 5 without.
-The test holds by a margin of 2% when it does.
+Both failed `a_crowd_shares_batches_cuts_and_snapshots`, and the first guess was the further messages. It was an older fault that the test had missed by luck: a gateway had strayed to another machine's journal, and stayed.
+A busy journal answers a probe with its next batch, so the gateway's own seemed to take 10 ms for as long as another gateway used it. A probe of a local journal is now excused the same wait as an append.
+
+| over 20 sizes of that crowd | with a stray gateway | `KeepCut`s for about 1,500 commits |
+|---|--:|--:|
+| no cut ahead of entries | 5 | 172 |
+| every new cut | 6 | 225 |
+| as built, with the probes excused | 0 | 172 |
 
 **What is left:** images of the sequencer from between that cut and the one that covers the entry. That is about 15 ms under load, and up to the 100 ms between an idle cluster's cuts, or longer while the sequencer stalls. The disks are then bit for bit what a loss of power leaves, so no start can notice.
 The commit was never acknowledged to its writer.

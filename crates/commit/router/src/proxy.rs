@@ -12,7 +12,8 @@ use crate::snapshots::Snapshots;
 use protocol::message::cut::{FromSequencer, Snapshot, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, SharedCutsSeen, Time, Topology, TopologyUpdate, timing,
+    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, SharedCutsSeen, Time, Topology,
+    TopologyUpdate, timing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -100,7 +101,9 @@ impl Node for Proxy {
                     .keys()
                     .for_each(|thread| context.send(*thread, FromSequencer::Cut(cut.clone())));
             }
-            Message::FromSequencer(FromSequencer::Leader { .. }) => context.send(from, self.seen.lock().message()),
+            Message::FromSequencer(FromSequencer::Leader { .. }) => {
+                context.send(from, self.seen.lock().message())
+            }
             Message::FromRouter(FromRouter::Topology(update)) => {
                 update.apply(&self.topology).iter().for_each(|topology| self.learn(topology));
             }

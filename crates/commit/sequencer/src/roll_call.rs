@@ -23,7 +23,8 @@ pub fn witnesses(topology: &Topology) -> BTreeSet<NodeId> {
     if topology.cluster_version >= ClusterVersion::V10 {
         // One that is leaving, or waits for its zone, has as a rule been dead for long.
         let is_at_work = |node: NodeId, spec: &NodeSpec| !spec.draining && !topology.is_relief(node);
-        let diskless = topology.nodes.iter().filter(|(node, spec)| is_diskless(spec) && is_at_work(**node, spec));
+        let diskless =
+            topology.nodes.iter().filter(|(node, spec)| is_diskless(spec) && is_at_work(**node, spec));
         witnesses.extend(diskless.map(|(node, _)| *node));
     }
     witnesses
@@ -48,7 +49,8 @@ impl RollCall {
     /// perhaps before the list is made.
     pub fn hear_restart(&mut self, node: NodeId, topology: &Topology) {
         let machine = topology.nodes.get(&node).map(|spec| &spec.machine);
-        let emptied = topology.nodes.iter().filter(|(_, spec)| is_diskless(spec) && Some(&spec.machine) == machine);
+        let emptied =
+            topology.nodes.iter().filter(|(_, spec)| is_diskless(spec) && Some(&spec.machine) == machine);
         self.heard.extend(emptied.map(|(node, _)| *node));
     }
 

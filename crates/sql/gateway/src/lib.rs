@@ -100,7 +100,11 @@ pub fn run(mut config: Config) -> Fatal {
             reach: reach.clone(),
             crew: crew.clone(),
             surveyor: Surveyor::new(crew.clone(), survey_events),
-            proxy: Proxy::new(config.seed.clone(), router::Config::default(), config.transactions.cuts_seen.clone()),
+            proxy: Proxy::new(
+                config.seed.clone(),
+                router::Config::default(),
+                config.transactions.cuts_seen.clone(),
+            ),
             cache_report,
             review_at: Time::ZERO,
         };

@@ -15,7 +15,9 @@ use futures_util::FutureExt;
 use protocol::message::admin::Admin;
 use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::row::{self, Columns};
-use protocol::{ClusterVersion, JournalId, JournalSpec, Key, Message, NodeId, Report, Role, TableId, Time, Timeline};
+use protocol::{
+    ClusterVersion, JournalId, JournalSpec, Key, Message, NodeId, Report, Role, TableId, Time, Timeline,
+};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -142,8 +144,10 @@ impl Run {
             topology.cluster_version < ClusterVersion::V10 || record.last_commit.get() < restored_at,
             "commit in a second history: {gateway} had yet to agree"
         );
-        let (supervisor, report) =
-            (self.cluster.visitor_id(), Admin::CheckOrigin { origin: topology.origin(), witness: Some(gateway) });
+        let (supervisor, report) = (
+            self.cluster.visitor_id(),
+            Admin::CheckOrigin { origin: topology.origin(), witness: Some(gateway) },
+        );
         sequencer.iter().for_each(|id| self.cluster.world.inject(supervisor, *id, &report.clone().into()));
         self.await_commits(record);
         self.cluster.world.pause(gateway, false);
@@ -201,7 +205,8 @@ impl Run {
                 // A thread is a visitor, which nobody waits for unless it is part of a gateway's process.
                 let thread = self.dice.pick(&gateways);
                 blocks_commits = calls_everybody && self.dice.clone().percent(60);
-                let is_its_proxy = |id: &NodeId| self.cluster.machine_of(*id) == self.cluster.machine_of(thread);
+                let is_its_proxy =
+                    |id: &NodeId| self.cluster.machine_of(*id) == self.cluster.machine_of(thread);
                 let proxy = topology.nodes_in(Role::Gateway).find(is_its_proxy).filter(|_| blocks_commits);
                 [thread].into_iter().chain(proxy).collect()
             }

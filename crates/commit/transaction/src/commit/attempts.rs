@@ -414,10 +414,10 @@ impl Attempts {
             self.placed.retain(|(id, ..)| self.live.contains_key(id));
             self.next_review = now + REVIEW_INTERVAL;
         }
-        let next_hedge =
-            self.unacknowledged.tick(stream.newest_cut(), journals, stream.topology(), config, context);
         self.append_granted(journals, stream, checkers, config, context);
         let next_repetition = self.repeat_lost_checks(context);
+        let next_hedge =
+            self.unacknowledged.tick(stream.newest_cut(), journals, stream.topology(), config, context);
         self.next_review.min(next_repetition).min(next_hedge).min(journals.survey(
             stream.topology(),
             config,

@@ -16,7 +16,9 @@ use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
 use protocol::message::append::{Append, AppendReply, KeepCut};
-use protocol::{AttemptId, Context, CutId, Epoch, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
+use protocol::{
+    AttemptId, Context, CutId, Epoch, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing,
+};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
@@ -214,7 +216,14 @@ impl Journals {
                     self.turn_to(id, successor(topology, id, leader));
                 }
                 if !self.selector.is_awaited(id) {
-                    self.probe(id, context);
+                    // A busy journal answers a probe with its next batch. Unless that wait is excused, as it is for an
+                    // append, our own journal seems slow for as long as another gateway uses it, and we never come home.
+                    let excuse = if is_local(spec, topology, config) {
+                        self.patience.get(config)
+                    } else {
+                        Duration::ZERO
+                    };
+                    self.probe(id, excuse, context);
                 }
             }
         }
@@ -228,10 +237,10 @@ impl Journals {
         self.selector.forget(id);
     }
 
-    fn probe(&mut self, id: JournalId, context: &mut Context) {
+    fn probe(&mut self, id: JournalId, excuse: Duration, context: &mut Context) {
         let journal = self.journals.get_mut(&id).expect("a probed journal is known");
         self.last_number += 1;
-        self.selector.probed(id, self.last_number, context.now);
+        self.selector.probed(id, self.last_number, context.now + excuse);
         context.send(
             journal.leader,
             Append { number: self.last_number, term: journal.term, ..Append::default() },
@@ -282,7 +291,7 @@ impl Journals {
                 journal.term = term;
                 self.turn_to(id, leader.unwrap_or_else(|| successor(topology, id, from)));
                 if has_learned {
-                    self.probe(id, context);
+                    self.probe(id, Duration::ZERO, context);
                 }
             }
         }
