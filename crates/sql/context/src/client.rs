@@ -69,6 +69,8 @@ pub struct BulkSizes {
     pub filter_bytes: usize,
     /// For how long a load's gateway may be out of touch before its rows are reclaimed.
     pub lease: Duration,
+    /// A further bound on a page of a scan, and on a batch of a join's lookups. Only tests have one.
+    pub batch_rows: usize,
 }
 
 /// How fast a load goes.
@@ -89,6 +91,7 @@ impl Default for BulkSizes {
             changed_bytes: 255 << 20,
             filter_bytes: 32 << 20,
             lease: Duration::from_secs(300),
+            batch_rows: usize::MAX,
         }
     }
 }

@@ -18,6 +18,7 @@ const SIZES: BulkSizes = BulkSizes {
     changed_bytes: 16 << 10,
     filter_bytes: 256,
     lease: Duration::from_secs(2),
+    batch_rows: usize::MAX,
 };
 const TABLE: &str =
     "CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, sold int DEFAULT 0 CHECK (sold < 9))";

@@ -84,7 +84,8 @@ impl Connection {
         self.wire.flush().await
     }
 
-    pub(crate) fn into_wire(self) -> Wire {
+    /// For a caller that writes and reads the protocol's messages itself.
+    pub fn into_wire(self) -> Wire {
         self.wire
     }
 

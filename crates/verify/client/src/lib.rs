@@ -15,6 +15,7 @@ mod wire;
 pub use connection::{Connection, Statement};
 pub use row::Row;
 pub use url::Url;
+pub use wire::{Wire, server_error};
 
 pub type Result<T> = std::result::Result<T, Error>;
 

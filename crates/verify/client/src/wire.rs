@@ -34,7 +34,7 @@ async fn watched<T>(watch: &Option<Watch>, exchange: impl Future<Output = T>) ->
     }
 }
 
-pub(crate) struct Wire {
+pub struct Wire {
     stream: Box<dyn Stream>,
     watch: Option<Watch>,
     pub outgoing: BytesMut,
@@ -44,7 +44,7 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub fn new(stream: Box<dyn Stream>, watch: Option<Watch>) -> Wire {
+    pub(crate) fn new(stream: Box<dyn Stream>, watch: Option<Watch>) -> Wire {
         Wire { stream, watch, outgoing: BytesMut::new(), incoming: Vec::new(), taken: 0 }
     }
 
@@ -84,7 +84,7 @@ impl Wire {
 }
 
 /// Decodes the body of an `ErrorResponse`.
-pub(crate) fn server_error(body: &[u8]) -> Error {
+pub fn server_error(body: &[u8]) -> Error {
     let field = |tag: u8| {
         let value = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
         String::from_utf8_lossy(value.unwrap_or_default()).into_owned()

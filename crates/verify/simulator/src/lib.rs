@@ -42,5 +42,6 @@ pub use mutants::Mutant;
 pub use network::{Disturbance, Effect};
 pub use plan::Settings;
 pub use run::{Scenario, Summary, simulate, simulate_like};
+pub use sessions::Gateways;
 pub use sessions::contention::Contention;
 pub use trace::Verbosity;

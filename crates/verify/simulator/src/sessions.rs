@@ -49,6 +49,20 @@ impl session::Host for Host {
     }
 }
 
+/// Gateway threads that answer each other's surveys, and whose calendars agree.
+#[derive(Default)]
+pub struct Gateways(Engines);
+
+impl Gateways {
+    pub fn add(&self, cluster: &mut crate::Cluster, bulk_sizes: BulkSizes) -> Rc<Engine> {
+        let (clock, dice) = (cluster.clock(), Dice::new(self.0.borrow().len() as u64).into());
+        let host = Host { clock, dice, started_micros: 1_800_000_000_000_000, bulk_sizes, peers: self.0.clone() };
+        let engine = Engine::new(cluster.add_gateway(), Rc::new(host));
+        self.0.borrow_mut().push(Rc::downgrade(&engine));
+        engine
+    }
+}
+
 fn engine(database: &Database, clock: Clock, dice: Dice) -> Rc<Engine> {
     engine_with(database, clock, dice, BulkSizes::default(), Engines::default())
 }

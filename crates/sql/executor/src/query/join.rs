@@ -55,8 +55,9 @@ impl Execution<'_> {
 
     pub(crate) async fn lookup_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
         let Node::Scan(scan) = &inputs[1].node else { unreachable!("a lookup is of a scan") };
-        let (mut left, mut rows, mut batch) = (self.open(&inputs[0]), self.spool(&inputs[0].live), 32);
-        let mut piece = None;
+        let (mut left, mut rows) = (self.open(&inputs[0]), self.spool(&inputs[0].live));
+        let most = MOST_LOOKUPS.min(self.context.services.bulk.batch_rows);
+        let (mut batch, mut piece) = (most.min(32), None);
         loop {
             let mut readers = Vec::new();
             let (mut ranges, is_repeated) = (
@@ -109,7 +110,7 @@ impl Execution<'_> {
                 }
             }
             rows.clear();
-            batch = (batch * 4).min(MOST_LOOKUPS);
+            batch = (batch * 4).min(most);
         }
     }
 }

@@ -101,6 +101,8 @@ pub struct Reader {
     put_off: VecDeque<Key>,
     /// How many rows to ask each range for next.
     page: usize,
+    /// See [`BulkSizes::batch_rows`](context::client::BulkSizes::batch_rows).
+    pub(super) largest_page: usize,
     /// How many rows fit in a wave, if they are as wide as the latest were.
     wave_rows: usize,
     /// How many index entries to follow to their rows next, when they are wanted in order.
@@ -145,6 +147,7 @@ impl Reader {
             piece: FIRST_PIECE_KEYS,
             put_off: VecDeque::new(),
             page: 1,
+            largest_page: usize::MAX,
             wave_rows: WAVE_ROWS,
             follow: 1,
             lookahead: usize::MAX,
@@ -369,7 +372,7 @@ impl Reader {
         let horizon = self.waiting.get(self.lookahead.min(self.wave_rows / 4)).map(|row| row.0.columns());
         // In order, the rows that wait may be far wider than those that are due. The pages' bytes bound such a wave.
         let most_rows = if self.order.is_some() { WAVE_ROWS } else { self.wave_rows };
-        let limit = self.page.min(most_rows / self.ranges.len().max(1)).max(1) as u32;
+        let limit = self.page.min(most_rows / self.ranges.len().max(1)).clamp(1, self.largest_page) as u32;
         let filters = if self.indirect { &[][..] } else { &self.filters };
         // Whoever keeps coming back for full pages of many ranges is in no hurry over one of them.
         let bulk = self.is_bulk || self.waves > 0 && self.ranges.len() * self.page >= BULK_WAVE_ROWS;

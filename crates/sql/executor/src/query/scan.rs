@@ -189,6 +189,7 @@ impl Execution<'_> {
         let mut reader = Reader::new(self.reading_of(scan));
         self.has_read.set(true);
         reader.past = self.past.clone();
+        reader.largest_page = self.context.services.bulk.batch_rows;
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
         let (whole, mut keys) = ([KeyBounds::default()], Keys::default());
         for bounds in if access.ranges.is_empty() { &whole[..] } else { &access.ranges } {

@@ -102,6 +102,7 @@ pub fn sizes(dice: &mut Dice) -> BulkSizes {
         changed_bytes: dice.between(1000..=2500),
         filter_bytes: dice.pick(&[8, 1024]),
         lease: LEASE,
+        ..BulkSizes::default()
     }
 }
 
