@@ -2,7 +2,7 @@
 
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 
-.PHONY: build dist train demo test test-sql test-slow-bugs check-promises lint audit simulate mutants
+.PHONY: build dist train demo test stories test-sql test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -23,9 +23,14 @@ demo: build
 test: lint
 	scripts/run-tests
 
-# SQL's tests alone, built incrementally and without RocksDB. TEST picks tests by name, and SCRIPT picks scripts.
+# The SQL stories, built incrementally and without RocksDB. tests/stories/README.md explains ONLY, ON and WITH.
+stories:
+	$(if $(ON),tests/clients/python tests/stories/on $(ON)) \
+		cargo test --profile quick --locked --package stories --test corpus -- $(ONLY) $(WITH)
+
+# SQL's tests in Rust, built in the same way. TEST picks tests by name.
 test-sql:
-	cargo test --profile quick --locked --package session --test sql -- $(if $(SCRIPT),scripts::,$(TEST))
+	cargo test --profile quick --locked --package session --test sql -- $(TEST)
 
 # The reproductions that take long, judge a time, take gigabytes or depend on a race. Give them an idle machine.
 test-slow-bugs: build

@@ -94,7 +94,7 @@ The reader wrote none of the product's code, and read each test, oracle, mutant,
 
 | change | is it as strict? |
 |---|---|
-| 577fb240: `scripts/declarations.sql` | **No.** A new script took its name, and its 200 lines on domains and collations were gone. Restored unchanged as `declared_types.sql`, which passes |
+| 577fb240: `tests/stories/routines/declarations.story` | **No.** A new script took its name, and its 200 lines on domains and collations were gone. Restored unchanged as `tests/stories/types/declared_types.story`, which passes |
 | Two reproductions of imported routines and triggers say `--no-roles` | **No.** Their assertions stayed, but they no longer tried the default. `what_an_import_now_carries_works_as_in_its_source` does, and holds |
 | `an_import_leaves_out_all…` and `an_import_names_every_other_order…` | Yes where one refused function took another's place. **No** where `SET CONSTRAINTS`, `COMMIT` and a user's collation just left the lists. The same new reproduction requires that they work |
 | The oracle accepts outlines | Yes. It requires exactly the outline, and only of a session that asked for one. Whole rows are still compared on the second subscription and in reads. It shares `outline()` with the router, so that function rests on its own test |
@@ -105,7 +105,7 @@ The reader wrote none of the product's code, and read each test, oracle, mutant,
 | The switch's pace and beat | Yes. The old cases keep their figures, but that a switch within its budget now widens only the gap of patient traffic, as designed |
 | `local`: a write to a peer that has gone | Yes. It reads, where it called a function that is gone, and must still see the end |
 | `each_machine_has_a_key_of_its_own…` | Stricter. A node now takes up a renewed key, so the test keeps that from it. It also shows that `verify` succeeds until the revocation arrives |
-| The import's report, `own_differences.sql`, four marks of known issues | Yes. Each follows a feature or a fix. The four reproductions lost only their marks |
+| The import's report, `tests/stories/differences/own_differences.story`, four marks of known issues | Yes. Each follows a feature or a fix. The four reproductions lost only their marks |
 | Mutants | Yes. Those that were quoted anew plant the same bugs, one became two narrower ones, and two left with the packed history. The stale single read is now hunted under `scores` |
 | The simulator's beat and weather, the bounds on allocations, the sale's audit | Yes. The first two serve only the model of contention, five bounds fell, and the audit books the same orders |
 

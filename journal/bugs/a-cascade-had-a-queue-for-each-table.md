@@ -18,7 +18,7 @@ Keys act in the order of their oids, as in PostgreSQL. Ours need not follow the 
 
 ## Tests
 
-`tests/bugs/queries/triggers_keep_their_order_in_every_cascade.py` and `crates/sql/session/tests/scripts/cascades.sql`.
+`tests/bugs/queries/triggers_keep_their_order_in_every_cascade.py` and `tests/stories/foreign_keys/cascades.story`.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ One function, `drop_uses`, drops the least part that holds the SQL, and takes ea
 
 ## Tests
 
-`crates/sql/session/tests/scripts/stored_sql.sql`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/stored_sql.story`, and in `tests/bugs/stored`:
 
 - `dropping_a_function_keeps_the_columns_of_a_domain_that_checks_with_it.py`
 - `dropping_a_function_leaves_no_foreign_key_without_its_index.py`

@@ -15,7 +15,7 @@ name may now stand in one FROM, where the bare name is ambiguous.
 
 ## Tests
 
-`crates/sql/session/tests/scripts/qualified_names.sql`. `tests/bugs/queries/a_column_named_with_its_schema_is_of_that_schemas_table.py`.
+`tests/stories/queries/qualified_names.story`. `tests/bugs/queries/a_column_named_with_its_schema_is_of_that_schemas_table.py`.
 
 ## Attempts to break it
 

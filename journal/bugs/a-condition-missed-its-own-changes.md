@@ -16,7 +16,7 @@ change, as with such a function in the ON of an outer join or a MERGE, the state
 
 ## Tests
 
-`crates/sql/session/tests/scripts/volatile.sql`. `tests/bugs/queries/a_function_in_where_sees_what_its_statement_has_changed.py`.
+`tests/stories/volatile_functions/volatile.story`. `tests/bugs/queries/a_function_in_where_sees_what_its_statement_has_changed.py`.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ A default is shown in parentheses unless it is closed in itself, as a constant, 
 
 ## Tests
 
-`crates/sql/session/tests/scripts/stored_sql.sql`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/stored_sql.story`, and in `tests/bugs/stored`:
 
 - `a_dump_restores_a_table_whose_default_needs_parentheses.py`
 - `pg_dump_restores_a_table_whose_default_needs_parentheses.py`

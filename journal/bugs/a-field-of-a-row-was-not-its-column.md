@@ -17,7 +17,7 @@ Every query does, as in PostgreSQL. The table's own name for the column still wo
 
 - tests/bugs/stored/a_field_of_a_whole_row_goes_by_its_alias.py
 - tests/bugs/queries/a_query_may_group_by_a_field_of_a_whole_row.py
-- crates/sql/session/tests/scripts/own_stored_sql.sql
+- tests/stories/stored_sql/own_stored_sql.story
 
 ## Attempts to break it
 

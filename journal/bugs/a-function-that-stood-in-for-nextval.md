@@ -14,7 +14,7 @@ They take part now, and hide a user's function that has the same parameters.
 
 ## Tests
 
-`crates/sql/session/tests/scripts/stored_sql.sql`.
+`tests/stories/stored_sql/stored_sql.story`.
 
 ## Attempts to break it
 

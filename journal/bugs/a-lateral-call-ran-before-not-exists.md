@@ -16,4 +16,4 @@ A semi-join or an anti-join goes below each volatile input that it does not read
 
 ## Tests
 
-`tests/bugs/queries/a_lateral_call_is_not_made_for_rows_that_not_exists_rejects.py` and `crates/sql/session/tests/scripts/volatile_joins.sql`.
+`tests/bugs/queries/a_lateral_call_is_not_made_for_rows_that_not_exists_rejects.py` and `tests/stories/volatile_functions/volatile_joins.story`.

@@ -19,7 +19,7 @@ Such a list is stored as one comparison for each item, and a `BETWEEN` as one fo
 - tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types.py
 - tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types_between_two_rows.py
 - tests/bugs/stored/a_row_between_two_rows_survives_a_dump.py
-- crates/sql/session/tests/scripts/stored_changes.sql
+- tests/stories/stored_sql/stored_changes.story
 
 ## Attempts to break it
 

@@ -14,4 +14,4 @@ The statement looks once more after both, and fails with 27000.
 
 ## Tests
 
-In the session's `scripts/partitions.sql` and `tenants.rs`.
+In the session's `tests/stories/partitions/partitions.story` and `tenants.rs`.

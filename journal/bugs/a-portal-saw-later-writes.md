@@ -18,7 +18,7 @@ locks rows or has an effect still starts at its Execute.
 In `crates/sql/session/tests/outcomes.rs`: `a_portal_does_not_see_what_is_written_after_its_bind`.
 In `tests/bugs/outcomes`: `a_portal_does_not_see_later_writes`.
 `a_portal_that_must_wait_for_its_execute_sees_no_later_write`, in the first of these.
-`a_bound_query_with_locks_or_effects_runs_after_a_write`, in the second, and `crates/sql/session/tests/scripts/overtaken.sql`.
+`a_bound_query_with_locks_or_effects_runs_after_a_write`, in the second, and `tests/stories/volatile_functions/overtaken.story`.
 
 ## Attempts to break it
 
@@ -31,7 +31,7 @@ routines write reads in the same way, where it used to read ahead or be refused.
 A third tried that beside deltas, changed keys, subtransactions that roll back, a load and stable functions, and found only
 [a loop over the system's tables](a-routines-query-made-the-wrong-rows.md). They also read the checks that changed with it, and each is stricter.
 The test of portals wants exact rows where it wanted a refusal. Its `nextval` became `nextval > 0` in a case that had never shown the number.
-The refusal that left `own_differences.sql` is in `overtaken.sql` with PostgreSQL's answer, and `scripts/compare-protocol` lost an excuse and gained none.
+The refusal that left `tests/stories/differences/own_differences.story` is in `tests/stories/volatile_functions/overtaken.story` with PostgreSQL's answer, and `scripts/compare-protocol` lost an excuse and gained none.
 
 ## Cost
 

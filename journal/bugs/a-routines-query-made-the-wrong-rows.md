@@ -17,7 +17,7 @@ so it misses the body's, while its volatile functions see them.
 
 ## Tests
 
-`crates/sql/session/tests/scripts/volatile.sql` and `overtaken.sql`. `a_loops_rows_are_made_as_it_comes_to_them.py`,
+`tests/stories/volatile_functions/volatile.story` and `tests/stories/volatile_functions/overtaken.story`. `a_loops_rows_are_made_as_it_comes_to_them.py`,
 `a_loop_over_a_sorted_query_may_end_early.py`, `a_loop_that_exits_makes_no_further_rows.py` and
 `execute_into_runs_its_query_to_the_end.py` in `tests/bugs/queries`.
 

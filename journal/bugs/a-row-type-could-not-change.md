@@ -18,7 +18,7 @@ A field of a whole row, as in `(t).name`, is stored as the column, and a `*` in 
 
 - tests/bugs/stored/a_table_can_change_while_a_view_uses_its_row_type.py
 - tests/bugs/stored/a_view_follows_a_renamed_field_however_it_is_written.py
-- crates/sql/session/tests/scripts/stored_changes.sql
+- tests/stories/stored_sql/stored_changes.story
 
 ## Attempts to break it
 

@@ -17,4 +17,4 @@ One range without bounds now means the whole index, so no guess decides which ro
 
 ## Tests
 
-`tests/bugs/queries/a_second_or_keeps_the_alternative_that_no_index_serves.py` and `crates/sql/session/tests/scripts/alternatives.sql`.
+`tests/bugs/queries/a_second_or_keeps_the_alternative_that_no_index_serves.py` and `tests/stories/plans/alternatives.story`.

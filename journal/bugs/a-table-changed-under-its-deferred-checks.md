@@ -16,7 +16,7 @@ The transaction notes which tables have checks pending, and `SET CONSTRAINTS …
 ## Tests
 
 `ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` and `more_statements_that_postgresql_rejects_are_rejected.py` in `tests/bugs/queries`,
-and `crates/sql/session/tests/scripts/tables_in_use.sql`.
+and `tests/stories/schema/tables_in_use.story`.
 
 ## Attempts to break it
 

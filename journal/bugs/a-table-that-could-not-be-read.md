@@ -14,7 +14,7 @@ A change is refused if it breaks any stored SQL, [except by a name in a function
 
 ## Tests
 
-`crates/sql/session/tests/scripts/own_stored_sql.sql`, `what_an_index_calls_does_not_change_beside_its_creation` in `crates/sql/session/tests/schema_changes.rs`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/own_stored_sql.story`, `what_an_index_calls_does_not_change_beside_its_creation` in `crates/sql/session/tests/schema_changes.rs`, and in `tests/bugs/stored`:
 
 - `a_table_stays_readable_when_a_function_behind_its_check_changes.py`
 - `replacing_a_function_conflicts_with_a_new_index_on_it.py`

@@ -15,7 +15,7 @@ Each lookup says whether it is among relations or among types.
 ## Tests
 
 - tests/bugs/stored/a_type_hides_no_table_that_is_later_on_the_search_path.py
-- crates/sql/session/tests/scripts/stored_changes.sql
+- tests/stories/stored_sql/stored_changes.story
 
 ## Attempts to break it
 

@@ -17,4 +17,4 @@ One that has several readers, or a reader that runs for each outer row, is still
 
 ## Tests
 
-`tests/bugs/queries/a_volatile_with_query_stops_at_its_readers_limit.py` and `crates/sql/session/tests/scripts/volatile_joins.sql`.
+`tests/bugs/queries/a_volatile_with_query_stops_at_its_readers_limit.py` and `tests/stories/volatile_functions/volatile_joins.story`.

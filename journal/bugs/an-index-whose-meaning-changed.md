@@ -14,7 +14,7 @@ Every change of schema binds again the indexes that it could affect, and refills
 
 ## Tests
 
-`crates/sql/session/tests/scripts/own_stored_sql.sql`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/own_stored_sql.story`, and in `tests/bugs/stored`:
 
 - `reindex_rebuilds_an_index.py`
 - `reindex_rebuilds_an_index_whose_function_was_replaced.py`

@@ -20,7 +20,7 @@ PostgreSQL goes by the order in which the keys were made, which an import or sev
 
 ## Tests
 
-`no_trigger_fires_after_a_row_has_broken_a_key.py` and `a_key_that_is_broken_in_the_middle_fails_a_cascade.py` in `tests/bugs/queries`, and `crates/sql/session/tests/scripts/several_writes.sql`.
+`no_trigger_fires_after_a_row_has_broken_a_key.py` and `a_key_that_is_broken_in_the_middle_fails_a_cascade.py` in `tests/bugs/queries`, and `tests/stories/writes/several_writes.story`.
 
 ## Attempts to break it
 

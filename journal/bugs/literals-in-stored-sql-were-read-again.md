@@ -14,7 +14,7 @@ Only plain dates and times were pinned, by a search of the text, and labels were
 
 ## Tests
 
-`crates/sql/session/tests/scripts/stored_sql.sql`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/stored_sql.story`, and in `tests/bugs/stored`:
 
 - `a_range_literal_is_read_when_postgresql_reads_it.py`
 - `a_range_of_times_in_an_index_means_the_same_in_every_session.py`

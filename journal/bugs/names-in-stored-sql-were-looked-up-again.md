@@ -14,7 +14,7 @@ Stored SQL was bare text. It was bound again at each use, along another search p
 
 ## Tests
 
-`crates/sql/session/tests/scripts/stored_sql.sql`, `scripts/fuzz-stored-sql`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/stored_sql.story`, `scripts/fuzz-stored-sql`, and in `tests/bugs/stored`:
 
 - `a_stored_call_of_a_built_in_function_stays_that_function.py`
 - `stored_sql_calls_the_functions_that_its_author_meant.py`

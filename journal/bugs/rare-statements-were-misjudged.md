@@ -20,7 +20,7 @@ Each now has PostgreSQL's rule. The domains of `information_schema` are refused.
 ## Tests
 
 `rare_statements_get_an_answer_or_a_refusal.py`, `more_statements_that_postgresql_rejects_are_rejected.py` and `ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` in
-`tests/bugs/queries`, and `crates/sql/session/tests/scripts/rare_forms.sql`. Two cases of the second were [fixed later](later-syntax-was-accepted.md), and have moved unchanged to `later_syntax_and_unlike_records_are_rejected.py`.
+`tests/bugs/queries`, and `tests/stories/expressions/rare_forms.story`. Two cases of the second were [fixed later](later-syntax-was-accepted.md), and have moved unchanged to `later_syntax_and_unlike_records_are_rejected.py`.
 
 ## Attempts to break it
 

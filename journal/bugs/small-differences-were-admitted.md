@@ -27,7 +27,7 @@ A [sort](later-syntax-was-accepted.md), or [grouping by them alone](unlike-recor
 ## Tests
 
 `admitted_small_differences_are_mended_or_refused.py` and `names_that_postgresql_rejects_are_rejected.py` in `tests/bugs/queries`.
-`catalog.sql`, `dates_and_times.sql`, `rejections.sql` and `own_differences.sql` in `crates/sql/session/tests/scripts`, and
+`catalog.story`, `dates_and_times.story`, `rejections.story` and `own_differences.story` in `tests/stories`, and
 `a_databases_locale_orders_the_strings_within_jsonb` in `crates/sql/session/tests/databases.rs`.
 
 ## Attempts to break it

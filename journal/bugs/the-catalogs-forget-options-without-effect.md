@@ -18,7 +18,7 @@ An identity's sequence shows as unlogged if its table is. Any other has a third 
 
 ## Tests
 
-`the_catalogs_remember_options_that_have_no_effect.py` and `a_dump_keeps_the_options_that_have_no_effect.py` in `tests/bugs/queries`, and `crates/sql/session/tests/scripts/options.sql`.
+`the_catalogs_remember_options_that_have_no_effect.py` and `a_dump_keeps_the_options_that_have_no_effect.py` in `tests/bugs/queries`, and `tests/stories/schema/options.story`.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ Names were respelled by their spelling, a changed table was wrapped in a subquer
 
 ## Tests
 
-`crates/sql/session/tests/scripts/stored_sql.sql`, `scripts/fuzz-stored-sql`, and in `tests/bugs/stored`:
+`tests/stories/stored_sql/stored_sql.story`, `scripts/fuzz-stored-sql`, and in `tests/bugs/stored`:
 
 - `a_dump_keeps_a_view_whose_table_has_gained_a_column.py`
 - `a_dump_keeps_a_with_query_that_is_named_like_its_table.py`

@@ -24,14 +24,14 @@ both, or is volatile and has a collation.
 
 ## Tests
 
-`crates/sql/session/tests/scripts/volatile.sql` counts the calls of a function in some seventy positions, and those of `set_config` in triggers' conditions, against PostgreSQL's counts. Eight
+`tests/stories/volatile_functions/volatile.story` counts the calls of a function in some seventy positions, and those of `set_config` in triggers' conditions, against PostgreSQL's counts. Eight
 reproductions in `tests/bugs/queries`, such as `a_subquery_that_sets_several_columns_runs_once_for_a_row.py`.
 
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried some ninety more positions. An `ORDER BY` that repeated a volatile aggregate or window
 function computed it again, and so sorted by other values than it showed. The two refusals took away queries that had worked, such as a
-`ROLLUP` of any function that is not marked stable. All three are fixed, with cases in `crates/sql/session/tests/scripts/volatile.sql`.
+`ROLLUP` of any function that is not marked stable. All three are fixed, with cases in `tests/stories/volatile_functions/volatile.story`.
 A volatile key of grouping sets is still refused, as it was on 95cb781.
 
 A third tried the grouping sets in twenty more queries. In a subquery they were made too seldom, which

@@ -196,13 +196,13 @@ def cluster(**flags):
 
 
 class Postgres:
-    def __init__(self, port):
-        self.url = f"postgresql://postgres@127.0.0.1:{port}/postgres"
+    def __init__(self, port, user="postgres"):
+        self.url = f"postgresql://{user}@127.0.0.1:{port}/postgres"
         self.urls = [self.url] * 3
 
 
 @contextlib.contextmanager
-def postgres():
+def postgres(user="postgres"):
     def control(tool, *words):
         owner = ["runuser", "-u", "nobody", "--"] * (os.geteuid() == 0)
         subprocess.run([*owner, POSTGRES / tool, "-D", folder / "data", *words], cwd="/", check=True, stdout=subprocess.DEVNULL)
@@ -210,11 +210,11 @@ def postgres():
     with scratch() as folder:
         os.chmod(folder, 0o777)
         port = free_ports(1)
-        control("initdb", "-N", "-E", "UTF8", "--locale=C.UTF-8", "-A", "trust", "-U", "postgres")
+        control("initdb", "-N", "-E", "UTF8", "--locale=C.UTF-8", "-A", "trust", "-U", user)
         control("pg_ctl", "-w", "-l", folder / "log", "start", "-o",
                 f"-p {port} -k {folder} -c wal_level=logical -c fsync=off -c max_connections=300 -c timezone=UTC")
         try:
-            yield Postgres(port)
+            yield Postgres(port, user)
         finally:
             control("pg_ctl", "-m", "immediate", "stop")
 

@@ -29,6 +29,25 @@ class Reproduction:
             sys.exit(f"{path}: after `# Slow set: ` come only these, parted by commas: {', '.join(REASONS)}")
 
 
+class MarkedStory:
+    """A step of a story that has a variant `--[bug]>`, and the comment with a class that is last before it."""
+
+    def __init__(self, path, severity, summary):
+        self.path, self.severity, self.summary = path, severity, summary
+
+
+def marked_stories():
+    found = []
+    for path in sorted((HOME.parent / "stories").glob("*/*.story")):
+        for part in re.split(r"^(?==== |-- S[1-5]: )", path.read_text(encoding="utf-8"), flags=re.MULTILINE):
+            if re.search(r"^--\[([\w-]+,)*bug[],]", part, re.MULTILINE):
+                opening = re.match(r"-- (S[1-5]): (.*)", part)
+                if not opening:
+                    sys.exit(f"{path}: a known bug needs a comment with its class before it, such as `-- S2: what goes wrong.`")
+                found.append(MarkedStory(path, *opening.groups()))
+    return found
+
+
 def reproductions(places=(HOME,)):
     """Those in the given files and folders, worst first."""
     if missing := [str(place) for place in places if not place.exists()]:

@@ -34,7 +34,6 @@ mod roles;
 mod round_trips;
 mod routines;
 mod schema_changes;
-mod scripts;
 mod sequences;
 mod serials;
 mod session;

@@ -56,7 +56,8 @@ pub struct Gateways(Engines);
 impl Gateways {
     pub fn add(&self, cluster: &mut crate::Cluster, bulk_sizes: BulkSizes) -> Rc<Engine> {
         let (clock, dice) = (cluster.clock(), Dice::new(self.0.borrow().len() as u64).into());
-        let host = Host { clock, dice, started_micros: 1_800_000_000_000_000, bulk_sizes, peers: self.0.clone() };
+        let host =
+            Host { clock, dice, started_micros: 1_800_000_000_000_000, bulk_sizes, peers: self.0.clone() };
         let engine = Engine::new(cluster.add_gateway(), Rc::new(host));
         self.0.borrow_mut().push(Rc::downgrade(&engine));
         engine

@@ -96,8 +96,8 @@ fn build(mutants: &[Mutant], scratch: &Path) -> Result<Vec<Suite>> {
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
     std::fs::create_dir_all(scratch)?;
     _ = std::fs::remove_dir_all(&crates);
-    let sources =
-        ["Cargo.toml", "Cargo.lock", "crates", "benchmarks", "deploy"].map(|name| workspace.join(name));
+    let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks", "deploy", "tests"]
+        .map(|name| workspace.join(name));
     run(Command::new("cp").arg("-R").args(sources).arg(scratch))?;
     for (file, source) in Mutant::plant(mutants, &crates).map_err(|error| anyhow!(error))? {
         std::fs::write(crates.join(file), source)?;
@@ -156,7 +156,7 @@ fn test(mutant: &Mutant, suites: &[Suite]) -> Result<Catch> {
         let output = String::from_utf8(tests.output()?.stdout)?;
         has_run |= output.lines().any(|line| line.ends_with(" ... ok"));
         let failed = output.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
-        if let Some(name) = failed {
+        if let Some(name) = failed.map(str::trim_end) {
             run(Command::new(program).current_dir(folder).args(["--exact", name]))?;
             return Ok(Catch { seed: 0, failure: format!("a test of {package}"), place: name.to_owned() });
         }

@@ -1,0 +1,108 @@
+=== constraint_triggers
+CREATE TABLE lines (entry int, account text, amount numeric NOT NULL, PRIMARY KEY (entry, account));
+--> CREATE TABLE
+CREATE TABLE log (n serial, what text);
+--> CREATE TABLE
+CREATE FUNCTION must_balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log (what) VALUES (NEW.account); IF (SELECT sum(amount) FROM lines WHERE entry = NEW.entry) <> 0 THEN RAISE check_violation; END IF; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON lines DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION must_balance();
+--> CREATE TRIGGER
+INSERT INTO lines VALUES (1, 'cash', 5);
+--> ERROR 23514
+BEGIN;
+--> BEGIN
+INSERT INTO lines VALUES (1, 'cash', 5);
+--> INSERT 0 1
+SAVEPOINT one;
+--> SAVEPOINT
+INSERT INTO lines VALUES (2, 'lost', 5);
+--> INSERT 0 1
+TRUNCATE lines;
+--> ERROR 55006
+ROLLBACK TO one;
+--> ROLLBACK
+INSERT INTO lines VALUES (1, 'owed', -5);
+--> INSERT 0 1
+SELECT count(*) FROM log;
+--> count:int8
+--> 0
+SET CONSTRAINTS balanced IMMEDIATE;
+--> SET CONSTRAINTS
+COMMIT;
+--> COMMIT
+SELECT what FROM log ORDER BY n;
+--> what:text
+--> cash
+--> owed
+BEGIN;
+--> BEGIN
+INSERT INTO lines VALUES (2, 'cash', 5);
+--> INSERT 0 1
+SAVEPOINT one;
+--> SAVEPOINT
+INSERT INTO lines VALUES (2, 'owed', -5);
+--> INSERT 0 1
+SET CONSTRAINTS ALL IMMEDIATE;
+--> SET CONSTRAINTS
+ROLLBACK TO one;
+--> ROLLBACK
+COMMIT;
+--> ERROR 23514
+DO $$ BEGIN INSERT INTO lines VALUES (2, 'cash', 1); SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN check_violation THEN NULL; END $$;
+--> DO
+SELECT contype, condeferred, pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'balanced';
+--> contype:char | condeferred:bool | pg_get_constraintdef:text
+--> t | t | TRIGGER DEFERRABLE INITIALLY DEFERRED
+
+-- Transition tables, and TRUNCATE.
+TRUNCATE log;
+--> TRUNCATE TABLE
+CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN IF TG_OP = 'UPDATE' THEN INSERT INTO log (what) SELECT concat(TG_LEVEL, ' ', sum(a.amount - b.amount)) FROM fresh a JOIN stale b USING (entry, account); ELSE EXECUTE 'SELECT count(*) FROM changed WHERE entry > $1' INTO n USING 0; INSERT INTO log (what) VALUES (TG_OP || n); END IF; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER odd BEFORE INSERT ON lines REFERENCING NEW TABLE AS changed EXECUTE FUNCTION tell();
+--> ERROR 42P17
+CREATE TRIGGER odd AFTER INSERT ON lines REFERENCING OLD TABLE AS changed EXECUTE FUNCTION tell();
+--> ERROR 42P17
+CREATE TRIGGER odd AFTER INSERT OR UPDATE ON lines REFERENCING NEW TABLE AS changed EXECUTE FUNCTION tell();
+--> ERROR 0A000
+CREATE TRIGGER i AFTER INSERT ON lines REFERENCING NEW TABLE AS changed EXECUTE FUNCTION tell();
+--> CREATE TRIGGER
+CREATE TRIGGER d AFTER DELETE ON lines REFERENCING OLD TABLE AS changed FOR EACH ROW EXECUTE FUNCTION tell();
+--> CREATE TRIGGER
+CREATE TRIGGER u AFTER UPDATE ON lines REFERENCING NEW TABLE AS fresh OLD TABLE AS stale EXECUTE FUNCTION tell();
+--> CREATE TRIGGER
+CREATE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log (what) SELECT concat_ws(' ', TG_WHEN, TG_OP, count(*)) FROM lines; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER t1 BEFORE TRUNCATE ON lines EXECUTE FUNCTION count_rows();
+--> CREATE TRIGGER
+CREATE TRIGGER t2 AFTER TRUNCATE ON lines EXECUTE FUNCTION count_rows();
+--> CREATE TRIGGER
+UPDATE lines SET amount = amount + 1 WHERE entry = 1 AND account = 'cash';
+--> UPDATE 1
+UPDATE lines SET amount = 0 WHERE false;
+--> UPDATE 0
+INSERT INTO lines VALUES (1, 'cash', 9), (3, 'none', 0) ON CONFLICT (entry, account) DO UPDATE SET amount = excluded.amount;
+--> INSERT 0 2
+DELETE FROM lines WHERE entry = 1;
+--> DELETE 2
+TRUNCATE lines;
+--> TRUNCATE TABLE
+SELECT what FROM log ORDER BY n;
+--> what:text
+--> STATEMENT 1
+--> STATEMENT␣
+--> STATEMENT 3
+--> INSERT1
+--> none
+--> DELETE2
+--> DELETE2
+--> BEFORE TRUNCATE 1
+--> AFTER TRUNCATE 0
+SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'lines'::regclass ORDER BY tgname;
+--> pg_get_triggerdef:text
+--> CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON public.lines DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION must_balance()
+--> CREATE TRIGGER d AFTER DELETE ON public.lines REFERENCING OLD TABLE AS changed FOR EACH ROW EXECUTE FUNCTION tell()
+--> CREATE TRIGGER i AFTER INSERT ON public.lines REFERENCING NEW TABLE AS changed FOR EACH STATEMENT EXECUTE FUNCTION tell()
+--> CREATE TRIGGER t1 BEFORE TRUNCATE ON public.lines FOR EACH STATEMENT EXECUTE FUNCTION count_rows()
+--> CREATE TRIGGER t2 AFTER TRUNCATE ON public.lines FOR EACH STATEMENT EXECUTE FUNCTION count_rows()
+--> CREATE TRIGGER u AFTER UPDATE ON public.lines REFERENCING OLD TABLE AS stale NEW TABLE AS fresh FOR EACH STATEMENT EXECUTE FUNCTION tell()
