@@ -12,8 +12,14 @@ pub enum LockMode {
     SharedWrite,
     /// `FOR UPDATE`: counts as a write of the row even if none follows.
     Update,
-    /// `FOR SHARE`: the commit fails if the row changes first.
+    /// `FOR UPDATE` of a row that may have children: as `Update`, on its [parent lock](crate::Key::parent_lock) too.
+    UpdateParent,
+    /// What a new child takes on its parent: it shares the row's parent lock, and leaves the row itself free.
+    Child,
+    /// The commit fails if the key changes first.
     Share,
+    /// `FOR SHARE`: as `Share`, and whoever locks the row exclusively either sees the commit or fails.
+    ShareAndMark,
     /// As `Update`, but any number may hold it at once. Unlike `Share` it leaves a record of the commit, so
     /// whoever locks the key exclusively either sees that commit or fails.
     SharedUpdate,
@@ -23,9 +29,9 @@ impl LockMode {
     /// What to ask the row's checker for.
     pub fn queue_mode(self) -> QueueMode {
         match self {
-            LockMode::Write | LockMode::Update => QueueMode::Exclusive,
-            LockMode::Share | LockMode::SharedWrite => QueueMode::Share,
-            LockMode::SharedUpdate => QueueMode::Add,
+            LockMode::Write | LockMode::Update | LockMode::UpdateParent => QueueMode::Exclusive,
+            LockMode::Share | LockMode::ShareAndMark | LockMode::SharedWrite => QueueMode::Share,
+            LockMode::SharedUpdate | LockMode::Child => QueueMode::Add,
         }
     }
 }

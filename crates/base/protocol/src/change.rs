@@ -36,7 +36,7 @@ pub enum Operation<'a> {
 impl<'a> Operation<'a> {
     /// Whether it changes what storage keeps.
     pub fn is_stored(self) -> bool {
-        !matches!(self, Operation::Touch | Operation::Mark | Operation::Note(_))
+        !matches!(self, Operation::Touch | Operation::SharedTouch | Operation::Mark | Operation::Note(_))
     }
 
     /// Whether it needs a checker's grant, and conflicts with later attempts.

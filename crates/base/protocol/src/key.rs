@@ -89,6 +89,27 @@ impl Key {
         Key::new(bucket, TableId::EMPTIED, &table.0.to_be_bytes())
     }
 
+    /// The key that a new child of this row shares, and that `FOR UPDATE` takes. It comes before the row in their bucket, so
+    /// whoever waits for it does not hold the row yet.
+    pub fn parent_lock(&self) -> Key {
+        let mut lock = Key::new(self.bucket(), TableId::PARENT_LOCKS, self.columns());
+        // The table comes last, since a forecast makes a key of values and a constant ending.
+        lock.extend(&self[1..Key::PREFIX_LENGTH]);
+        lock
+    }
+
+    pub fn is_parent_lock(&self) -> bool {
+        self.table() == Some(TableId::PARENT_LOCKS)
+    }
+
+    /// The row whose [parent lock](Self::parent_lock) this is, or else the key itself.
+    pub fn locked_row(&self) -> Key {
+        match self.is_parent_lock().then(|| self.columns().split_last_chunk()).flatten() {
+            Some((columns, table)) => Key::new(self.bucket(), TableId(u32::from_be_bytes(*table)), columns),
+            None => self.clone(),
+        }
+    }
+
     #[inline]
     pub fn bucket(&self) -> u8 {
         self.first().copied().unwrap_or(0)

@@ -49,6 +49,8 @@ impl TableId {
     pub const TABLE_LOCKS: TableId = TableId(23);
     /// When `LOCK TABLE` has last kept writers out, in a bounded number of rows that all tables share.
     pub const LOCK_TRACES: TableId = TableId(24);
+    /// Keys that new children share with `FOR UPDATE` of their parent. See [`crate::Key::parent_lock`]. Nothing is stored.
+    pub const PARENT_LOCKS: TableId = TableId(25);
 
     /// Users' tables and indexes begin here. Below are SQL's own: the catalog, sequences and locks.
     pub const FIRST_FOR_USERS: TableId = TableId(16_384);

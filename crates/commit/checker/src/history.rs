@@ -111,6 +111,11 @@ impl Record {
         self.overwritten <= snapshot && self.tallies.is_empty()
     }
 
+    /// Whether the row itself has been written, added to or locked exclusively since `snapshot`.
+    pub fn disturbs_sharers_after(&self, snapshot: Epoch) -> bool {
+        self.disturbs(Access::reading(Columns::ALL), snapshot)
+    }
+
     fn disturbs(&self, access: Access, snapshot: Epoch) -> bool {
         let read_and_added = |tally: &Tally| {
             access.reads.overlaps(Columns::only(tally.column))
@@ -257,7 +262,9 @@ impl History {
         assert!(self.highest_floor <= epoch, "{epoch} is forgotten after {}", self.highest_floor);
         self.floors.insert(slot.table.prefix, epoch);
         self.highest_floor = epoch;
-        self.traces.leave(slot.hash, epoch, config.traces);
+        // A popular parent is shared all the time, which must not fail a slow child.
+        let is_shared = slot.record.borrow().is_only_shared_after(Epoch(epoch.0 - 1));
+        self.traces.leave(if is_shared { !slot.hash } else { slot.hash }, epoch, config.traces);
         if self.floors.len() > MAX_FLOORS {
             self.merge_floors();
         }
@@ -300,7 +307,7 @@ impl History {
         assert!(epoch <= self.position, "{epoch} is judged from a history that ends at {}", self.position);
         let snapshot = read_write_set.snapshot;
         for (slot, access) in &read_write_set.keys {
-            self.remembers_key(slot, snapshot)?;
+            self.remembers_key_for(slot, *access, snapshot)?;
             if slot.record.borrow().disturbs(*access, snapshot) {
                 return Err(Refusal::Changed(slot.key.clone()));
             }
@@ -407,8 +414,13 @@ impl History {
         parts
     }
 
-    /// A forgotten change of the key itself counts as a change of all of it.
     fn remembers_key(&self, slot: &Slot, snapshot: Epoch) -> Result<(), Refusal> {
+        self.remembers_key_for(slot, Access::reading(Columns::ALL), snapshot)
+    }
+
+    /// A forgotten change of the key itself counts as a change of all of it. A sharer's mark counts only against
+    /// exclusive `access`.
+    fn remembers_key_for(&self, slot: &Slot, access: Access, snapshot: Epoch) -> Result<(), Refusal> {
         let earlier = slot.queue.borrow().unchanged.as_deref().copied();
         let snapshot = match self.has_followed_key(&slot.key, snapshot) {
             true => snapshot,
@@ -419,7 +431,10 @@ impl History {
         self.has_followed_key(&slot.key, snapshot).then_some(()).ok_or(Refusal::TooOld)?;
         let prefix = slot.table.prefix;
         self.remembers(prefix..=prefix, snapshot).or_else(|too_old| {
-            match self.traces.show_change(slot.hash, snapshot) {
+            let was_shared =
+                || access.exclusive && self.traces.show_change(!slot.hash, snapshot) == Some(true);
+            match self.traces.show_change(slot.hash, snapshot).map(|has_changed| has_changed || was_shared())
+            {
                 Some(true) => Err(Refusal::Changed(slot.key.clone())),
                 Some(false) => Ok(()),
                 None => Err(too_old),
@@ -472,6 +487,19 @@ mod tests {
             [9, 10].map(|snapshot| slot.record.borrow().disturbs(shared, Epoch(snapshot))),
             [true, false]
         );
+    }
+
+    #[test]
+    fn a_forgotten_mark_of_a_sharer_counts_only_against_exclusive_access() {
+        let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
+        let slot = keys.slot(&Key::new(0, TableId::FIRST_FOR_SQL, b"row"));
+        history.follow(&[KeyRange::all()]);
+        history.record(Epoch(10), &slot, Operation::SharedTouch, 0);
+        history.advance(Epoch(10));
+        history.forget_oldest(&Config::default());
+        assert_eq!(history.remembers_key(&slot, Epoch(5)), Ok(()));
+        let refusal = Refusal::Changed(slot.key.clone());
+        assert_eq!(history.remembers_key_for(&slot, Access::EXCLUSIVE, Epoch(5)), Err(refusal));
     }
 
     #[test]

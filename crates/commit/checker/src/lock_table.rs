@@ -354,8 +354,14 @@ impl LockRequest {
 
     fn changed(&self, slot: &Slot) -> bool {
         let record = slot.record.borrow();
-        record.changed_after(self.snapshot)
-            && !(self.mode == QueueMode::Add && record.is_only_shared_after(self.snapshot))
+        match self.mode {
+            // A table's lock is shared in two ways, and each must hear of the other's marks.
+            QueueMode::Share if slot.key.table() != Some(protocol::TableId::TABLE_LOCKS) => {
+                record.disturbs_sharers_after(self.snapshot)
+            }
+            QueueMode::Add if record.is_only_shared_after(self.snapshot) => false,
+            _ => record.changed_after(self.snapshot),
+        }
     }
 
     /// The check that came with the lock request, as it is to be judged now that the lock has been granted.

@@ -130,6 +130,9 @@ impl Transaction {
         if self.should_renew_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }
+        if self.state().changes_anything() {
+            self.touch_unwritten_rows().await;
+        }
         self.check_size()?;
         self.record_outcome();
         self.account_for_intention_locks();
@@ -242,6 +245,10 @@ impl Transaction {
             (read_write_sets, holdings, changes)
         };
         let (mut read_write_sets, holdings, changes) = self.in_turns(prepare).await;
+        if changes.as_bytes().len() > protocol::codec::MAX_WRITE_SET_BYTES {
+            // The marks of its shared locks are no part of the write set.
+            return Err(Error::TOO_MANY_WRITES);
+        }
         let (fate, asked, transaction) = {
             let mut state = self.state();
             state.early_attempt = None;
@@ -294,6 +301,10 @@ impl Transaction {
         if key.table() == Some(TableId::SCHEMA) && self.state().writes.get(&key).is_none() {
             // Somebody has a turn at the table, which is no lock, and soon lapses.
             return self.queue_for_key(&key, QueueMode::Share, Wait::Forever).await.map(drop);
+        }
+        if key.is_parent_lock() && self.state().writes.get(&key).is_none() {
+            // The next attempt finds out whether the holder has committed anything.
+            return self.queue_for_key(&key, QueueMode::Add, wait).await.map(drop);
         }
         // Those who wait behind its hint must not pass it now.
         let has_turn = self.state().queue_entries.holds(&key, QueueMode::Hint);

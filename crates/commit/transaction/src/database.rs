@@ -315,7 +315,7 @@ impl Database {
     }
 
     pub(crate) fn note_contention(&self, key: &Key) {
-        let contended = &mut self.parts().counters.contended;
+        let (contended, key) = (&mut self.parts().counters.contended, &key.locked_row());
         if contended.len() < MAX_CONTENDED_KEYS || contended.contains_key(key) {
             *contended.entry(key.clone()).or_default() += 1;
         }

@@ -13,6 +13,8 @@ pub(crate) mod hand_over;
 pub(crate) mod intention;
 pub(crate) mod lockers;
 pub(crate) mod lost;
+pub(crate) mod marks;
+mod parents;
 mod picking;
 pub(crate) mod queue_entries;
 pub(crate) mod regaining;
@@ -25,6 +27,7 @@ use crate::admission::backlog::Backlog;
 use crate::locks::queue_entries::{Ahead, MOST_KEYS_AT_ONCE, Standing};
 use crate::locks::request::PendingRequest;
 use crate::locks::waiting::Waited;
+use crate::state::buffer::Sharing;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
 use protocol::message::check::{News, Question, QueueMode, Reply, WaitLimit};
 use protocol::{Epoch, Key, Node, Topology, rarely};
@@ -46,6 +49,14 @@ impl Transaction {
     /// Says that the statement is about to read these rows, and to lock those that it wants. The
     /// lock request then travels beside the read, which saves a round trip.
     pub fn request_locks_ahead(&self, keys: &[Key], mode: LockMode) {
+        match mode {
+            LockMode::Child => return self.request_parent_locks(keys),
+            LockMode::UpdateParent => {
+                let keys = parents::with_parent_locks(keys, &self.state());
+                return self.request_locks_ahead(&keys, LockMode::Update);
+            }
+            _ => {}
+        }
         if !self.deltas_to_queue_for(keys).is_empty() {
             return;
         }
@@ -82,7 +93,13 @@ impl Transaction {
 
     /// Queues for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
+    ///
+    /// [`LockMode::Child`] waits only for what has been [requested ahead](Self::request_locks_ahead), and never fails for
+    /// [`Wait::No`]. Its commit waits for the rest.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        if mode == LockMode::Child {
+            return self.share_parents(keys, wait).await;
+        }
         let earlier = self.deltas_to_queue_for(keys);
         if !earlier.is_empty() && !keys.is_empty() && wait != Wait::No {
             rarely(|| self.queue_for_deltas(earlier, wait)).await?;
@@ -92,6 +109,8 @@ impl Transaction {
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
             rarely(|| self.escalate(keys)).await?;
         }
+        let both = (mode == LockMode::UpdateParent).then(|| parents::with_parent_locks(keys, &self.state()));
+        let keys = both.as_deref().unwrap_or(keys);
         self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
         Ok(())
@@ -346,7 +365,14 @@ impl Transaction {
             }
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => self.state().writes.touch(key),
-            LockMode::Share => self.require_while_locked(key.clone()),
+            LockMode::UpdateParent => {
+                let state = &mut *self.state();
+                state.writes.touch(key);
+                state.schema.guards_all = true;
+            }
+            LockMode::Child => unreachable!("{key:?} is a row, and a child shares only its parent lock"),
+            LockMode::Share => self.require_while_locked(key.clone(), None),
+            LockMode::ShareAndMark => self.require_while_locked(key.clone(), Some(Sharing::Row)),
             LockMode::SharedUpdate => self.state().writes.touch_shared(key),
         }
     }

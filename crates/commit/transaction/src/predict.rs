@@ -23,7 +23,6 @@ use crate::commit::read_write_set::{Expected, merged};
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use forecast::{Forecast, Sequel};
-use protocol::message::check::Access;
 use protocol::{HashMap, Key, Time, limits};
 use std::hash::BuildHasher;
 use std::sync::{Arc, RwLock};
@@ -263,7 +262,11 @@ impl State {
         let (before, since) = self.reads.as_slice().split_at(moment.reads.min(self.reads.mark()));
         let is_of = |read: &crate::state::buffer::Read, key: &Key| matches!(&read.target, Target::Key(own) if own == key);
         let mut keys = Vec::new();
-        for read in since.iter().take(forecast::MOST_KEYS).filter(|read| !read.is_existence) {
+        for read in since
+            .iter()
+            .take(forecast::MOST_KEYS)
+            .filter(|read| !read.is_existence && !read.is_of_parent_lock())
+        {
             if let Target::Key(key) = &read.target
                 && !keys.contains(key)
                 && !before.iter().rev().take(forecast::MOST_KEYS).any(|earlier| is_of(earlier, key))
@@ -290,7 +293,7 @@ impl State {
         }
         for read in reads.iter().filter(|read| validated || read.required) {
             let (Target::Key(key), None) = (&read.target, &read.selection) else { return None };
-            rest.keys.push((key.clone(), Access::reading(read.columns)));
+            rest.keys.push((key.clone(), read.access()));
         }
         rest.keys = merged(rest.keys);
         Some(rest)

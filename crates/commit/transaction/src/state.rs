@@ -942,8 +942,8 @@ impl Transaction {
     }
 
     /// The same, for as long as the shared lock on `key` lasts.
-    pub(crate) fn require_while_locked(&self, key: Key) {
-        let read = Read { is_of_lock: true, ..Read::new(Target::Key(key), Columns::ALL, true) };
+    pub(crate) fn require_while_locked(&self, key: Key, sharing: Option<buffer::Sharing>) {
+        let read = Read { is_of_lock: true, sharing, ..Read::new(Target::Key(key), Columns::ALL, true) };
         self.state().reads.push(read);
     }
 

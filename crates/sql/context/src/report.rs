@@ -62,7 +62,7 @@ impl Failure {
         {
             error.message = format!("could not obtain lock on relation \"{}\"", table.identity().2);
         }
-        let Some((table, key)) = key.and_then(|key| describe(key, &catalog, context)) else {
+        let Some((table, key)) = key.and_then(|key| describe(&key.locked_row(), &catalog, context)) else {
             return error;
         };
         if let Cause::LockNotAvailable(_) = cause {

@@ -377,11 +377,12 @@ pub(super) async fn lock_first(
         ))
         .await?;
     }
+    let mode = if context.locks_keys() { lock.mode } else { lock.marking_mode() };
     let taken = match lock.wait {
-        LockWait::Skip => transaction.lock_free_rows(rows, wanted, lock.mode).await?,
+        LockWait::Skip => transaction.lock_free_rows(rows, wanted, mode).await?,
         wait => {
             let wait = if wait == LockWait::Fail { Wait::No } else { context.lock_wait() };
-            lock_found_rows(transaction, &first.concat(), lock.mode, wait).await?;
+            lock_found_rows(transaction, &first.concat(), mode, wait).await?;
             (0..first.len()).collect()
         }
     };

@@ -559,6 +559,23 @@ pub struct Lock {
     pub limit: Option<Limit>,
 }
 
+impl Lock {
+    /// Its mode in a database that locks no keys. There the next holder learns of a commit only from the lock itself.
+    pub fn marking_mode(&self) -> LockMode {
+        let may_have_children = |(layout, _): &(Rc<Layout>, Slot)| {
+            let leaves = layout.family.iter().flat_map(|family| &family.leaves);
+            layout.is_referenced || leaves.into_iter().any(|leaf| leaf.layout.is_referenced)
+        };
+        match self.mode {
+            LockMode::Share => LockMode::ShareAndMark,
+            _ if self.scope == LockScope::Both && self.tables.iter().any(may_have_children) => {
+                LockMode::UpdateParent
+            }
+            mode => mode,
+        }
+    }
+}
+
 /// What of a row is locked, in a database that tells a row's key from the rest of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockScope {

@@ -14,6 +14,7 @@ mod inverted_indexes;
 mod isolation;
 mod loads;
 mod lock_holders;
+mod lock_marks;
 mod lock_oracle;
 mod locks;
 mod lowering;

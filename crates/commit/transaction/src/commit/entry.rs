@@ -61,6 +61,11 @@ impl State {
         }));
         marks.extend(moves.iter().map(|(key, to)| Change { key, attempt, operation: Operation::Note(to) }));
         marks.extend(self.place_among_notifiers(attempt, version));
+        marks.extend(self.shared_marks(pace).into_iter().map(|key| Change {
+            key,
+            attempt,
+            operation: Operation::SharedTouch,
+        }));
         marks.sort_unstable_by_key(|mark| mark.key);
         let mut marks = marks.into_iter().peekable();
 

@@ -179,6 +179,15 @@ impl Grants {
         if self.are_complete() { Progress::AllGranted } else { Progress::Nothing }
     }
 
+    /// Whether an early check has asked about `key`, and has not been refused.
+    pub fn may_cover(&self, key: &Key) -> bool {
+        let has_asked = |part: &&Part| part.expected.as_ref().is_some_and(|it| it.access(key).is_some());
+        self.parts
+            .iter()
+            .find(has_asked)
+            .is_some_and(|part| matches!(part.answer, Answer::Granted(_) | Answer::Awaited))
+    }
+
     /// Whether `key` is the same at epoch `to` as at `from`. No generation after `generation` has begun by `to`.
     pub fn evidence(&self, key: &Key, from: Epoch, to: Epoch, generation: Generation) -> Evidence {
         let is_current = |part: &&Part| part.expected.as_ref().is_some_and(|it| it.generation >= generation);

@@ -142,6 +142,10 @@ impl Machine {
                 self.obstacle = Error::Conflict(key.clone());
                 Step::Rebase(key)
             }
+            None if key.is_parent_lock() => {
+                self.obstacle = Error::Conflict(key.clone());
+                Step::Compare(key)
+            }
             None if self.validation == Validation::ReadsIfUnchanged => self.stop_validating_reads(),
             None if self.comparisons > 0 => {
                 self.comparisons -= 1;

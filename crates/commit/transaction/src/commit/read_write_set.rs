@@ -61,7 +61,7 @@ impl<'a> Divider<'a> {
     }
 
     fn read(&mut self, read: &Read) {
-        let access = Access::reading(read.columns);
+        let access = read.access();
         match (&read.target, &read.selection) {
             (Target::Key(key), None) => self.add(key, access),
             (Target::Range(range), None) => self.read_range(range, read.columns, &[]),
@@ -256,6 +256,7 @@ impl State {
     }
 
     pub(crate) fn guarded_tables(&self, validated: bool) -> impl Iterator<Item = TableId> {
+        let validated = validated || self.schema.guards_all;
         let guards = self.schema.guards.iter().filter(move |guard| validated || guard.required);
         guards.map(|guard| guard.table).chain(self.schema.conditionally_guarded())
     }

@@ -29,10 +29,11 @@ pub fn preview(waiter: &Waiter, entry: Appended, changes: &Changes) -> Option<Pr
                 rows.push((key.clone(), Some(changes.as_bytes().slice_ref(row))))
             }
             Operation::Delete => rows.push((key.clone(), None)),
+            Operation::Touch if key.is_parent_lock() => rows.push((key.clone(), None)),
             _ => rows.retain(|(other, _)| other != key),
         }
     }
-    (!rows.is_empty()).then_some(Preview { entry, rows })
+    rows.iter().any(|(key, _)| !key.is_parent_lock()).then_some(Preview { entry, rows })
 }
 
 /// The previews whose entries no cut has covered yet. There is one at most for each open question.

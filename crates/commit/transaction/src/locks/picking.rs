@@ -47,11 +47,17 @@ impl Transaction {
         mode: LockMode,
     ) -> Result<Vec<usize>> {
         self.state().note_candidates(rows.iter().flat_map(AsRef::as_ref));
-        let rows = Vec::from_iter(
-            rows.iter()
-                .map(AsRef::as_ref)
-                .map(|row| self.state().staged.originals_of(row).map_or(Cow::Borrowed(row), Cow::Owned)),
-        );
+        let rows = Vec::from_iter(rows.iter().map(AsRef::as_ref).map(|row| {
+            let state = self.state();
+            let mut keys = state.staged.originals_of(row).map_or(Cow::Borrowed(row), Cow::Owned);
+            if mode == LockMode::UpdateParent {
+                // Rivals meet at the rows far more often than at their parent locks.
+                let mut both = super::parents::with_parent_locks(&keys, &state);
+                both.rotate_right(keys.len());
+                keys = Cow::Owned(both);
+            }
+            keys
+        }));
         let mut taken = self.state().taken_in_earlier_run(&rows, want, mode.queue_mode());
         let (mark, mut changed) = (self.state().queue_entries.mark(), Vec::new());
         let mut open: Vec<usize> = (0..rows.len()).collect();

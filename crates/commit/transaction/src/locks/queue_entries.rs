@@ -65,6 +65,8 @@ pub struct QueueEntries {
     /// Some grant to the running statement was an upgrade.
     has_upgraded: bool,
     pub ahead: Option<Ahead>,
+    /// The running statement's, at most one for each of its queue entries.
+    pub(super) for_parents: Seldom<Vec<super::parents::Requested>>,
     /// See [`Transaction::note_lock_is_asked_for`].
     pub is_any_asked_for: bool,
     /// See [`Transaction::take_news_of_locks`].
@@ -422,6 +424,9 @@ impl QueueEntries {
         entry.hold = Some(match entry.hold {
             // The checker makes an exclusive lock of two modes together. The first lease id stays, or a loss would
             // be hidden.
+            Some(hold) if hold.lease_id == LockLeaseId::default() && key.is_parent_lock() => {
+                Hold { mode: QueueMode::Exclusive, last_grant: self.grants, lease_id, ..hold }
+            }
             Some(hold) => Hold { mode: QueueMode::Exclusive, last_grant: self.grants, ..hold },
             None => {
                 self.queued -= 1;
@@ -454,6 +459,9 @@ impl QueueEntries {
         self.tables.remove(key);
         // Its reply would be taken for a lock grant that is no longer ours.
         self.ahead.take_if(|ahead| ahead.has(key));
+        if !self.for_parents.is_empty() {
+            self.for_parents.retain(|requested| requested.keys.binary_search(key).is_err());
+        }
         Some(entry.checker)
     }
 }
@@ -760,5 +768,5 @@ fn is_row(key: &Key) -> bool {
 }
 
 fn is_of_system(key: &Key) -> bool {
-    key.table() < Some(TableId::FIRST_FOR_USERS)
+    key.table() < Some(TableId::FIRST_FOR_USERS) && !key.is_parent_lock()
 }

@@ -238,7 +238,8 @@ impl Transaction {
         };
         let has_presence = self.state().queue_entries.presence.is_some();
         let holds_nothing = self.state().queue_entries.held() == 0 && !has_presence;
-        let follows_deltas = !holds_nothing && self.state().writes.has_deltas();
+        let follows_deltas =
+            !holds_nothing && (self.state().writes.has_deltas() || is_child_at_commit(keys[0], statement));
         let mut lock_wait = LockWait {
             config: self.database.config(),
             wait,
@@ -410,7 +411,8 @@ impl Transaction {
                 matches!(write, Write::Add { .. }) && !state.queue_entries.holds(row, QueueMode::Exclusive)
             };
             let follows_delta = state.writes.has_deltas() && state.writes.iter().any(is_unlocked_delta);
-            (unlocked.is_some() || follows_delta).then_some(Disorder::LateLock)
+            (unlocked.is_some() || follows_delta || is_child_at_commit(key, statement))
+                .then_some(Disorder::LateLock)
         }
     }
 
@@ -472,6 +474,11 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+/// Whether a wait for `key` is that of a child which comes to its [parent's lock](super::parents) only now.
+fn is_child_at_commit(key: &Key, statement: &[Key]) -> bool {
+    key.is_parent_lock() && statement.is_empty()
 }
 
 /// Everyone in a cycle finds it. Only the youngest gives up, and gets its length here.

@@ -423,12 +423,38 @@ pub struct Read {
     pub is_existence: bool,
     /// It is required on account of a shared lock, and only for as long as that lasts.
     pub is_of_lock: bool,
+    /// Present if the commit leaves a [mark](crate::locks::marks) at the key, for that lock.
+    pub sharing: Option<Sharing>,
     /// See [`super::gaps`].
     pub is_gap: bool,
     pub selection: Option<Rc<Selection>>,
 }
 
+/// What a shared lock is on, and since when the transaction counts as its holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    Row,
+    /// A parent lock that has been granted. Whoever takes it afterwards has not seen the child, and so fails the commit.
+    FromNow,
+    /// A parent lock that was not waited for. The commit passes an exclusive holder if nothing that was read has changed.
+    AtCommit,
+}
+
 impl Read {
+    /// What the checkers are told of it.
+    pub fn access(&self) -> Access {
+        if self.is_of_parent_lock() { SHARED } else { Access::reading(self.columns) }
+    }
+
+    pub fn is_of_parent_lock(&self) -> bool {
+        matches!(self.sharing, Some(Sharing::FromNow | Sharing::AtCommit))
+    }
+
+    /// Takes the place of a read that no longer counts, so that marks keep their meaning. Its key is never written.
+    fn void() -> Read {
+        Read::new(Target::Key(Key::new(0, TableId::LANES, &[])), Columns::NONE, false)
+    }
+
     /// A read of every row in the target.
     pub fn new(target: Target, columns: Columns, required: bool) -> Read {
         Read {
@@ -437,6 +463,7 @@ impl Read {
             required,
             is_existence: false,
             is_of_lock: false,
+            sharing: None,
             is_gap: false,
             selection: None,
         }
@@ -522,25 +549,31 @@ impl ReadSet {
         self.reads.truncate(mark);
     }
 
-    /// Marks keep their meaning, since each becomes a read of a key that is never written.
     pub fn retract(&mut self, positions: Range<usize>) {
         for read in
             self.reads.iter_mut().take(positions.end).skip(positions.start).filter(|read| !read.required)
         {
-            *read = Read::new(Target::Key(Key::new(0, TableId::LANES, &[])), Columns::NONE, false);
+            *read = Read::void();
         }
     }
 
     /// The shared locks that were taken since `mark` have been given back, so their keys may change.
     pub fn forget_locks_since(&mut self, mark: usize) {
-        self.reads.iter_mut().skip(mark).for_each(|read| read.required &= !read.is_of_lock);
+        for read in self.reads.iter_mut().skip(mark) {
+            read.required &= !read.is_of_lock;
+            if read.is_of_parent_lock() {
+                *read = Read::void();
+            }
+            read.sharing = None;
+        }
     }
 
     /// Drops the reads that begin at some keys, and keeps each parent of a foreign key only once. It voids all marks.
     pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
         let mut parents = HashSet::default();
-        self.reads.retain(|Read { target, is_existence, .. }| {
-            !is_forgotten(target.start()) && (!*is_existence || parents.insert(target.start().clone()))
+        self.reads.retain(|read| {
+            let (key, is_parent) = (read.target.start(), read.is_existence || read.is_of_parent_lock());
+            !is_forgotten(key) && (!is_parent || parents.insert(key.clone()))
         });
     }
 }

@@ -6,7 +6,7 @@
 //! If the gateway's cache has all the keys, it knows as much as both, and nobody is asked.
 
 use crate::state::State;
-use crate::state::buffer::{Read, Target, Write};
+use crate::state::buffer::{Read, Sharing, Target, Write};
 use crate::state::snapshot::Grounds;
 use crate::{Database, Error, Result, Transaction};
 use cache::Budget;
@@ -113,9 +113,12 @@ impl Transaction {
         let mut read_write_sets = {
             let state = self.state();
             let of_searches = state.read_sets_of(state.searches.reads(), &topology);
-            Vec::from_iter(
-                state.read_write_sets(&topology, true, self.database.config()).into_iter().chain(of_searches),
-            )
+            let mut own = state.read_write_sets(&topology, true, self.database.config());
+            let not_yet_held = state.parent_locks_due_at_commit();
+            for read_write_set in own.values_mut().filter(|_| !not_yet_held.is_empty()) {
+                read_write_set.keys.retain(|(key, access)| access.exclusive || !not_yet_held.contains(key));
+            }
+            Vec::from_iter(own.into_iter().chain(of_searches))
         };
         for (_, read_write_set) in &mut read_write_sets {
             read_write_set.keys.retain(|(key, _)| !except.contains_key(key));
@@ -212,6 +215,7 @@ impl Read {
     /// This is how keys are guarded that conflict on being touched, whatever they hold.
     fn is_strict(&self) -> bool {
         self.columns == Columns::ALL && self.selection.is_none()
+            || self.sharing == Some(Sharing::FromNow)
             || self.required && matches!(self.target, Target::Range(_))
     }
 

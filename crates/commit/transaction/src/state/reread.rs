@@ -133,7 +133,7 @@ impl State {
             let Write::Put(_) = write else { return None };
             dependences.push((key.clone(), Dependence::Vacancy));
         }
-        for read in pace.over(self.reads.iter()) {
+        for read in pace.over(self.reads.iter()).filter(|read| !read.is_of_parent_lock()) {
             let key = match &read.target {
                 Target::Key(key) => key,
                 Target::Range(_) if read.required => return None,

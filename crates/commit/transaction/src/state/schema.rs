@@ -35,6 +35,9 @@ pub(crate) struct SchemaUse {
     required_before_statement: Option<u32>,
     /// The transaction has written to the catalog.
     pub has_own_changes: bool,
+    /// It has locked a parent, so its commit validates every guard. A load of children leaves no marks at their parents,
+    /// but it changes their table.
+    pub guards_all: bool,
     /// How often the statement has been run again by [`Transaction::catch_up_with_schema`] without getting a newer schema.
     pub idle_catch_ups: u32,
 }

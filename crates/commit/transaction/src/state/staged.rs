@@ -52,6 +52,11 @@ impl Staged {
         self.epoch_of(key).is_some()
     }
 
+    /// Whether a copy takes the place of `table`.
+    pub fn is_copied(&self, table: TableId) -> bool {
+        self.originals.values().any(|original| *original == table)
+    }
+
     /// The keys by which others know these rows, unless those are the same.
     #[inline]
     pub fn originals_of(&self, keys: &[Key]) -> Option<Vec<Key>> {
@@ -234,6 +239,8 @@ impl Transaction {
         known
             .tables
             .extend(self.state().staged.adopted.keys().chain([&TableId::SCHEMA, &TableId::NOTIFICATIONS]));
+        // A load's children count as added at its commit. One that has locked a parent must see them all.
+        known.tables.extend((!self.state().schema.guards_all).then_some(TableId::PARENT_LOCKS));
         let (mut validation, give_up) =
             (self.state().validation(), self.database.now() + config.commit_timeout);
         loop {

@@ -168,7 +168,7 @@ impl Transaction {
 }
 
 fn is_users(key: &Key) -> bool {
-    key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS)
+    key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS) || key.is_parent_lock()
 }
 
 fn keep_only(read_write_set: &mut ReadWriteSet, is_kept: fn(&Key) -> bool) {

@@ -22,6 +22,7 @@ struct Targets(BTreeMap<Option<TableId>, Option<Oid>>);
 
 impl Targets {
     fn of(&mut self, key: &Key, context: &Context) -> LockTarget {
+        let key = &key.locked_row();
         let is_kept_there = |index: &Index| key.table() == Some(TableId(index.storage));
         let search = || {
             // The session may have been preempted in the middle of changing its state.

@@ -243,7 +243,8 @@ async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Ch
             }
         }
     }
-    prefetch(context, transaction, all, keys).await
+    prefetch(context, transaction, all, keys).await?;
+    Ok(all.iter().try_for_each(|changes| foreign::request_parent_locks(context, transaction, changes))?)
 }
 
 /// Starts to fetch some `keys` that `all` of a statement's changes need, and those that later inserts are likely to.
@@ -285,6 +286,11 @@ pub(crate) fn write_in_place(
         }
     }
     Ok(())
+}
+
+/// As in PostgreSQL, to change a row's key in such an index is to lock the row `FOR UPDATE`.
+fn could_be_referenced(index: &catalog::Index) -> bool {
+    index.is_unique() && index.predicate.is_none() && index.columns().is_some()
 }
 
 /// The rows that are written would lack their entries in an index that is made before they commit.
@@ -340,6 +346,8 @@ pub(crate) async fn write_part(
     let (mut departures, mut lost) = (Departures::default(), LostEntries::default());
     // The entries that have moved in the indexes of exclusion constraints.
     let mut claims = Vec::new();
+    // The parent locks of the rows whose unique keys change.
+    let mut rekeyed = Vec::new();
     for (place, change) in changes.rows.iter().enumerate() {
         pace(1);
         let (old, new) = match change {
@@ -389,6 +397,14 @@ pub(crate) async fn write_part(
             let holds_other = row_keys[0] != row_keys[1]
                 || old.zip(new).is_some_and(|(old, new)| layout.changes_included(index, old, new));
             let moves = before != after || !is_exact && holds_other;
+            // Children that name the primary key itself are kept out by its retirement.
+            if layout.is_referenced
+                && before != after
+                && could_be_referenced(definition)
+                && layout.table.indexes[1..].iter().any(could_be_referenced)
+            {
+                rekeyed.extend(row_keys[0].as_ref().filter(|_| new.is_some()).map(Key::parent_lock));
+            }
             if moves && definition.exclusion.is_some() {
                 claims.push(Probe { change: place, index });
             }
@@ -427,6 +443,9 @@ pub(crate) async fn write_part(
             probed.iter().take(MOST_QUEUED_FOR).for_each(|key| transaction.read_ahead(key.clone()));
             rarely(|| lock_rows(transaction, &vacated, LockMode::Update, wait)).await?;
         }
+    }
+    if let Some(wait) = wait.filter(|_| !rekeyed.is_empty() && !locks_keys) {
+        rarely(|| lock_rows(transaction, &rekeyed, LockMode::Update, wait)).await?;
     }
     // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
     // A primary key is nearly always generated, and not worth the message.

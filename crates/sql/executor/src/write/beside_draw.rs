@@ -70,6 +70,7 @@ impl Execution<'_> {
     }
 
     /// The row's entries in its other unique indexes, and its parents. `None` unless all can be known before the number.
+    /// It also asks for the parents' locks.
     async fn other_keys(&self, write: &Write, values: &[Expr]) -> Option<(Vec<Key>, Vec<Key>)> {
         let (layout, table) = (&write.layout, &write.layout.table);
         let indexes = (1..table.indexes.len()).filter(|&index| table.indexes[index].is_unique());
@@ -96,6 +97,7 @@ impl Execution<'_> {
         }
         let changes =
             Changes { layout: layout.clone(), rows: vec![Change::Row { old: None, new: Some(row) }] };
+        foreign::request_parent_locks(self.context, self.transaction, &changes).ok()?;
         Some((unique, foreign::new_parents(self.context, &changes, |_| true).ok()?))
     }
 }

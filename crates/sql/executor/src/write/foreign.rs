@@ -5,7 +5,8 @@
 //! under any concurrency and at any isolation level.
 //!
 //! Where [keys are locked](Context::locks_keys), a child also shares a lock on its parent's existence, which
-//! the parent's removal takes for itself. One side then waits, instead of failing at commit.
+//! the parent's removal takes for itself. One side then waits, instead of failing at commit. Elsewhere it
+//! [shares a lock](sharing) that only `FOR UPDATE` and a change of a unique key take.
 
 mod circle;
 mod declared;
@@ -13,6 +14,7 @@ mod inserted;
 mod loaded;
 mod orphans;
 mod replaced;
+mod sharing;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +38,7 @@ pub(super) use self::circle::written_before;
 use self::declared::Declared;
 pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
+pub(super) use self::sharing::request_for as request_parent_locks;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use crate::Execution;
 use crate::locking::{catch_up_if_stale, lock_rows};
@@ -134,7 +137,7 @@ pub(crate) async fn enforce(
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
     let catalog = context.catalog();
-    let (mut done, wait) = (0, wait.filter(|_| context.locks_keys()));
+    let (mut done, for_keys) = (0, wait.filter(|_| context.locks_keys()));
     if turns::are_needed(statement, &changes) {
         done = Box::pin(turns::take(statement, &mut changes, wait)).await?;
     }
@@ -154,12 +157,12 @@ pub(crate) async fn enforce(
     }
     for changes in &changes {
         let table = &changes.layout.table;
-        if let Some(wait) = wait.filter(|_| !table.foreign_keys.is_empty()) {
+        if let Some(wait) = for_keys.filter(|_| !table.foreign_keys.is_empty()) {
             let references = replaced::references(changes, |key| !context.is_deferred(key));
             Box::pin(replaced::await_parents(context, transaction, references, wait)).await?;
         }
         if let Some(wait) =
-            wait.filter(|_| table.foreign_keys.len() > 1 && changes.rows.len() <= MOST_PREFETCHED)
+            for_keys.filter(|_| table.foreign_keys.len() > 1 && changes.rows.len() <= MOST_PREFETCHED)
         {
             let parents = new_parents(context, changes, |key| !context.is_deferred(key))?;
             hold_parents(transaction, &parents, wait).await?;
@@ -224,7 +227,7 @@ async fn verify_for(
     {
         Box::pin(transaction.look_past_sharers()).await?;
     }
-    verify(context, transaction, child, key, side, keys, wait).await
+    verify_with(context, transaction, child, key, side, keys, Protection::of_write(context, side, wait)).await
 }
 
 /// Whether one of these `keys` seems to have no parent. Nothing may rest on the answer, for which nothing is locked.
@@ -315,6 +318,9 @@ async fn keep_out_children(
     wait: Wait,
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
+    if !context.locks_keys() {
+        return Ok(());
+    }
     let removed = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
     let removed: Keys = removed.filter(|values| !values.iter().any(Value::is_null)).collect();
     if removed.is_empty() {
@@ -343,7 +349,7 @@ pub(super) async fn check_put_off(
     let oids = BTreeSet::from_iter(constraints.iter().map(|(_, key)| key.oid));
     let obligations: Vec<_> = context.pending(|it| oids.contains(&it.constraint).then(|| it.clone()));
     let mut checks = Vec::new();
-    let wait = context.locks_keys().then(|| context.lock_wait());
+    let wait = context.lock_wait();
     for &(child, key) in constraints {
         for side in [Side::Child, Side::Parent] {
             let due = obligations
@@ -362,7 +368,7 @@ pub(super) async fn check_put_off(
         }
         parents.iter().for_each(|parent| transaction.read_ahead(parent.clone()));
     }
-    if let Some(wait) = wait {
+    if context.locks_keys() {
         let mut due = Vec::new();
         for Obligation { constraint, keys, turns, .. } in &obligations {
             if let Some(&(child, key, ..)) = checks.iter().find(|check| check.1.oid == *constraint) {
@@ -381,7 +387,8 @@ pub(super) async fn check_put_off(
             let (_, rows) = children(context, transaction, child, key, &mixed).await?;
             keys.extend(rows.iter().map(|row| key_of(&key.columns, row)));
         }
-        verify(context, transaction, child, key, side, keys, wait).await?;
+        let protection = Protection::of_write(context, side, Some(wait));
+        verify_with(context, transaction, child, key, side, keys, protection).await?;
     }
     oids.into_iter().for_each(|constraint| context.discharge(constraint));
     Ok(())
@@ -404,8 +411,16 @@ pub struct Validation<'a> {
 enum Protection {
     /// With a `wait`, each is locked too.
     EachParent { wait: Option<Wait> },
+    /// For a write in a database that locks no keys. It [shares](sharing) the lock of each parent that has a new child.
+    Shared { side: Side, wait: Option<Wait> },
     /// The commit already fails if anything in the parents' index changes.
     WholeIndex,
+}
+
+impl Protection {
+    fn of_write(context: &Context, side: Side, wait: Option<Wait>) -> Protection {
+        if context.locks_keys() { Protection::EachParent { wait } } else { Protection::Shared { side, wait } }
+    }
 }
 
 impl<'a> Validation<'a> {
@@ -548,7 +563,9 @@ async fn verify_with(
     let values = key_of(&key.columns, orphan);
     // The error tells that there is no such parent, and a savepoint lets the transaction act on that.
     transaction.get(&parent_keys(context, key, [&values])?, Columns::NONE).await?;
-    if let Protection::EachParent { wait: Some(wait) } = protection {
+    if let Protection::EachParent { wait: Some(wait) }
+    | Protection::Shared { side: Side::Parent, wait: Some(wait) } = protection
+    {
         // Somebody may be about to delete it.
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
@@ -564,6 +581,22 @@ fn row_test(catalog: &Catalog, key: &ForeignKey) -> impl Fn(&Key) -> bool + use<
 
 /// What is stored at each of these keys of `parents`, which are made to stay.
 async fn find_parents(
+    context: &Context,
+    transaction: &Transaction,
+    key: &ForeignKey,
+    parents: &[Key],
+    protection: Protection,
+) -> Outcome<Vec<Option<bytes::Bytes>>> {
+    let Protection::Shared { side: Side::Child, wait } = protection else {
+        return read_parents(context, transaction, key, parents, protection).await;
+    };
+    sharing::request_ahead(context, transaction, key, parents);
+    let found = read_parents(context, transaction, key, parents, protection).await?;
+    sharing::lock(context, transaction, key, (parents, &found), wait).await?;
+    Ok(found)
+}
+
+async fn read_parents(
     context: &Context,
     transaction: &Transaction,
     key: &ForeignKey,
@@ -683,7 +716,7 @@ async fn act(
     if moved.is_empty() {
         return Ok(None);
     }
-    if wait.is_some() {
+    if wait.is_some() && context.locks_keys() {
         table_locks::lock_for_writing(context, transaction, child.oid).await?;
     }
     let catalog = context.catalog();

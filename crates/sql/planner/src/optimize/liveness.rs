@@ -148,7 +148,7 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
 /// How `node` locks every row of its input, if it does.
 fn lock_mode(node: &Node) -> Option<LockMode> {
     match node {
-        Node::Lock(lock) if lock.wait != LockWait::Skip => Some(lock.mode),
+        Node::Lock(lock) if lock.wait != LockWait::Skip => Some(lock.marking_mode()),
         Node::Write(write) => match &write.action {
             Action::Update(update) if update.counters.is_empty() => Some(LockMode::Write),
             Action::Delete => Some(LockMode::Write),

@@ -4,6 +4,7 @@
 //! such a bug in every run that takes its path.
 
 use protocol::message::check::{Access, Check, Grant, ReadWriteSet};
+use protocol::row::Columns;
 use protocol::{Changes, Epoch, Generation, Key, NodeId, Operation, TableId, TransactionId};
 use std::collections::BTreeMap;
 
@@ -77,7 +78,11 @@ impl Checks {
                 Key::from(change.key),
                 matches!(change.operation, Operation::Add(_) | Operation::SharedTouch),
             );
-            let permits = |access: Access| access.exclusive || is_delta && access.changes();
+            // The mark of `FOR SHARE` needs a grant that keeps every writer and delta out.
+            let is_mark =
+                |access: Access| change.operation == Operation::SharedTouch && access.reads == Columns::ALL;
+            let permits =
+                |access: Access| access.exclusive || is_delta && access.changes() || is_mark(access);
             let mut accesses =
                 self.parts.values().filter(is_in_force).filter_map(|it| it.read_write_set.access(&key));
             if key.table() != Some(TableId::RECEIPTS) && !accesses.any(permits) {

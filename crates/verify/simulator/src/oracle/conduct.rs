@@ -7,7 +7,7 @@ use super::history::{History, NOW, Version};
 use super::locks::Told;
 use bytes::Bytes;
 use protocol::row::{self, Cell, Columns, Filter, Test};
-use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
+use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -181,9 +181,11 @@ impl Conduct {
 
     /// With nothing to write, a transaction commits only if nobody had written under its locks by `epoch`.
     pub fn check_locks(&self, history: &History, epoch: Epoch) -> Result<(), String> {
-        let exclusive = self.writes.iter().map(|(key, write)| (key, write.at));
-        for (key, at) in exclusive.chain(self.shared_rows.iter().map(|(key, at)| (key, *at))) {
-            if let Some(rival) = history.versions_after(key, at).first().filter(|it| it.epoch <= epoch) {
+        let exclusive = self.writes.iter().map(|(key, write)| (key, write.at, false));
+        for (key, at, is_shared) in exclusive.chain(self.shared_rows.iter().map(|(key, at)| (key, *at, true)))
+        {
+            let rival = history.versions_after(key, at).iter().find(|it| !(is_shared && it.is_shared));
+            if let Some(rival) = rival.filter(|it| it.epoch <= epoch) {
                 return Err(format!("lost lock: {key:?} was locked at {at} and written at {}", rival.epoch));
             }
         }
@@ -198,9 +200,18 @@ impl Conduct {
     /// The entry must do to the database what the client did, no more and no less.
     fn check_write_set(&self, history: &History, entry: &Changes) -> Result<(), String> {
         let is_the_clients = |key: &[u8]| Key::from(key).table() != Some(TableId::OUTCOMES);
+        // Whoever locks one of these rows next learns of the commit only from its mark.
+        let shared = self.shared_rows.iter().map(|(key, _)| key).filter(|_| !self.read_committed);
+        let marked = Vec::from_iter(shared.filter(|key| !self.writes.contains_key(*key)));
+        let is_mark =
+            |change: &Change, key: &Key| change.key == &key[..] && change.operation == Operation::SharedTouch;
+        if let Some(key) = marked.iter().find(|key| !entry.iter().any(|change| is_mark(&change, key))) {
+            return Err(format!("unseen lock: the entry leaves no mark at {key:?}"));
+        }
         let mut changes = entry
             .iter()
             .filter(|change| change.operation != Operation::Mark && is_the_clients(change.key))
+            .filter(|change| !marked.iter().any(|key| is_mark(change, key)))
             .peekable();
         for (key, write) in &self.writes {
             let stored = history.row(key, NOW);

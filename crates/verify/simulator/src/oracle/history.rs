@@ -13,6 +13,8 @@ pub const NOW: Epoch = Epoch(u64::MAX);
 pub struct Version {
     pub epoch: Epoch,
     pub is_delta: bool,
+    /// It only tells that a holder of a shared lock has committed.
+    pub is_shared: bool,
     is_load: bool,
     row: Option<Bytes>,
 }
@@ -55,7 +57,13 @@ impl History {
         for change in changes.iter() {
             if let (Operation::Delete, Some(table)) = (change.operation, KeyRange::emptied_by(change.key)) {
                 for (_, versions) in self.keys.range_mut(table.start..table.end) {
-                    versions.push(Version { epoch, is_delta: false, is_load: false, row: None });
+                    versions.push(Version {
+                        epoch,
+                        is_delta: false,
+                        is_shared: false,
+                        is_load: false,
+                        row: None,
+                    });
                 }
             }
             let before = self.row(change.key, NOW);
@@ -74,7 +82,14 @@ impl History {
             };
             let is_delta = matches!(change.operation, Operation::Add(_) | Operation::SharedTouch);
             let is_load = matches!(change.operation, Operation::Load(_));
-            self.keys.entry(change.key.into()).or_default().push(Version { epoch, is_delta, is_load, row });
+            let is_shared = change.operation == Operation::SharedTouch;
+            self.keys.entry(change.key.into()).or_default().push(Version {
+                epoch,
+                is_delta,
+                is_shared,
+                is_load,
+                row,
+            });
         }
     }
 

@@ -250,6 +250,9 @@ impl<'a> Audited<'a> {
 
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.client.note(format_args!("locks {keys:?}, {mode:?}, {wait:?}"));
+        // As SQL does for `FOR SHARE`.
+        let is_marked = mode == LockMode::Share && !self.conduct.borrow().read_committed;
+        let mode = if is_marked { LockMode::ShareAndMark } else { mode };
         self.inner.lock(keys, mode, wait).await?;
         self.check_still_held(&self.conduct.borrow().locks);
         self.note_told(keys, mode);
@@ -454,7 +457,8 @@ impl<'a> Audited<'a> {
         match mode {
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
-            LockMode::Share => {
+            LockMode::UpdateParent | LockMode::Child => unreachable!("only SQL has foreign keys"),
+            LockMode::Share | LockMode::ShareAndMark => {
                 let place = self.conduct.borrow().reads.len();
                 self.conduct.borrow_mut().reads_of_shared_rows.push(place);
                 self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL));

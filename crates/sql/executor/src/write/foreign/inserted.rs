@@ -1,12 +1,12 @@
 //! The usual case of a few new rows, all of whose parents are there.
 
-use context::Context;
 use context::failure::Outcome;
+use context::{Context, Side};
 use planner::plan::short_write::ParentIndex;
 use smallvec::SmallVec;
 use transaction::Transaction;
 
-use super::{Protection, find_parents};
+use super::{Protection, find_parents, sharing};
 use crate::write::apply::{Change, Changes, prefetch, write};
 
 /// Writes `changes`, which move no key, and checks the parents of those that are inserts. Keys must not be locked.
@@ -38,9 +38,13 @@ pub(crate) async fn insert_children(
     }
     context.services.scratch.set(scratch);
     prefetch(context, transaction, std::slice::from_ref(changes), parents.clone()).await?;
-    write(context, transaction, changes, Some(context.lock_wait())).await?;
+    for (key, share) in foreign_keys.iter().zip(&shares).filter(|_| is_plain) {
+        sharing::request_ahead(context, transaction, key, &parents[share.clone()]);
+    }
+    let wait = Some(context.lock_wait());
+    write(context, transaction, changes, wait).await?;
     for (key, share) in foreign_keys.iter().zip(shares).filter(|(_, share)| is_plain && !share.is_empty()) {
-        let protection = Protection::EachParent { wait: None };
+        let protection = Protection::of_write(context, Side::Child, wait);
         if find_parents(context, transaction, key, &parents[share], protection).await?.contains(&None) {
             return Ok(false);
         }

@@ -381,7 +381,7 @@ impl<'a> Children<'a> {
         if moved.is_empty() {
             return Ok(());
         }
-        if wait.is_some() {
+        if wait.is_some() && context.locks_keys() {
             table_locks::lock_for_writing(context, transaction, table.oid).await?;
         }
         let snapshot = transaction.snapshot().await?;

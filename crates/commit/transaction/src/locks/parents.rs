@@ -1,0 +1,141 @@
+//! A new child's lock on its parent, which PostgreSQL takes as `FOR KEY SHARE`.
+//!
+//! It is on a [key of its own](Key::parent_lock), so updates and deltas of the parent never meet it. Children share that
+//! key, and each one's commit leaves a mark there. `FOR UPDATE` takes it exclusively, before the row.
+//!
+//! A child pays no round trip for it. It asks for the key beside the read of its parent, as a hint, and waits for the
+//! reply only if it had to wait for storage anyway. One that runs alone, or whose checkers have been
+//! [asked ahead](crate::commit), does not ask at all.
+//!
+//! Invariant: of a child and a `FOR UPDATE` of its parent that both commit, the later has seen the earlier's commit. The
+//! checkers see to that at commit, with or without the hint.
+
+use super::queue_entries::Standing;
+use super::request::PendingRequest;
+use super::{MOST_LOCKS_OF_BULK_WORK, by_partition};
+use crate::state::State;
+use crate::state::buffer::{Read, Sharing, Target, Write};
+use crate::{Result, Transaction, Wait};
+use protocol::message::check::{LockLeaseId, Question, QueueMode, Reply, WaitLimit};
+use protocol::row::Columns;
+use protocol::{Key, Node, rarely};
+use smallvec::SmallVec;
+
+/// The mode that goes with itself and with the commits of other children.
+const SHARED: QueueMode = QueueMode::Add;
+
+/// A request for some parent locks at one checker, whose reply has not been looked at.
+pub(crate) struct Requested {
+    /// In order.
+    pub keys: Vec<Key>,
+    pending: PendingRequest,
+    /// How often the transaction had waited for storage by then.
+    round_trips: u64,
+}
+
+impl State {
+    /// The parent locks of `rows`, in order. It needs none for a row that it has locked or put, since its commit leaves a
+    /// mark at the row itself.
+    fn parent_locks_for(&self, rows: &[Key]) -> SmallVec<[Key; 2]> {
+        let is_own = |row: &Key| {
+            self.queue_entries.is_lock(row)
+                || self.staged.contains(row)
+                || matches!(self.writes.get(row), Some(Write::Put(_)))
+        };
+        let mut keys: SmallVec<[Key; 2]> =
+            rows.iter().filter(|row| !is_own(row)).map(Key::parent_lock).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+}
+
+/// The keys that `FOR UPDATE` takes for rows that may have children.
+pub(super) fn with_parent_locks(rows: &[Key], state: &State) -> Vec<Key> {
+    let locks = rows.iter().filter(|row| !state.staged.contains(row)).map(Key::parent_lock);
+    locks.chain(rows.iter().cloned()).collect()
+}
+
+impl Transaction {
+    /// Joins the queues of the parent locks of `rows`, at all of their checkers at once.
+    pub(super) fn request_parent_locks(&self, rows: &[Key]) {
+        let (keys, topology) = (self.state().parent_locks_for(rows), self.database.topology());
+        if !self.has_snapshot() || self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
+            return;
+        }
+        let is_wanted = |key: &&Key| {
+            let has_entry = self.state().queue_entries.checker_of(key).is_some();
+            !has_entry && !self.is_checked_ahead(key)
+        };
+        let wanted: SmallVec<[&Key; 2]> = keys.iter().filter(is_wanted).collect();
+        let mut rest = &wanted[..];
+        while let Some(keys) = by_partition(rest, &topology).next() {
+            rest = &rest[keys.len()..];
+            let Some(owner) = topology.checkers.get(keys[0]).1 else { continue };
+            let (request, mut pending) =
+                (self.enter_queues(owner.node, keys, SHARED), PendingRequest::default());
+            pending.ask(
+                &self.database,
+                owner.node,
+                Question::Lock { request, wait: WaitLimit::None, check: None },
+            );
+            let (keys, round_trips) = (keys.iter().copied().cloned().collect(), self.round_trips());
+            self.state().queue_entries.for_parents.push(Requested { keys, pending, round_trips });
+        }
+    }
+
+    /// Has the commit depend on the parent locks of `rows`, and leave its marks there. If one is known to be taken, it
+    /// waits and fails as [`Self::lock`] does, unless it may not `wait`.
+    pub(super) async fn share_parents(&self, rows: &[Key], wait: Wait) -> Result<()> {
+        let keys = self.state().parent_locks_for(rows);
+        if !self.state().queue_entries.for_parents.is_empty() {
+            rarely(|| self.hear_of_parent_locks(&keys, wait)).await;
+        }
+        let is_taken = |key: &&Key| {
+            let queue_entries = &self.state().queue_entries;
+            wait != Wait::No && queue_entries.checker_of(key).is_some() && !queue_entries.holds(key, SHARED)
+        };
+        let taken = Vec::from_iter(keys.iter().filter(is_taken).cloned());
+        if !taken.is_empty() {
+            rarely(|| self.await_keys(&taken, SHARED, false, wait)).await?;
+        }
+        for key in keys {
+            self.state().queue_entries.raise(&key, Standing::Hint, SHARED);
+            let is_granted =
+                self.state().queue_entries.lease_id_of(&key).is_some_and(|it| it != LockLeaseId::default());
+            let sharing =
+                if is_granted || self.is_checked_ahead(&key) { Sharing::FromNow } else { Sharing::AtCommit };
+            let read = Read::new(Target::Key(key), Columns::NONE, true);
+            self.state().reads.push(Read { is_of_lock: true, sharing: Some(sharing), ..read });
+        }
+        Ok(())
+    }
+
+    /// Looks at the replies to the requests for any of the `wanted` keys, and holds all but those that it is to wait for.
+    /// A key that it holds with no lease id may only be queued for, which the commit then finds out.
+    async fn hear_of_parent_locks(&self, wanted: &[Key], wait: Wait) {
+        let is_due = |it: &mut Requested| it.keys.iter().any(|key| wanted.binary_search(key).is_ok());
+        let due = Vec::from_iter(self.state().queue_entries.for_parents.extract_if(.., is_due));
+        for Requested { keys, mut pending, round_trips } in due {
+            // The reply has travelled beside storage's, and so is about as near.
+            let reply = match round_trips < self.round_trips() {
+                true => pending.reply_within(&self.database, self.database.config().ask_again_after).await,
+                false => futures_util::FutureExt::now_or_never(pending.reply()),
+            };
+            let lease_id = match reply {
+                Some(Reply::Granted(lease_id)) => lease_id,
+                Some(Reply::Blocked { .. } | Reply::Changed(_)) if wait != Wait::No => continue,
+                _ => LockLeaseId::default(),
+            };
+            keys.iter().for_each(|key| self.state().hold(key, SHARED, lease_id));
+        }
+    }
+
+    /// Whether an early check has asked for `key` and has not been refused. Its intent holds `FOR UPDATE` up as a hint would.
+    fn is_checked_ahead(&self, key: &Key) -> bool {
+        let attempt = self.state().early_attempt;
+        attempt.is_some_and(|id| {
+            self.database.attempts(|it| it.early(id).is_some_and(|grants| grants.may_cover(key)))
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! A new child's lock on its parent, in a database that locks no keys. See [`LockMode::Child`].
+
+use catalog::ForeignKey;
+use context::Context;
+use context::failure::Outcome;
+use planner::plan::Layout;
+use protocol::Key;
+use transaction::{LockMode, Transaction, Wait};
+
+use super::{new_parents, row_test};
+use crate::write::apply::{Changes, MOST_PREFETCHED};
+
+/// Whether the parents of `key` are found by the keys of their rows, and not in another unique index.
+fn names_rows(context: &Context, key: &ForeignKey) -> bool {
+    context.catalog().table(key.parent).indexes[0].oid == key.parent_index
+}
+
+/// A statement that runs alone can as well take its locks at its commit. But of many parents, some might always be taken.
+fn request(context: &Context, transaction: &Transaction, rows: &[Key]) {
+    if !context.is_alone.get() || rows.len() > MOST_PREFETCHED {
+        transaction.request_locks_ahead(rows, LockMode::Child);
+    }
+}
+
+/// To be called as `parents` are about to be read, so that their locks travel beside that.
+pub(super) fn request_ahead(context: &Context, transaction: &Transaction, key: &ForeignKey, parents: &[Key]) {
+    if names_rows(context, key) {
+        request(context, transaction, parents);
+    }
+}
+
+/// The same for the parents that a few `changes` are to be checked against before their statement ends.
+pub(crate) fn request_for(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+) -> types::Result<()> {
+    if !context.locks_keys() && !context.is_alone.get() && changes.rows.len() <= MOST_PREFETCHED {
+        let is_due = |key: &ForeignKey| !context.is_deferred(key) && names_rows(context, key);
+        request(context, transaction, &new_parents(context, changes, is_due)?);
+    }
+    Ok(())
+}
+
+/// Locks the rows of the `parents` that have been `found`. With a `wait`, the statement may have to run again.
+pub(super) async fn lock(
+    context: &Context,
+    transaction: &Transaction,
+    key: &ForeignKey,
+    (parents, found): (&[Key], &[Option<bytes::Bytes>]),
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let wait = wait.unwrap_or(Wait::No);
+    if names_rows(context, key) {
+        return Ok(transaction.lock(parents, LockMode::Child, wait).await?);
+    }
+    let (is_row, mut rows) = (row_test(&context.catalog(), key), Vec::new());
+    for (parent, stored) in governor::paced(parents).zip(found) {
+        match stored {
+            Some(entry) if !is_row(parent) => rows.push(Layout::decode_entry(entry)?),
+            Some(_) => rows.push(parent.clone()),
+            None => {}
+        }
+    }
+    request(context, transaction, &rows);
+    Ok(transaction.lock(&rows, LockMode::Child, wait).await?)
+}
