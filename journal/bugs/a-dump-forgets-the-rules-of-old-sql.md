@@ -1,5 +1,7 @@
 # A dump forgets the rules of old SQL
 
+**What this page leaves open was [closed in 0.5](../what-an-upgrade-leaves-behind.md).**
+
 Found by the tester of the operator's tools, a model. **A part of it is open.**
 
 **How it showed.** A database came from 0.4.0 with checks, a domain, a policy and a routine whose SQL now means something else. Its dump restored with three tables empty, and with other answers from the policy and the routine.

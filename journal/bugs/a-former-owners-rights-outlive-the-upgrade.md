@@ -1,5 +1,7 @@
 # A former owner's rights outlive the upgrade
 
+**What this page leaves open was [closed in 0.5](../what-an-upgrade-leaves-behind.md).**
+
 Found by the tester of the operator's tools, a model.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A renewed function fails a check that casts
 
+**What this page leaves open was [closed in 0.5](../what-an-upgrade-leaves-behind.md).**
+
 **This bug is open.**
 
 ## Who found it

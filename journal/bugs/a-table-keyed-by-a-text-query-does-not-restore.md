@@ -1,5 +1,7 @@
 # An old table that is keyed by a text query does not restore
 
+**What this page leaves open was [closed in 0.5](../what-an-upgrade-leaves-behind.md).**
+
 Found by the tester of upgrades, a model. **It is open,** and 0.4.0 did not have it.
 
 **How it showed.** A dump of a table of 0.4.0 that is partitioned by a `tsquery`, or has a foreign key to one, is refused with 0A000.

@@ -1,5 +1,7 @@
 # An upgrade fired an owner's trigger as the superuser
 
+**What this page leaves open was [closed in 0.5](../what-an-upgrade-leaves-behind.md).**
+
 ## Who found it
 
 The tester of the upgrade's renewals, a model.

@@ -1,5 +1,7 @@
 # An upgrade passed over unused domains, generated columns and partition keys
 
+**What this page leaves open was [closed in 0.5](../what-an-upgrade-leaves-behind.md).**
+
 **The move of rows that this page describes was [taken out](an-upgrade-fired-an-owners-trigger-as-the-superuser.md).** A partition key with rows in the wrong partition is only named, and its tests are marked.
 
 Found by the tester of the operator's tools, a model. **It is open for some partitioned tables.**

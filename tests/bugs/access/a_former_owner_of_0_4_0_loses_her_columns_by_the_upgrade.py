@@ -19,7 +19,7 @@ with scratch() as folder:
     rig.BINARY = this
     with Cluster(folder / "cluster") as new:
         assert new.healthy()
-        new.do("upgrade").check_returncode()
+        new.do("upgrade", "--rights-reviewed").check_returncode()
         if "former owner" not in Path("CHANGELOG.md").read_text().split("### What to check after 0.4.0")[1].split("###")[0]:
             expect(Session(new.url)("SET ROLE ann; SELECT number FROM cards"), "42501", what="the former owner's read")
 

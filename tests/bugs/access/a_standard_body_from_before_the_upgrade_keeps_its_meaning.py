@@ -23,7 +23,7 @@ with scratch() as folder:
             "CREATE FUNCTION quoted() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM accounts'",
             "ALTER FUNCTION is_taken SECURITY DEFINER", "ALTER FUNCTION total SECURITY DEFINER SET search_path = public")
         assert admin("SELECT bool_and(prosrc <> '') FROM pg_proc WHERE proname IN ('is_taken', 'forget')")
-        c.do("upgrade").check_returncode()
+        c.do("upgrade", "--rights-reviewed").check_returncode()
 
         mallory = log_in(c.url, "mallory", dbname="old")
         seize = "CREATE FUNCTION {} RETURNS text LANGUAGE plpgsql AS 'BEGIN ALTER ROLE mallory SUPERUSER; RETURN 1; END'".format

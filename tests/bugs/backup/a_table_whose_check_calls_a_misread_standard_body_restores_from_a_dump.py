@@ -3,7 +3,6 @@
 Promise: D97. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 Cause: the old rules are the only mark of such a body, and the restore reads it by the new. See journal/bugs/a-dump-forgets-the-rules-of-old-sql.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

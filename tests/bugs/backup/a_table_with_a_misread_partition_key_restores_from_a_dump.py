@@ -3,7 +3,6 @@
 Promise: D97. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 Cause: the key keeps its old meaning, and the restore reads it by the new. See journal/bugs/an-upgrade-passed-over-domains-columns-and-keys.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

@@ -4,7 +4,6 @@ Promise: D97. The changelog says that no *new* table can be so, but not that the
 Cause: the fixes for equal text queries refuse both with 0A000 from cluster version 9 on, and `pg_dump` still writes them.
 Seen 3 of 3 times. 0.4.0 does not have it: with CONTROL=1 it dumps and restores by itself. LEDGERLINE_0_4_0 names its binary.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import rig
 from _dump import restored

@@ -2,7 +2,6 @@
 
 Promises: D97, D31. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

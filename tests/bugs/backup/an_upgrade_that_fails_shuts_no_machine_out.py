@@ -35,7 +35,7 @@ for delay in 0.03, 0.015, 0.06, 0.008, 0.12, 0.022, 0.045:
                 assert f.healthy()
             if os.environ.get("CONTROL"):
                 restart(f[2], OLD)
-            upgrade = meanwhile(f[0].do, "upgrade")
+            upgrade = meanwhile(f[0].do, "upgrade", "--rights-reviewed")
             time.sleep(delay)
             restart(f[2], OLD)
             said = upgrade.result().stderr.strip().splitlines()[-1:]

@@ -4,7 +4,6 @@ Promise: D97. LEDGERLINE_0_4_0 names the binary of 0.4.0.
 Cause: `inlined::misread` adds the domain's own check to those to validate, but not `casts::to(domain).checks`.
 It shows in every run, and is a regression of 827518b0: before it, the function kept its meaning. CONTROL=1 writes the pattern into the domain itself.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

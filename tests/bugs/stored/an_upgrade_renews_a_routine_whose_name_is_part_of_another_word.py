@@ -4,7 +4,6 @@ Promise: D97, and docs/upgrade.md ("Routines take the new release's reading too"
 Cause: `unnoticed::relied_on` looks for names by `contains`, and `inlined::misread` passes over a routine that changes no check or index.
 It shows in every run. It is no regression: the binary before 827518b0 renews no routine. CONTROL=1 names the parameter `amount`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 

@@ -50,6 +50,8 @@ impl FromStr for Until {
 pub struct Snapshot {
     pub(crate) archive: Archive,
     pub(crate) manifest: Manifest,
+    /// The version that the cluster had when the backup began.
+    pub format: u16,
     pub(crate) epoch: Epoch,
     /// Unknown if the moment was named by its epoch.
     time: Option<Timestamp>,
@@ -108,6 +110,7 @@ impl Snapshot {
         runtime::block_on(async {
             let store = archive.open()?;
             let manifest = store.manifest().await?;
+            let format = store.format.get();
             let first = manifest.beginning.snapshot;
             let is_too_early = match until {
                 Some(Until::Time(time)) => time < first.time(),
@@ -164,7 +167,7 @@ impl Snapshot {
                     bail!("the backup reaches only from {} to {} ({through})", first.time(), last.time())
                 }
             };
-            Ok(Snapshot { archive: archive.clone(), manifest, epoch, time, segments, change_bytes })
+            Ok(Snapshot { archive: archive.clone(), manifest, format, epoch, time, segments, change_bytes })
         })
     }
 

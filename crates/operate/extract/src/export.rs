@@ -5,13 +5,13 @@
 
 use crate::columns::Columns;
 use crate::difference::{Side, compare};
-use crate::schema::{Schema, storage_of, stored_catalog};
+use crate::schema::{Schema, keys_of, storage_of, stored_catalog};
 use anyhow::{Context, Result, ensure};
 use backup::{Archive, Cluster, Rows, Snapshot, Store, TableScan, persist};
 use bytes::Bytes;
 use catalog::{Oid, Table};
 use jiff::Timestamp;
-use protocol::{BUCKETS, Epoch, Key, KeyRange};
+use protocol::{BUCKETS, Epoch};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -181,10 +181,6 @@ fn file_name(name: &str) -> String {
     name.bytes()
         .map(|byte| if is_safe(byte) { char::from(byte).into() } else { format!("+{byte:02X}") })
         .collect()
-}
-
-fn keys_of(table: &Table, bucket: usize) -> KeyRange {
-    KeyRange::with_prefix(Key::new(bucket as u8, storage_of(table), &[]))
 }
 
 /// The files of one job in one folder.

@@ -1,9 +1,10 @@
 //! A session that a command runs in its own process, as a gateway would.
 
-use crate::schema::plain;
-use anyhow::Result;
+use crate::schema::{Schema, living_catalog, plain};
+use anyhow::{Context, Result};
+use backup::Cluster;
 use bytes::Bytes;
-use catalog::FOUNDER_NAME;
+use catalog::{FOUNDER, FOUNDER_NAME, Oid, Rules};
 use futures_util::future::LocalBoxFuture;
 use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
 use std::rc::Rc;
@@ -12,19 +13,44 @@ use tokio::sync::mpsc;
 use transaction::Database;
 use types::{Environment, Value, code};
 
+/// Does `work` on a thread with the stack that a session needs.
+pub fn visit<T: Send>(cluster: &Cluster, work: impl AsyncFnOnce(&Database) -> Result<T> + Send) -> Result<T> {
+    std::thread::scope(|scope| {
+        let builder = std::thread::Builder::new().stack_size(session::STACK_BYTES);
+        builder.spawn_scoped(scope, || cluster.visit(work))?.join().expect("a session does not panic")
+    })
+}
+
 /// It is the first superuser's. Its thread needs a stack of [`session::STACK_BYTES`].
 pub async fn open(database: &Database, database_name: &str, client: &mut Loader) -> Result<Session> {
+    open_as(database, database_name, FOUNDER, None, client).await
+}
+
+/// Likewise for any `role`. That logs in, so no code that the session runs can get back to a superuser's rights.
+pub async fn open_as(
+    database: &Database,
+    database_name: &str,
+    role: Oid,
+    imposed_rules: Option<Rules>,
+    client: &mut Loader,
+) -> Result<Session> {
+    let user = match role {
+        FOUNDER => FOUNDER_NAME.to_owned(),
+        _ => {
+            let schema = Schema::of(database_name, &living_catalog(database).await?.1)?;
+            schema.catalog.role(role).context("its owner has been dropped")?.name.clone()
+        }
+    };
     let engine = Engine::new(database.clone(), Rc::new(Machine));
     // It renews the leases on what the session stages or builds.
     tokio::task::spawn_local(engine.clone().tidy());
     let startup =
-        [("user", FOUNDER_NAME), ("database", database_name)].map(|(key, value)| (key.into(), value.into()));
+        [("user", &*user), ("database", database_name)].map(|(key, value)| (key.into(), value.into()));
     let mut session = Session::new(engine, 1, &startup).map_err(plain)?;
-    session.withhold_default_privileges();
+    session.serve_command(imposed_rules);
     session.enter_database(&startup, None).await?;
     // Whatever defaults the database has are meant for applications. By a path, its owner could hide a built-in name.
-    let settings = "SET ROLE NONE; SET statement_timeout = 0; SET statement_time_limit = 0; \
-                    SET default_transaction_read_only = off; SET search_path = ''";
+    let settings = "SET ROLE NONE; SET statement_timeout = 0; SET default_transaction_read_only = off; SET search_path = ''";
     session.simple(settings, client).await?;
     Ok(session)
 }

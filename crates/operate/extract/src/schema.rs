@@ -3,7 +3,8 @@
 use anyhow::{Result, anyhow, bail};
 use backup::{Mark, Rows, TableScan, mark, persist};
 use catalog::system::{SYSTEM_SCHEMAS, TABLES};
-use catalog::{CATALOG, Catalog, Column, ColumnState, FIRST_DATABASE, Object, Oid, Table};
+use catalog::{CATALOG, Catalog, Column, ColumnState, FIRST_DATABASE, Object, Oid, Rules, Table};
+use context::misread::Misread;
 use parser::{Name, split_identifiers};
 use protocol::{Key, KeyRange, TableId};
 use std::rc::Rc;
@@ -60,6 +61,23 @@ impl Schema {
             .objects()
             .filter_map(|it| if let Object::Database(it) = it { Some(&it.name) } else { None });
         names.map(|name| Ok((name.clone(), Schema::of(name, rows)?))).collect()
+    }
+
+    pub fn misread(&self) -> Misread<'_> {
+        Misread { context: self, catalog: &self.catalog }
+    }
+
+    /// The catalog as if 0.4.0 had made all of it.
+    pub fn by_older_rules(&self) -> Catalog {
+        let mut older = self.catalog.clone();
+        for mut object in self.catalog.objects().filter(|it| !it.is_shared()).cloned() {
+            object.sql_mut().into_iter().for_each(|sql| sql.read_by(Rules::OfVersion8));
+            if let Object::Routine(routine) = &mut object {
+                Rc::make_mut(routine).rules = Rules::OfVersion8;
+            }
+            older.put(object);
+        }
+        older
     }
 
     /// `name` is as in SQL, and in `public` unless it names a schema.
@@ -124,6 +142,11 @@ pub fn is_unfilled(table: &Table) -> bool {
 /// Where a table's rows are.
 pub fn storage_of(table: &Table) -> TableId {
     TableId(table.indexes[0].storage)
+}
+
+/// Those of its rows in one bucket.
+pub fn keys_of(table: &Table, bucket: usize) -> KeyRange {
+    KeyRange::with_prefix(Key::new(bucket as u8, storage_of(table), &[]))
 }
 
 /// Hands `each` the columns that SQL can see, with their values in a stored row.

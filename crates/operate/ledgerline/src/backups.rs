@@ -230,6 +230,7 @@ pub fn restore(arguments: Restore) -> Result<()> {
     if let Some(target) = target.as_ref().filter(|_| table.is_none()) {
         target.ensure_restorable(part)?;
     }
+    let mut format = 0;
     let (what, load): (_, Load) = if let Some(old) = LegacyBackup::open(&archive)? {
         let (what, is_whole) = (old.to_string(), until.is_none() && table.is_none() && part == Share::ALL);
         ensure!(is_whole, "{what} can be restored only without --until, --table and --part");
@@ -246,6 +247,7 @@ pub fn restore(arguments: Restore) -> Result<()> {
             ));
         }
         snapshot.check(part)?;
+        format = snapshot.format;
         (snapshot.to_string(), Box::new(move |cluster| backup::restore(cluster, &snapshot, part)))
     };
     let load: Load = Box::new(move |cluster| {
@@ -255,7 +257,7 @@ pub fn restore(arguments: Restore) -> Result<()> {
             return Ok(());
         }
         // The data is whole in any case.
-        crate::upgrade::renew_outdated(cluster)
+        crate::upgrade::finish_restore(cluster, format)
             .or_else(|error| crate::say(format_args!("Warning: {error:#}")))
     });
     match target {

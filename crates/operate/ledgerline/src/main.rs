@@ -55,7 +55,7 @@ enum Command {
     /// Restart every process, one at a time, while the cluster goes on serving
     Restart(restart::Restart),
     /// Finish a rolling upgrade: let the cluster use this release's new forms. The older release cannot come back afterwards
-    Upgrade(directory::Directory),
+    Upgrade(upgrade::Arguments),
     /// Say that a machine will be down on purpose, so that nothing of it is rebuilt elsewhere
     Maintenance(maintenance::Arguments),
     /// Let a restarted replica vote although a peer is gone for good. Read docs/runbook.md first
@@ -111,7 +111,7 @@ fn main() -> ExitCode {
         Command::Verify(directory) => verify::run(&directory),
         Command::Scale(arguments) => scale::run(arguments),
         Command::Restart(arguments) => restart::restart(arguments),
-        Command::Upgrade(directory) => upgrade::run(&directory),
+        Command::Upgrade(arguments) => upgrade::run(&arguments),
         Command::Maintenance(arguments) => maintenance::run(arguments),
         Command::ForceRejoin(arguments) => force_rejoin::run(arguments),
         Command::Backup(arguments) => backups::backup(arguments),

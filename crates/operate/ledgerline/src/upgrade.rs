@@ -16,18 +16,32 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 const TARGET: ClusterVersion = ClusterVersion::NEWEST;
+/// No cluster rises to this version before [its rights](extract::rights_to_review) have been reviewed.
+const REVIEWED: ClusterVersion = ClusterVersion::V10;
 /// Long enough for a process that has just been restarted to answer, and for news to reach every node.
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIME: Duration = Duration::from_secs(2);
 
-pub fn run(directory: &Directory) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    directory: Directory,
+    /// Go on although roles hold rights on columns that a former owner may have kept. Say so once you have revoked those that nobody gave
+    #[arg(long)]
+    rights_reviewed: bool,
+}
+
+pub fn run(Arguments { directory, rights_reviewed }: &Arguments) -> Result<()> {
     directory.topology()?;
     ensure!(
         !directory.is_outdated(),
         "this cluster is upgraded by stopping it and starting it with this release; see docs/upgrade.md"
     );
     let access = directory.running()?.site.access()?;
+    if !rights_reviewed {
+        require_no_rights_to_review(directory)?;
+    }
     let before = status::observe(directory, async |monitor| {
         status::ensure_running(monitor).await?;
         let before = monitor.topology().cluster_version;
@@ -51,11 +65,52 @@ pub fn run(directory: &Directory) -> Result<()> {
     renew_outdated(&crate::backups::reach(directory)?)
 }
 
+/// A standby gets its schema and its rights from its primary.
+fn is_closed(topology: &Topology) -> bool {
+    matches!(topology.standing, Standing::Standby { .. } | Standing::Sealed)
+}
+
+fn require_no_rights_to_review(directory: &Directory) -> Result<()> {
+    let is_due = status::observe(directory, async |monitor| {
+        status::ensure_running(monitor).await?;
+        let is_due = monitor.topology().cluster_version < REVIEWED && !is_closed(&monitor.topology());
+        // The catalog may be out of reach for the same reason.
+        if is_due {
+            require_all_to_follow(monitor).await?;
+        }
+        Ok(is_due)
+    })?;
+    let rights = if is_due { rights_to_review(&crate::backups::reach(directory)?)? } else { None };
+    rights.map_or(Ok(()), |rights| {
+        bail!("{rights}\nThen run `ledgerline upgrade --rights-reviewed`. Nothing has been changed")
+    })
+}
+
+fn rights_to_review(cluster: &backup::Cluster) -> Result<Option<String>> {
+    let revocations = extract::rights_to_review(cluster)?;
+    Ok((!revocations.is_empty()).then(|| {
+        format!(
+            "up to 0.4.0, a table's former owner kept the rights on columns that it had granted to itself. \
+             They look like any others, so review these, and revoke those that nobody meant to give:\n{}",
+            revocations.join("\n")
+        )
+    }))
+}
+
+/// For a cluster that has been restored from a backup of this `format`. A restore is urgent, and so waits for no review.
+pub fn finish_restore(cluster: &backup::Cluster, format: u16) -> Result<()> {
+    if format < REVIEWED.format()
+        && !is_closed(&cluster.topology)
+        && let Some(rights) = rights_to_review(cluster)?
+    {
+        crate::say(format_args!("Warning: {rights}"))?;
+    }
+    renew_outdated(cluster)
+}
+
 /// For a cluster that may have got its schema from an older release.
-pub fn renew_outdated(cluster: &backup::Cluster) -> Result<()> {
-    // A standby gets its schema from its primary.
-    let is_closed = matches!(cluster.topology.standing, Standing::Standby { .. } | Standing::Sealed);
-    if is_closed || cluster.topology.cluster_version < TARGET {
+fn renew_outdated(cluster: &backup::Cluster) -> Result<()> {
+    if is_closed(&cluster.topology) || cluster.topology.cluster_version < TARGET {
         return Ok(());
     }
     extract::renew_outdated(cluster, crate::say).with_context(|| {
@@ -66,9 +121,7 @@ pub fn renew_outdated(cluster: &backup::Cluster) -> Result<()> {
 async fn raise(monitor: &Monitor, access: &Access) -> Result<()> {
     let started = Instant::now();
     while monitor.topology().cluster_version < TARGET {
-        if let Some(obstacle) = outlasting(|| first_process(monitor, cannot_follow)).await {
-            bail!("cannot raise the cluster's version to {TARGET}: {obstacle}");
-        }
+        require_all_to_follow(monitor).await?;
         ensure!(
             started.elapsed() < SETTLING_TIME + scale::PROPOSAL_TIME,
             "the cluster does not accept the change; see `ledgerline status`"
@@ -79,6 +132,11 @@ async fn raise(monitor: &Monitor, access: &Access) -> Result<()> {
             .await?;
     }
     Ok(())
+}
+
+async fn require_all_to_follow(monitor: &Monitor) -> Result<()> {
+    let obstacle = outlasting(|| first_process(monitor, cannot_follow)).await;
+    obstacle.map_or(Ok(()), |obstacle| bail!("cannot raise the cluster's version to {TARGET}: {obstacle}"))
 }
 
 /// A process's metrics. It has none unless it answers.

@@ -55,8 +55,10 @@ pub struct Context {
     pub login: Oid,
     pub gave_password: bool,
     pub rights: Rights,
-    /// `ALTER DEFAULT PRIVILEGES` applies to what it creates.
-    pub grants_by_default: bool,
+    /// A command such as `restore` or `upgrade` runs it in its own process, and no client sends its statements.
+    pub is_commands_own: bool,
+    /// See [`planner::bind::BindContext::imposed_rules`].
+    pub imposed_rules: Option<catalog::Rules>,
     pub exports: Exports,
     pub activity: Activity,
     pub database: Oid,
@@ -251,7 +253,8 @@ impl Context {
             login: settings.identity.session,
             gave_password: false,
             rights: Rights::default(),
-            grants_by_default: true,
+            is_commands_own: false,
+            imposed_rules: None,
             exports: Exports::default(),
             activity: Activity::default(),
             database: FIRST_DATABASE,

@@ -97,6 +97,10 @@ impl BindContext for Context {
         Context::catalog(self)
     }
 
+    fn imposed_rules(&self) -> Option<catalog::Rules> {
+        self.imposed_rules
+    }
+
     fn search_path(&self) -> Rc<[String]> {
         Context::search_path(self)
     }

@@ -13,6 +13,7 @@ pub mod client;
 mod context;
 mod environment;
 pub mod failure;
+pub mod misread;
 pub mod notifications;
 mod pace;
 pub mod replication;

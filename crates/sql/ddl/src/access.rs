@@ -168,7 +168,7 @@ impl Editor<'_> {
             self.catalog.objects().filter(|new| before.get(new.oid()).is_none()).cloned().collect();
         for object in new.iter().filter(|object| !matches!(object, Object::Role(_))) {
             assert_ne!(self.catalog.owner(object.oid()), NOBODY, "{} has no owner", object.description());
-            if self.context.grants_by_default {
+            if !self.context.is_commands_own {
                 self.grant_by_default(object);
             }
         }

@@ -214,6 +214,17 @@ impl Editor<'_> {
             }
         };
         match command.subtype() {
+            AtSetOptions if let Some(rules) = self.rules_to_give(command) => {
+                let place = table.place_of(&command.name)?;
+                let value = self.give_column_rules(table, place, rules)?;
+                if table.partitioning.is_none() {
+                    alteration.values.insert(place, value);
+                    alteration.recomputed.push(place);
+                }
+            }
+            AtSetRelOptions if let Some(rules) = self.rules_to_give(command) => {
+                self.give_key_rules(table, rules)
+            }
             AtAddColumn => {
                 let definition = unpack!(definition()?, ColumnDef)?;
                 match super::table::check_column_is_new(table, &definition.colname) {

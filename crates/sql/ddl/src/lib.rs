@@ -30,6 +30,7 @@ mod policy;
 mod publication;
 mod reindex;
 mod rename;
+mod renewal;
 mod rewrite;
 mod role;
 mod routine;

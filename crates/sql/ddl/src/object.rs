@@ -34,8 +34,8 @@ impl Editor<'_> {
         query: &ast::Node,
         aliases: &[ast::Node],
     ) -> Result<View> {
-        let query = required(&query.node)?;
-        let mut columns = self.binder().describe_view(query)?;
+        let (query, asked_rules) = planner::bind::unmarked_query(required(&query.node)?);
+        let mut columns = self.binder().by_rules(asked_rules).describe_view(query)?;
         let aliases = strings(aliases)?;
         if aliases.len() > columns.len() {
             return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
@@ -49,7 +49,8 @@ impl Editor<'_> {
                 format!("column \"{}\" specified more than once", columns[place].name),
             ));
         }
-        let (name, query) = (relation.relname.clone(), Sql::draft(&statement_text(query)?));
+        let (name, query) =
+            (relation.relname.clone(), Sql { asked_rules, ..Sql::draft(&statement_text(query)?) });
         let mut view = Object::from(View {
             oid: 0,
             schema: 0,

@@ -30,6 +30,8 @@ impl Values {
             (Some(Btree), "deduplicate_items")
             | (Some(Brin), "autosummarize")
             | (Some(Gin), "fastupdate") => Boolean,
+            // PostgreSQL lacks this one, which chooses the encoding of a unique index.
+            (Some(Btree), catalog::Rules::SETTING) => Integers(8., 8.),
             (Some(Btree), "vacuum_cleanup_index_scale_factor") => Reals(0., 1e10),
             (Some(Brin), "pages_per_range") => Integers(1., 131_072.),
             (Some(Gin), "gin_pending_list_limit") => Integers(64., LARGEST),

@@ -9,7 +9,7 @@ use catalog::{
 };
 use parser::ast::AlterTableType::AtAddColumn;
 use parser::{Name, Syntax, ast, refuse, required, unpack};
-use planner::bind::column_name;
+use planner::bind::{column_name, unmarked_expression};
 use types::{Error, Result, code};
 
 use super::Editor;
@@ -46,15 +46,17 @@ impl Editor<'_> {
                 !element.collation.is_empty() || !element.opclass.is_empty(),
                 "a collation or an operator class for a partition key",
             )])?;
-            match element.expr.as_deref() {
-                None => table.place_of(&element.name).map(KeySource::Column),
-                Some(name @ ast::Node { node: Some(Syntax::ColumnRef(_)) }) => {
-                    table.place_of(column_name(name).0).map(KeySource::Column)
-                }
-                Some(expression) => draft(expression).map(KeySource::Expression),
-            }
+            let Some(expression) = element.expr.as_deref() else {
+                return Ok((KeySource::Column(table.place_of(&element.name)?), false));
+            };
+            let (bare, asked_rules) = unmarked_expression(expression);
+            let source = match &bare.node {
+                Some(Syntax::ColumnRef(_)) => KeySource::Column(table.place_of(column_name(bare).0)?),
+                _ => KeySource::Expression(draft(expression)?),
+            };
+            Ok((source, asked_rules.is_some()))
         };
-        let keys = written.part_params.iter().map(key).collect::<Result<_>>()?;
+        let (keys, are_marked): (_, Vec<_>) = written.part_params.iter().map(key).collect::<Result<_>>()?;
         table.partitioning = Some(Partitioning { strategy, keys, partitions: Vec::new() });
         self.resolver()?.table(table)?;
         let partitioning = table.partitioning.as_ref().expect("it has just been set");
@@ -74,8 +76,9 @@ impl Editor<'_> {
         }
         // Rows are routed by their bytes, in which equal queries may differ.
         let router = self.binder().router(table)?;
-        let mut keys = router.iter().flat_map(|router| &router.keys);
-        refuse([(keys.any(|key| self.catalog.holds_text_query(key.ty)), "a tsquery in a partition key")])
+        let mut keys = router.iter().flat_map(|router| &router.keys).zip(are_marked);
+        let has_query = keys.any(|(key, is_marked)| !is_marked && self.catalog.holds_text_query(key.ty));
+        refuse([(has_query, "a tsquery in a partition key")])
     }
 
     /// Gives a new partition its parent's columns, in the same places.

@@ -55,6 +55,9 @@ impl Editor<'_> {
                 )?;
             }
             retyped = Some((place, using));
+        } else if self.rules_to_give(command).is_some() {
+            let place = table.place_of(&command.name)?;
+            retyped = Some((place, table.columns[place].default.clone()));
         }
         self.resolver()?.table(table)?;
         let (oid, copies) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());

@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use catalog::{EVERYONE, Language, Mode, Object, Oid, Parameter, Privileges, Routine, Sql, StandardBody};
+use catalog::{
+    EVERYONE, Language, Mode, Object, Oid, Parameter, Privileges, Routine, Rules, Sql, StandardBody,
+};
 use context::Context;
 use context::settings::{self, Settings};
 use executor::check_body;
@@ -62,9 +64,14 @@ impl Editor<'_> {
             if given.contains(&"as") || routine.language != Language::Sql {
                 return Err(invalid("an inline body must be the only one, and in the language sql"));
             }
+            refuse([(routine.rules != self.rules(), "ledgerline.rules with an inline body")])?;
             self.set_standard_body(&mut routine, body)?;
         } else if let Some(lacking) = ["language", "as"].iter().find(|option| !given.contains(option)) {
             return Err(invalid(format!("no {} specified", lacking.replace("as", "function body"))));
+        }
+        // This body is known to be in quotes. If it passed for a doubtful one, it would keep others from renaming their tables.
+        if routine.rules != self.rules() && planner::bind::looks_standard(&routine) {
+            routine.body.push('\n');
         }
         if routine.result == Type::TRIGGER
             && (routine.language == Language::Sql || !routine.parameters.is_empty())
@@ -396,6 +403,15 @@ fn set_setting(routine: &mut Routine, set: &ast::VariableSetStmt, context: &Cont
         Context::is_identity(&set.name) || set.name.starts_with("transaction_"),
         "this setting of a routine",
     )])?;
+    if set.name == Rules::SETTING {
+        let is_old = set.kind() == VarSetValue && settings::written_value(set)? == Rules::OfVersion8.number();
+        routine.rules = Rules::OfVersion8;
+        // Only a routine that is being defined has no oid yet.
+        return refuse([(
+            !is_old || routine.oid != 0,
+            "any use of ledgerline.rules but to define a routine with 8",
+        )]);
+    }
     routine.settings.retain(|(name, _)| *name != set.name && set.kind() != VarResetAll);
     let value = match set.kind() {
         VarSetValue => settings::written_value(set)?,

@@ -25,7 +25,8 @@ use super::task::given_up;
 use super::{Editor, Task};
 
 pub(super) fn draft(expression: &ast::Node) -> Result<Sql> {
-    Ok(Sql::draft(&expression_text(expression)?))
+    let (expression, asked_rules) = planner::bind::unmarked_expression(expression);
+    Ok(Sql { asked_rules, ..Sql::draft(&expression_text(expression)?) })
 }
 
 impl Editor<'_> {
@@ -84,6 +85,14 @@ impl Editor<'_> {
         {
             let old_type = CatalogView::of(self.context).name_for_cast(old.columns[place].ty);
             *sql = Sql::draft(&format!("{}::{old_type}", sql.text));
+        }
+        // Its rows may rest on the older rules, and need not be looked at.
+        let misread = context::misread::Misread { context: self.context, catalog: &self.catalog };
+        let object = Object::from(old.clone());
+        for ((holder, known), sql) in old.sql().zip(table.sql_mut()) {
+            if sql.is_draft() && (known.is_draft() || misread.part(&object, holder, known)) {
+                sql.asked_rules = known.rules();
+            }
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use catalog::*;
 use parser::{Syntax, ast, parse, parse_expression};
-use planner::bind::{Binder, Subject};
+use planner::bind::{Binder, Subject, marked};
 use serde_json::Value as Tree;
 use types::{Category, Type, quote_identifier};
 
@@ -80,13 +80,29 @@ fn clause(text: &mut String, applies: bool, clause: &str) {
 }
 
 impl CatalogView<'_> {
-    /// Stored SQL with the names that this session would use.
+    /// A stored expression with the names that this session would use.
     pub fn print(&self, sql: &Sql, subject: Subject) -> String {
-        Binder::new(self.context, &self.catalog).print(sql, subject)
+        let text = Binder::new(self.context, &self.catalog).print(sql, subject);
+        if self.misread().is_some_and(|it| it.expression(sql, subject)) { marked(&text) } else { text }
+    }
+
+    /// `None` while all of the cluster's SQL has the older rules, and an older release may have to restore its dump.
+    pub(super) fn misread(&self) -> Option<context::misread::Misread<'_>> {
+        let is_upgraded =
+            catalog::Rules::of(self.context.services.database.cluster_version()) == catalog::Rules::NEWEST;
+        is_upgraded.then_some(context::misread::Misread { context: self.context, catalog: &self.catalog })
     }
 
     pub(super) fn view_definition(&self, view: &View) -> String {
-        let query = self.print(&view.query, Subject::Nothing);
+        let query = self.query_of(view);
+        match self.misread().is_some_and(|it| it.view(view)) {
+            true => format!(" SELECT {};", marked(&format!("({query})"))),
+            false => format!(" {query};"),
+        }
+    }
+
+    fn query_of(&self, view: &View) -> String {
+        let query = Binder::new(self.context, &self.catalog).print(&view.query, Subject::Nothing);
         let names = |columns: &[Column]| {
             columns.iter().map(|column| quote_identifier(&column.name)).collect::<Vec<_>>()
         };
@@ -97,9 +113,9 @@ impl CatalogView<'_> {
             Some(columns) if names(&columns) != names(&view.columns) => {
                 let (alias, names) = (quote_identifier(&view.name), names(&view.columns));
                 let outputs: Vec<_> = names.iter().map(|name| format!("{alias}.{name}")).collect();
-                format!(" SELECT {} FROM ({query}) {alias}({});", outputs.join(", "), names.join(", "))
+                format!("SELECT {} FROM ({query}) {alias}({})", outputs.join(", "), names.join(", "))
             }
-            _ => format!(" {query};"),
+            _ => query,
         }
     }
 

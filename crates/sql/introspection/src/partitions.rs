@@ -46,16 +46,25 @@ impl CatalogView<'_> {
 
     pub(super) fn partition_key_definition(&self, table: &Table) -> Option<String> {
         let partitioning = table.partitioning.as_ref()?;
-        let key = |source: &KeySource| {
-            self.key_definition(
+        let binder = Binder::new(self.context, &self.catalog).unrestricted();
+        let router = self.misread().and_then(|_| binder.router(table).ok()?);
+        let key = |(place, source): (usize, &KeySource)| match source {
+            // Only 0.4.0 took such a key, which tells equal queries apart.
+            _ if router.as_ref().is_some_and(|it| self.catalog.holds_text_query(it.keys[place].ty)) => {
+                planner::bind::marked(&match source {
+                    KeySource::Column(column) => types::quote_identifier(&table.columns[*column].name),
+                    KeySource::Expression(sql) => binder.print(sql, Subject::Table(table)),
+                })
+            }
+            _ => self.key_definition(
                 table,
                 &catalog::IndexKey { source: source.clone(), ..catalog::IndexKey::column(0) },
-            )
+            ),
         };
         Some(format!(
             "{} ({})",
             partitioning.strategy.word(),
-            Vec::from_iter(partitioning.keys.iter().map(key)).join(", ")
+            Vec::from_iter(partitioning.keys.iter().enumerate().map(key)).join(", ")
         ))
     }
 

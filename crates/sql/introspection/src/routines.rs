@@ -76,8 +76,9 @@ impl CatalogView<'_> {
         if all().any(|it| !it.name.is_empty()) {
             row!(rows + proargnames: Value::from_iter(all().map(|it| it.name.as_str())));
         }
-        if !routine.settings.is_empty() {
-            row!(rows + proconfig: super::roles::config(&routine.settings));
+        let settings = self.shown_settings(routine);
+        if !settings.is_empty() {
+            row!(rows + proconfig: super::roles::config(&settings));
         }
     }
 
@@ -161,6 +162,13 @@ impl CatalogView<'_> {
         }
     }
 
+    /// They begin with a mark if it keeps an older release's meaning.
+    fn shown_settings(&self, routine: &Routine) -> catalog::Defaults {
+        let is_marked = self.misread().is_some_and(|it| it.routine(routine));
+        let mark = is_marked.then(|| (catalog::Rules::SETTING.into(), routine.rules.number().into()));
+        mark.into_iter().chain(routine.settings.iter().cloned()).collect()
+    }
+
     fn standard_body(&self, routine: &Routine) -> Option<String> {
         routine.standard_body.as_ref()?;
         planner::bind::Binder::new(self.context, &self.catalog).print_body(routine)
@@ -241,7 +249,7 @@ impl CatalogView<'_> {
         ];
         let attributes: String = attributes.into_iter().flatten().map(|word| format!(" {word}")).collect();
         lines.extend((!attributes.is_empty()).then_some(attributes));
-        for (name, value) in &routine.settings {
+        for (name, value) in &self.shown_settings(routine) {
             let items =
                 if name == "search_path" { split_identifiers(value, ',') } else { vec![value.clone()] };
             let items: Vec<_> = items.iter().map(|item| quote_literal(item)).collect();

@@ -25,6 +25,7 @@ mod letter;
 mod lock;
 mod merge;
 mod object_name;
+mod old_rules;
 mod operator;
 mod pairing;
 mod part;
@@ -64,6 +65,7 @@ pub use self::body::{input_variables, shown_body, source_of};
 pub use self::call::is_callable;
 pub use self::doubtful_body::looks_standard;
 pub use self::dry_run::DryRun;
+pub use self::old_rules::{marked, unmarked_expression, unmarked_query};
 pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};
 pub use self::resolve::Resolver;
@@ -122,6 +124,11 @@ pub trait BindContext: Environment {
         false
     }
 
+    /// Present if all queries are to be read by these. Only `ledgerline upgrade` asks so, to learn what an older release answered.
+    fn imposed_rules(&self) -> Option<catalog::Rules> {
+        None
+    }
+
     /// False if the time zone and the order of dates are only those of the literals, and the plan is run under others.
     fn runs_under_its_calendar(&self) -> bool {
         true
@@ -169,6 +176,8 @@ pub struct Binder<'a> {
     earlier_labels: Vec<Label>,
     /// Present while a part of the text is bound as something that was stored under these would be.
     borrowed_rules: Option<catalog::Rules>,
+    /// Present within [a mark](old_rules).
+    asked_rules: Option<catalog::Rules>,
     /// Literals such as `'now'` are read at once.
     is_for_this_moment: bool,
     allow_deltas: bool,
@@ -367,6 +376,7 @@ impl<'a> Binder<'a> {
             labels: RefCell::default(),
             earlier_labels: Vec::new(),
             borrowed_rules: None,
+            asked_rules: None,
             is_for_this_moment: false,
             allow_deltas: false,
             made_deltas: false,

@@ -1,16 +1,23 @@
-//! Gives the newest rules to stored SQL that is not known to be misread, but may turn out to be.
+//! Gives the newest rules to stored SQL that is not known to be misread, but may turn out to be, and marks the
+//! unique keys that keep the older ones.
 //!
 //! Invariant: no checked row or index entry depends on which rules it has. So open transactions may go on by the old ones.
 
+use super::dependents::Dependents;
 use super::in_place::{is_in_use, transact};
 use crate::schema::Schema;
 use anyhow::Result;
-use catalog::{Catalog, Check, Definition, Generated, Holder, Object, Oid, Routine, Rules, Table, UserType};
+use catalog::{
+    Catalog, Check, Definition, Holder, Index, IndexEncoding, IndexKind, IndexMethod, Object, Oid, Rules,
+    Table, UserType,
+};
 use context::catalog_store;
+use context::misread::renewed_routine;
 use context::stale::compute_alike;
 use executor::catalog_change::difference::Difference;
-use planner::bind::{Binder, looks_standard, shown_body};
-use std::collections::BTreeSet;
+use planner::bind::{Binder, looks_standard};
+use protocol::ClusterVersion;
+use std::rc::Rc;
 use transaction::Database;
 
 /// For the database with this `oid`.
@@ -41,12 +48,42 @@ fn renew_in(schema: &Schema, after: &mut Catalog) {
             renewed.into_iter().flatten().for_each(|object| after.put(object));
         }
     }
-    let relied_on = relied_on(before);
+    let dependents = Dependents::of(before);
     for old in before.routines().filter(|it| it.rules != Rules::NEWEST && !before.is_temporary(it.schema)) {
+        let new = Object::from(renewed_routine(old));
         // The old rules are the only mark of a doubtful body.
-        if !relied_on.contains(&old.oid) && !looks_standard(old) {
-            let body = shown_body(old).into_owned();
-            after.put(Routine { body, rules: Rules::NEWEST, ..Routine::clone(old) });
+        if !looks_standard(old) && dependents.changed_by(schema, after, new.clone()).is_empty() {
+            after.put(new);
+        }
+    }
+    for old in before.tables().filter(|it| !before.is_temporary(it.schema)) {
+        let mut table = Table::clone(after.table(old.oid));
+        // Only its partitions have entries.
+        if table.partitioning.is_some() {
+            table.indexes.iter_mut().for_each(|index| index.read_by(Rules::NEWEST));
+        }
+        mark_keys_of_text_queries(schema, old, &mut table);
+        if table != **after.table(old.oid) {
+            after.put(table);
+        }
+    }
+}
+
+/// Such a key may hold queries that are now equal, and a foreign key can refer to no other. So a dump must ask for the same.
+fn mark_keys_of_text_queries(schema: &Schema, old: &Rc<Table>, table: &mut Table) {
+    let is_old = |index: &Index| {
+        index.kind != IndexKind::Plain
+            && index.method == IndexMethod::Btree
+            && index.encoding != IndexEncoding::UnmarkedQueries
+            && index.best_encoding(old, ClusterVersion::NEWEST) == IndexEncoding::UnmarkedQueries
+    };
+    if old.indexes.iter().any(is_old)
+        && let Ok(layout) = Binder::new(schema, &schema.catalog).layout(old)
+    {
+        for (index, bound) in table.indexes.iter_mut().zip(&layout.indexes) {
+            if is_old(index) && bound.keys.iter().any(|key| schema.catalog.holds_text_query(key.ty)) {
+                index.options.parameters.push((Rules::SETTING.into(), Rules::OfVersion8.number().into()));
+            }
         }
     }
 }
@@ -89,35 +126,4 @@ fn with_renewed_check(schema: &Schema, catalog: &Catalog, domain: Oid, check: &C
         all.extend((!catalog.is_temporary(old.identity().1)).then_some(new));
     }
     Some(all)
-}
-
-/// All that a check, an index, a partition key or a generated column may call or read. A body counts by its mere words.
-pub fn relied_on(catalog: &Catalog) -> BTreeSet<Oid> {
-    let (mut found, mut next) = (BTreeSet::new(), Vec::new());
-    for object in catalog.objects() {
-        for (holder, sql) in object.sql() {
-            let has_stored_results = match (object, holder) {
-                (Object::Table(table), Holder::Default(place)) => {
-                    table.columns[place].generated == Generated::Stored
-                }
-                _ => matches!(holder, Holder::Check(_) | Holder::Index(_) | Holder::PartitionKey),
-            };
-            if has_stored_results {
-                next.extend(sql.foundations());
-            }
-        }
-    }
-    while let Some(oid) = next.pop() {
-        let Some(object) = catalog.get(oid).filter(|_| found.insert(oid)) else { continue };
-        next.extend(object.named_in_sql());
-        if let Object::Routine(routine) = object {
-            let body = routine.source().to_lowercase();
-            let is_named = |object: &&Object| {
-                let name = if let Object::Routine(it) = object { &it.name } else { object.identity().2 };
-                body.contains(&name.to_lowercase())
-            };
-            next.extend(catalog.objects().filter(is_named).map(Object::oid));
-        }
-    }
-    found
 }

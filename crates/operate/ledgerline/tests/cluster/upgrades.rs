@@ -42,7 +42,7 @@ fn check_directories(ending: &str) {
         let outcome = Command::new(recorded("check")).args([&cluster.urls[0], &release]).outcome();
         let (Ok(found) | Err(found)) = outcome;
         cluster.verify();
-        cluster.command("upgrade").succeeds();
+        cluster.command("upgrade --rights-reviewed").succeeds();
         assert_eq!(cluster.status()["cluster_version"], FORMAT_VERSION);
 
         // What this release has added to the old files must be readable too.

@@ -62,7 +62,7 @@ impl Index {
         let compared = self.exclusion.as_ref().map_or(self.keys.len(), |it| it.equalities());
         let may_compare_queries = self.kind != IndexKind::Plain
             && (0..compared).any(|place| type_at(place).is_none_or(Type::may_hold_text_query));
-        if may_compare_queries && version >= protocol::ClusterVersion::V9 {
+        if may_compare_queries && version >= protocol::ClusterVersion::V9 && !self.asks_for_older_rules() {
             IndexEncoding::UnmarkedQueries
         } else if let Some(exclusion) = &self.exclusion {
             IndexEncoding::DeclaredOrder(match exclusion.equalities() {
@@ -78,6 +78,11 @@ impl Index {
         } else {
             IndexEncoding::DeclaredOrder(Spread::ByFirstColumn)
         }
+    }
+
+    /// Whether it is to tell apart two `tsquery` values that differ only in weights or prefixes, as 0.4.0 did.
+    pub fn asks_for_older_rules(&self) -> bool {
+        self.options.parameters.iter().any(|(name, _)| name == super::Rules::SETTING)
     }
 
     pub fn spread(&self) -> Spread {

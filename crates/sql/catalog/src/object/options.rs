@@ -1,4 +1,4 @@
-//! Options that change nothing here. They are kept for the system's tables, and so for dumps.
+//! Options that change nothing here, but for [one](super::Rules::SETTING). They are kept for the system's tables, and so for dumps.
 
 use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};

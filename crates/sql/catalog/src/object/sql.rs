@@ -26,6 +26,9 @@ pub struct Sql {
     /// It is a draft that has been made of SQL which was already stored.
     #[serde(skip)]
     pub is_redraft: bool,
+    /// It is a draft that is to be read by these, whatever the cluster's are.
+    #[serde(skip)]
+    pub asked_rules: Option<super::Rules>,
 }
 
 /// What a name in a view's FROM meant when the view was made.
@@ -210,7 +213,13 @@ pub enum Holder {
 
 impl Sql {
     pub fn draft(text: &str) -> Sql {
-        Sql { text: text.into(), resolution: None, known_sources: Vec::new(), is_redraft: false }
+        Sql {
+            text: text.into(),
+            resolution: None,
+            known_sources: Vec::new(),
+            is_redraft: false,
+            asked_rules: None,
+        }
     }
 
     pub fn redraft(text: &str) -> Sql {
@@ -231,6 +240,15 @@ impl Sql {
 
     pub fn is_draft(&self) -> bool {
         self.resolution.is_none()
+    }
+
+    /// `None` for a draft that leaves them to the cluster.
+    pub fn rules(&self) -> Option<super::Rules> {
+        self.resolution.as_ref().map(|resolution| resolution.rules).or(self.asked_rules)
+    }
+
+    pub fn has_older_rules(&self) -> bool {
+        self.resolution.as_ref().is_some_and(|resolution| resolution.rules != super::Rules::NEWEST)
     }
 
     pub fn references(&self) -> &[Reference] {

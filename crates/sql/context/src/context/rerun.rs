@@ -102,7 +102,8 @@ impl Context {
             initial_settings: _,
             run_utility: _,
             introspection: _,
-            grants_by_default: _,
+            is_commands_own: _,
+            imposed_rules: _,
             // These follow the transaction, and a statement that has a snapshot cannot change them.
             transaction_time: _,
             statement_time: _,

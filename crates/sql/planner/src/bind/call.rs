@@ -186,6 +186,9 @@ fn named_parameters(function: &str) -> Option<&'static [(&'static str, Option<&'
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Expr> {
+        if let Some(operand) = super::old_rules::operand_of_mark(call) {
+            return self.marked_operand(operand);
+        }
         let sets_before = self.level().sets.len();
         if let Some(expr) = self.routine_call(call, false)? {
             let Op::Routine(callee) = &expr.op else { return Ok(expr) };

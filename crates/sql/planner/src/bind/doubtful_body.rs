@@ -146,14 +146,19 @@ impl Binder<'_> {
     fn read_without_path(&self, routine: &Routine) -> Result<Option<Reading>> {
         let catalog = self.catalog;
         let Some(bare) = self.read_along(routine, catalog.path_of([]))? else { return Ok(None) };
-        let usual = [routine.schema].into_iter().chain(catalog.schema_oid("public"));
-        let usual = catalog.path_of(usual.chain(catalog.extensions().map(|(schema, _)| schema.oid)));
+        let usual = self.usual_path_of(routine);
         let is_trusted = |oid| {
             bare.objects().any(|known| known == oid)
                 || catalog.acts_as(catalog.owner(oid), catalog.owner(routine.oid))
         };
         let wide = self.read_along(routine, usual)?.filter(|wide| wide.objects().all(is_trusted));
         Ok(wide.or(Some(bare)))
+    }
+
+    /// The schemas in which the author of a body most likely had its names looked up.
+    pub fn usual_path_of(&self, routine: &Routine) -> Rc<[String]> {
+        let usual = [routine.schema].into_iter().chain(self.catalog.schema_oid("public"));
+        self.catalog.path_of(usual.chain(self.catalog.extensions().map(|(schema, _)| schema.oid)))
     }
 
     fn read_along(&self, routine: &Routine, path: Rc<[String]>) -> Result<Option<Reading>> {

@@ -24,6 +24,7 @@ pub(super) struct Within {
     /// How far the locations in its tree are ahead of those in its text.
     shift: usize,
     resolution: Option<Rc<Resolution>>,
+    rules: Option<Rules>,
     /// Present if it is a draft that is being resolved.
     notes: Option<Rc<RefCell<Notes>>>,
     pub known_sources: Vec<ViewSource>,
@@ -39,6 +40,7 @@ impl Binder<'_> {
         self.within = Some(Within {
             shift,
             resolution: sql.resolution.clone(),
+            rules: sql.rules(),
             notes,
             known_sources: sql.known_sources.clone(),
             is_redraft: sql.is_redraft,
@@ -78,9 +80,11 @@ impl Binder<'_> {
     /// Those of the text that is being bound.
     pub(super) fn rules(&self) -> Rules {
         let of_draft = || self.resolving.as_ref().map(|it| it.rules);
-        let stored =
-            self.within.as_ref().and_then(|it| it.resolution.as_ref().map(|it| it.rules).or_else(of_draft));
-        self.borrowed_rules.or(stored).or(self.scope.map(|it| it.rules)).unwrap_or(Rules::NEWEST)
+        let stored = self.within.as_ref().and_then(|it| it.rules.or_else(of_draft));
+        let own = self.borrowed_rules.or(stored).or(self.asked_rules).or(self.scope.map(|it| it.rules));
+        // The entries of an index have been computed by its own.
+        let is_of_table = self.row_width.is_some() || self.conditions.is_some();
+        self.context.imposed_rules().filter(|_| !is_of_table).or(own).unwrap_or(Rules::NEWEST)
     }
 
     /// Whether names must not be looked up.

@@ -157,7 +157,8 @@ impl Resolver<'_> {
         self.part_as_written(object, holder)?;
         let Object::View(view) = object else { return Ok(()) };
         let Some(text) = with_named_outputs(view)? else { return Ok(()) };
-        Rc::make_mut(view).query = Sql { known_sources, ..Sql::draft(&text) };
+        Rc::make_mut(view).query =
+            Sql { known_sources, asked_rules: view.query.rules(), ..Sql::draft(&text) };
         self.part_as_written(object, holder)
     }
 
@@ -305,8 +306,8 @@ impl Resolver<'_> {
         let conditions = calls.then(|| self.conditions.clone());
         sql.known_sources.clear();
         sql.is_redraft = false;
-        sql.resolution =
-            Some(Rc::new(Resolution { references, conditions, first_writer: None, rules: self.rules }));
+        let rules = sql.asked_rules.take().unwrap_or(self.rules);
+        sql.resolution = Some(Rc::new(Resolution { references, conditions, first_writer: None, rules }));
         Ok(())
     }
 

@@ -22,7 +22,7 @@ enum Edge {
 pub struct Router {
     /// Over the table's own columns.
     pub keys: Vec<Expr>,
-    collations: Vec<Option<Collation>>,
+    pub collations: Vec<Option<Collation>>,
     strategy: PartitionStrategy,
     listed: BTreeMap<Value, usize>,
     /// In order.

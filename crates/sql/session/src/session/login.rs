@@ -55,12 +55,13 @@ impl Session {
             };
             context.login = role.oid;
         }
-        if !catalog.role(context.login).is_some_and(|role| role.login) {
+        if !context.is_commands_own && !catalog.role(context.login).is_some_and(|role| role.login) {
             let message = format!("role \"{}\" is not permitted to log in", context.user);
             return Err(Error::new(code::INVALID_AUTHORIZATION_SPECIFICATION, message));
         }
         context.database = catalog.database_oid(&context.database_name)?;
-        if !catalog.privileges(context.login, context.database).contains(Privileges::CONNECT) {
+        let may_connect = catalog.privileges(context.login, context.database).contains(Privileges::CONNECT);
+        if !context.is_commands_own && !may_connect {
             let error = denied(format!("permission denied for database \"{}\"", context.database_name));
             return Err(error.with_detail("User does not have CONNECT privilege."));
         }
@@ -72,16 +73,20 @@ impl Session {
         }
         let listing = self.engine.sessions.admit(self.context.clone(), self.canceller.clone(), client).await;
         let listing = listing.map_err(|failure| failure.into_error(&self.context))?;
-        self.context.check_connection_limits(&catalog).await?;
+        if !self.context.is_commands_own {
+            self.context.check_connection_limits(&catalog).await?;
+        }
         let key = self.listing.insert(listing).key;
         let role = self.context.login;
         self.governor.log_in(role);
         Ok(Login { key, role, is_superuser: catalog.is_superuser(role) })
     }
 
-    /// What it creates from now on is open to nobody else, whatever its role's default privileges say.
-    pub fn withhold_default_privileges(&mut self) {
-        self.context_mut().grants_by_default = false;
+    /// For a command's own session, before it enters its database. Its role need not be allowed to log in, and it has no
+    /// limit of time. What it creates is open to nobody else, whatever that role's default privileges say.
+    pub fn serve_command(&mut self, imposed_rules: Option<catalog::Rules>) {
+        let context = self.context_mut();
+        (context.is_commands_own, context.imposed_rules) = (true, imposed_rules);
     }
 
     fn context_mut(&mut self) -> &mut Context {
@@ -121,6 +126,9 @@ fn settings_at_login(
         if let Err(error) = applied {
             context.warn(error.code.as_str(), &error.message);
         }
+    }
+    if context.is_commands_own {
+        settings.impose("statement_time_limit", "0")?;
     }
     settings.set_from_startup(startup)?;
     let role = settings.role().to_owned();

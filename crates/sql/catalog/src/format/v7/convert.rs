@@ -45,7 +45,7 @@ structs! {
     v7::Options => crate::Options { parameters, is_unlogged, is_clustered, is_not_inherited };
     v7::Sql => crate::Sql { text, resolution }
         without { former_sources }
-        with { known_sources: former_sources.convert()?, is_redraft: false };
+        with { known_sources: former_sources.convert()?, is_redraft: false, asked_rules: None };
     v7::ViewSource => crate::ViewSource { written, oid, columns } without { used };
     v7::Results => crate::Results { name, calls };
     v7::Source => crate::Source { oid, name, has_alias, columns, used } with { is_target: false };
