@@ -140,6 +140,14 @@ groups:
         annotations:
           summary: "{{ $labels.machine }} is starved of processor time by its host."
           runbook: docs/runbook.md#a-starved-machine
+      - alert: LedgerlineLogFailing
+        expr: >-
+          max by (job, machine) (ledgerline_stderr_is_failing) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of {{ $labels.machine }} is stalled or has lost lines, so audited changes may be refused there."
+          runbook: docs/audit.md#when-the-log-cannot-be-written
       - alert: LedgerlineOldSnapshot
         expr: >-
           max by (job) (ledgerline_storage_oldest_snapshot_seconds) > 6 * 3600

@@ -6,7 +6,8 @@
 //! While one task runs, the memory of the next is on its way. See journal/the-conveyor.md.
 //!
 //! When more tasks are ready than a batch takes, the [urgent](set_urgent) ones have a queue of their own. So a transaction
-//! does not wait behind the whole crowd again for each statement, while it holds its locks.
+//! does not wait behind the whole crowd again for each statement, while it holds its locks. [Newcomers](Conveyor::push_newcomer)
+//! have one too, with a small share of each batch, so no task waits behind a crowd that is logging in.
 //!
 //! A task notices none of this. It is an ordinary future, and its [`Port`] an ordinary stream.
 //!
@@ -29,11 +30,11 @@ use tokio::io::unix::AsyncFd;
 
 pub use crate::port::Port;
 use crate::sockets::{Sockets, with_sockets};
-use crate::wakers::Mark;
+use crate::wakers::{Class, Mark};
 
-/// A batch takes up to so many ordinary tasks, and so many urgent ones. Each ordinary request may lead to a dozen urgent
+/// A batch takes up to so many newcomers, ordinary tasks and urgent ones. Each ordinary request may lead to a dozen urgent
 /// steps, so with a smaller share for those the backlog would only move to their queue.
-const BATCH_TASKS: [usize; 2] = [48, 16 * 48];
+const BATCH_TASKS: [usize; 3] = [12, 48, 16 * 48];
 /// A batch pauses once it has taken this long. Its answers so far are sent, and the thread's other work gets a turn.
 const BATCH_TIME: Duration = Duration::from_millis(1);
 /// Most of a larger one is room for states that it is seldom in.
@@ -58,7 +59,7 @@ pub fn set_working_set(set: WorkingSet) {
 /// Says whether the calling task is in the middle of something, from now on. It must be one of a conveyor's.
 #[inline]
 pub fn set_urgent(is_urgent: bool) {
-    wakers::set_urgent(is_urgent)
+    wakers::set_class(if is_urgent { Class::Urgent } else { Class::Ordinary })
 }
 
 /// A thread may have one at a time. It must be polled for as long as any of the thread's ports is in use.
@@ -87,7 +88,21 @@ impl<'a> Conveyor<'a> {
     }
 
     pub fn push(&mut self, future: Pin<Box<dyn Future<Output = ()> + 'a>>) {
-        wakers::start(self.tasks.insert(Task { future, working_set: WorkingSet::default() }));
+        self.start(future, Class::Ordinary);
+    }
+
+    /// The task counts as a newcomer until it first calls [`set_urgent`].
+    pub fn push_newcomer(&mut self, future: Pin<Box<dyn Future<Output = ()> + 'a>>) {
+        self.start(future, Class::Newcomer);
+    }
+
+    /// Half of their share is kept for the further steps of those that have begun.
+    pub fn has_room_for_newcomer(&self) -> bool {
+        wakers::count_woken(Class::Newcomer) < BATCH_TASKS[Class::Newcomer as usize] / 2
+    }
+
+    fn start(&mut self, future: Pin<Box<dyn Future<Output = ()> + 'a>>, class: Class) {
+        wakers::start(self.tasks.insert(Task { future, working_set: WorkingSet::default() }), class);
     }
 
     /// Runs one batch. Ready once there are no tasks.

@@ -22,8 +22,8 @@ thread_local! {
 struct Queue {
     thread: usize,
     letterbox: &'static Mutex<Letterbox>,
-    /// The ordinary tasks and the urgent ones, in the order of their waking. Each is here or in the batch, once at most.
-    woken: [VecDeque<usize>; 2],
+    /// The tasks of each [`Class`], in the order of their waking. Each is here or in the batch, once at most.
+    woken: [VecDeque<usize>; 3],
     /// The task that was polled last.
     running: usize,
     /// By id.
@@ -33,9 +33,17 @@ struct Queue {
 }
 
 #[derive(Clone, Copy, Default)]
+pub enum Class {
+    Newcomer,
+    #[default]
+    Ordinary,
+    Urgent,
+}
+
+#[derive(Clone, Copy, Default)]
 pub struct Mark {
     is_woken: bool,
-    is_urgent: bool,
+    class: Class,
     /// The one whose input it has been woken for.
     pub socket: Option<u32>,
     /// That of the task's latest request.
@@ -73,7 +81,7 @@ impl Queue {
             self.marks.resize(id + 1, Mark::default());
         }
         if !std::mem::replace(&mut self.marks[id].is_woken, true) {
-            self.woken[usize::from(self.marks[id].is_urgent)].push_back(id);
+            self.woken[self.marks[id].class as usize].push_back(id);
         }
     }
 
@@ -121,17 +129,22 @@ pub fn wake_for(waker: Waker, socket: u32) {
 }
 
 /// Wakes a new task, whose id may have been another's.
-pub fn start(id: usize) {
+pub fn start(id: usize, class: Class) {
     let waker = with_queue(|queue| {
-        queue.marks.get_mut(id).into_iter().for_each(|mark| mark.is_urgent = false);
+        queue.marks.resize(queue.marks.len().max(id + 1), Mark::default());
+        queue.marks[id].class = class;
         queue.waker(id)
     });
     waker.wake()
 }
 
 #[inline]
-pub fn set_urgent(is_urgent: bool) {
-    with_queue(|queue| queue.marks[queue.running].is_urgent = is_urgent)
+pub fn set_class(class: Class) {
+    with_queue(|queue| queue.marks[queue.running].class = class)
+}
+
+pub fn count_woken(class: Class) -> usize {
+    with_queue(|queue| queue.woken[class as usize].len())
 }
 
 /// The owner is not woken from now until it [rests](rest).
@@ -144,7 +157,7 @@ pub fn begin_batch() {
 }
 
 /// Takes up to `most` tasks from each queue. `take` must wake none.
-pub fn take_woken(most: [usize; 2], mut take: impl FnMut(usize, &mut Mark)) {
+pub fn take_woken(most: [usize; 3], mut take: impl FnMut(usize, &mut Mark)) {
     with_queue(|Queue { woken, marks, .. }| {
         for (woken, most) in woken.iter_mut().zip(most).rev() {
             woken.drain(..most.min(woken.len())).for_each(|id| take(id, &mut marks[id]))

@@ -176,6 +176,8 @@ impl Report {
     pub const CLUSTER_VERSION: &str = "cluster_version";
     /// The metric that says up to which version the process can follow.
     pub const NEWEST_VERSION: &str = "newest_cluster_version";
+    /// 1 while nobody reads the process's standard error, and for a while after it has lost a line.
+    pub const IS_LOG_FAILING: &str = "stderr_is_failing";
     /// The metric that counts the connections from programs that cannot follow that far.
     pub const OLDER_PEERS: &str = "older_release_connections";
     /// A process that has lived this long has settled, and its crashes are forgotten.

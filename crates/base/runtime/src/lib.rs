@@ -20,6 +20,7 @@ mod link;
 mod listener;
 mod machine;
 mod mailbox;
+pub mod log;
 mod metrics;
 mod nap;
 mod nearby;

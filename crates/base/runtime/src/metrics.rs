@@ -72,6 +72,7 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
     let disk = disk.into_iter().filter(move |_| disk[0].1 > 0);
     metrics
         .into_iter()
+        .chain(crate::log::metrics())
         .chain(lateness)
         .chain(crashes)
         .chain(disk)

@@ -29,7 +29,14 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
     let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
     let rest =
         old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology)).chain(expiry(processes));
-    maintenance.chain(disks.into_values()).chain(slow_disks(processes)).chain(slots).chain(rest).collect()
+    maintenance.chain(disks.into_values()).chain(slow_disks(processes)).chain(failing_logs(processes)).chain(slots).chain(rest).collect()
+}
+
+fn failing_logs(processes: &[Process]) -> impl Iterator<Item = String> {
+    let failing = processes.iter().filter(|it| it.metrics.get(Report::IS_LOG_FAILING) == Some(&1));
+    BTreeSet::from_iter(failing.map(|it| &it.machine)).into_iter().map(|machine| {
+        format!("the log of {machine} is stalled, or has lately lost lines: check the reader of its standard error, and that reader's disk")
+    })
 }
 
 /// One line for each replica of a log whose disk is far slower than those of its peers.

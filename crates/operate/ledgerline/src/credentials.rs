@@ -84,7 +84,8 @@ impl Authority {
         parameters.distinguished_name.push(DnType::CommonName, format!("Ledgerline {owner}"));
         parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        // It signs each client's handshake, which takes ten times as long on the next larger curve.
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         Ok((key.serialize_pem(), parameters.signed_by(&key, &self.issuer)?.pem() + &self.intermediates))
     }
 

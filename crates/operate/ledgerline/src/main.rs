@@ -129,13 +129,9 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run(arguments),
         Command::Switch(arguments) => switch::run(arguments),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            log::last_words(&error);
-            ExitCode::FAILURE
-        }
-    }
+    let outcome = outcome.inspect_err(log::last_words);
+    runtime::log::drain();
+    outcome.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
 /// The first touch of one stops the thread while it is cleared, which in a virtual machine can take 8 ms.

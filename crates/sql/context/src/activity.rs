@@ -37,8 +37,22 @@ const PAUSES_FOR_LISTENERS: [u64; 6] = [1, 4, 16, 64, 256, 1024];
 pub struct Sessions {
     /// By process id.
     listed: RefCell<BTreeMap<i32, Listed>>,
+    /// How many of those each role and each database has.
+    counts: RefCell<BTreeMap<Counted, u32>>,
     /// Whoever drops one of these has yet to ask this engine, so a session that is listed now will be counted.
     open_databases: RefCell<BTreeSet<Oid>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Counted {
+    Role(Oid),
+    Database(Oid),
+}
+
+impl Counted {
+    fn of(context: &Context) -> [Counted; 2] {
+        [Counted::Role(context.login), Counted::Database(context.database)]
+    }
 }
 
 /// A session that has logged in, as its engine knows it.
@@ -58,7 +72,13 @@ pub struct Listing {
 impl Drop for Listing {
     fn drop(&mut self) {
         let listed = self.sessions.listed.borrow_mut().remove(&self.key.process_id);
-        listed.inspect(|listed| listed.context.audit_logout());
+        let Some(Listed { context, .. }) = listed else { return };
+        for counted in Counted::of(&context) {
+            let counts = &mut *self.sessions.counts.borrow_mut();
+            let others = counts.remove(&counted).expect("the session has been counted") - 1;
+            counts.extend((others > 0).then_some((counted, others)));
+        }
+        context.audit_logout();
     }
 }
 
@@ -155,6 +175,7 @@ impl Sessions {
         context.activity.client.set(client);
         context.activity.await_client(Status::Idle, started);
         context.audit_login();
+        Counted::of(&context).into_iter().for_each(|it| *self.counts.borrow_mut().entry(it).or_default() += 1);
         let known =
             self.listed.borrow_mut().insert(key.process_id, Listed { context, canceller, key, started });
         assert!(known.is_none(), "two sessions have the process id {}", key.process_id);
@@ -175,9 +196,7 @@ impl Sessions {
     /// Speaks for this engine's sessions alone, and never waits.
     pub fn answer(&self, question: &Question) -> Answer {
         let sessions = self.listed.borrow();
-        let count = |is_counted: &dyn Fn(&Context) -> bool| {
-            sessions.values().filter(|session| is_counted(&session.context)).count() as u32
-        };
+        let count = |counted| self.counts.borrow().get(&counted).copied().unwrap_or(0);
         match *question {
             Question::Sessions(None) => Answer::Sessions(sessions.values().map(Listed::report).collect()),
             Question::Sessions(Some(process_id)) => {
@@ -191,12 +210,12 @@ impl Sessions {
             ),
             Question::Locks => locks::answer(sessions.values()),
             Question::Count { role, database } => Answer::Count {
-                of_role: count(&|context| context.login == role),
-                of_database: count(&|context| context.database == database),
+                of_role: count(Counted::Role(role)),
+                of_database: count(Counted::Database(database)),
             },
             Question::Close { database } => {
                 self.open_databases.borrow_mut().remove(&database);
-                Answer::Count { of_role: 0, of_database: count(&|context| context.database == database) }
+                Answer::Count { of_role: 0, of_database: count(Counted::Database(database)) }
             }
             Question::Stop(key, how) => {
                 if let Some(session) = sessions.get(&key.process_id).filter(|session| session.key == key) {

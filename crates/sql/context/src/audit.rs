@@ -6,10 +6,10 @@ use std::rc::Rc;
 
 use parser::Syntax;
 use tracing::Level;
-use types::{Type, Value};
+use types::{Error, Type, Value, code};
 
 use crate::Context;
-use crate::failure::Failure;
+use crate::failure::{Failure, Outcome};
 
 /// Writes a line that names the session, its user and its client. Strings are quoted, so nobody can forge a line.
 #[macro_export]
@@ -44,6 +44,11 @@ pub enum Origin {
 }
 
 impl Context {
+    /// Follows [`Self::log_statement`]: waits while the log's reader is behind, so that no client can overflow its queue.
+    pub async fn keep_pace_with_log(&self) {
+        self.services.host.log_surely(&|| {}).await;
+    }
+
     /// A line for `log_statement`.
     #[cold]
     pub fn log_statement<'a>(
@@ -78,12 +83,19 @@ impl Context {
         }
     }
 
-    /// Logs the changes that are about to be committed. Returns whether there are any.
     #[inline]
-    pub fn audit_commit(&self) -> bool {
-        let changes = &self.state.borrow().staged.audited;
-        changes.iter().for_each(|change| self.log_change(change));
-        !changes.is_empty()
+    pub fn has_audited_changes(&self) -> bool {
+        !self.state.borrow().staged.audited.is_empty()
+    }
+
+    /// Logs the changes that are about to be committed. If that fails, they must not be.
+    pub async fn audit_commit(&self) -> Outcome<()> {
+        let log = || self.state.borrow().staged.audited.iter().for_each(|change| self.log_change(change));
+        if self.services.host.log_surely(&log).await {
+            return Ok(());
+        }
+        let error = Error::new(code::IO_ERROR, "could not write the audit log, so the change was not committed");
+        Err(error.with_hint("Check the reader of this gateway's standard error, or use another gateway.").into())
     }
 
     #[cold]

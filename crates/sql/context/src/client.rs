@@ -25,6 +25,12 @@ pub trait Host {
         None
     }
 
+    /// Calls `log`, and waits until its lines are written. False if one is lost, or if the log's reader has stalled.
+    fn log_surely(&self, log: &dyn Fn()) -> LocalBoxFuture<'static, bool> {
+        log();
+        Box::pin(async { true })
+    }
+
     /// A new, empty file for a statement that spills.
     fn temporary_file(&self) -> std::io::Result<std::sync::Arc<dyn TemporaryFile>> {
         Ok(std::sync::Arc::new(InMemory::default()))

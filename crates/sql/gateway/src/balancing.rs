@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `GET /ready` | 200 with the weight, from 0 to 100, or 503 if this gateway cannot serve |
 //! | `GET /ready?or-standby` | the same, except that a standby counts as serving |
+//! | `GET /ready?unready=404` | the same with 404 for 503, by which HAProxy tells a gateway that drains from one that is dead |
 //! | `GET /weights` | the same, and after a space the weight for a pool that only writes |
 //! | `writers`, as HAProxy's agent check does | the weight for such a pool, as `100%` |
 //! | `GET /weights?writers=40`, `writers 40%` or `readers 60%` | the weights for [pools] of that share of the gateways |
@@ -110,6 +111,7 @@ async fn answer(
         match request.uri().path() {
             "/ready" if is_ready => Page::text(StatusCode::OK, percent),
             "/weights" if is_ready => Page::text(StatusCode::OK, format!("{percent} {for_writers}")),
+            "/ready" if request.uri().query() == Some("unready=404") => Page::text(StatusCode::NOT_FOUND, 0),
             "/ready" | "/weights" => Page::text(StatusCode::SERVICE_UNAVAILABLE, 0),
             _ => Page::text(StatusCode::NOT_FOUND, "try /ready"),
         }

@@ -68,6 +68,11 @@ pub struct Slot {
 pub struct Eviction(oneshot::Receiver<()>);
 
 impl Eviction {
+    /// Only for a socket whose login has not begun.
+    pub fn has_come(&mut self) -> bool {
+        self.0.try_recv() == Err(oneshot::error::TryRecvError::Closed)
+    }
+
     pub async fn wait(self) {
         // A login says so with a message. An eviction says nothing.
         if self.0.await.is_ok() {
@@ -121,6 +126,10 @@ impl Connections {
 }
 
 impl Slot {
+    pub fn age(&self) -> Duration {
+        self.opened.elapsed()
+    }
+
     pub fn process_id(&self) -> i32 {
         first_process_id(self.connections.gateway) | i32::from(self.number)
     }

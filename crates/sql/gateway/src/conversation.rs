@@ -63,6 +63,7 @@ async fn serve(
         () = eviction.wait() => return,
     };
     let Ok(Some((socket, session))) = greeted else { return };
+    conveyor::set_urgent(false);
     let shedding = Rc::new(Shedding {
         client: address.map(|address| address.ip()),
         is_movable: true.into(),

@@ -10,6 +10,7 @@ mod caching;
 mod connections;
 mod conversation;
 mod frontend;
+mod handshakes;
 mod metrics;
 mod scram;
 mod socket;

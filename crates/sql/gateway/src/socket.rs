@@ -20,6 +20,7 @@ use tokio_rustls::server::TlsStream;
 use types::{Error, Result, code};
 
 use crate::frontend;
+use crate::handshakes::Handshakes;
 use crate::unfinished::{Place, Unfinished};
 
 /// Once this much output is waiting, the session stops until the client has taken it.
@@ -126,11 +127,11 @@ impl Socket {
     }
 
     /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
-    pub async fn encrypt(self, acceptor: &TlsAcceptor) -> Result<Socket> {
+    pub async fn encrypt(self, handshakes: &Handshakes, acceptor: &TlsAcceptor) -> Result<Socket> {
         let Stream::Plain(port) = self.stream else {
             unreachable!("a private connection is not encrypted again")
         };
-        let stream = Stream::Encrypted(Box::new(acceptor.accept(port).await.map_err(lost)?));
+        let stream = Stream::Encrypted(Box::new(handshakes.accept(port, acceptor).await.map_err(lost)?));
         Ok(Socket::over(stream, true, self.unfinished))
     }
 

@@ -42,7 +42,7 @@ pub async fn greet(
                 socket.output.push(b'S');
                 socket.flush().await.ok()?;
                 let tls = guard.certificates.current();
-                socket = socket.encrypt(&tls.from_clients).await.ok()?;
+                socket = socket.encrypt(&worker.handshakes, &tls.from_clients).await.ok()?;
                 binding.clone_from(&tls.channel_binding);
             }
             (Ok(TLS_REQUEST | GSS_REQUEST), _) => socket.output.push(b'N'),

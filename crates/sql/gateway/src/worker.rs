@@ -1,5 +1,6 @@
 //! The threads that serve clients, and the little that they know of one another.
 
+mod lobby;
 pub mod survey;
 
 use std::cell::{Cell, RefCell};
@@ -21,7 +22,9 @@ use session::{Answer, Canceller, Engine, Question, Survey};
 use tokio::sync::{mpsc, oneshot};
 use transaction::Database;
 
+use self::lobby::Lobby;
 use crate::connections::{Connections, Eviction, Slot};
+use crate::handshakes::{Handshakes, Signer};
 use crate::metrics::{Rankings, Timings};
 use crate::socket::{Caller, PROBE_EVERY};
 use crate::unfinished::Unfinished;
@@ -127,13 +130,15 @@ impl Crew {
             let thread =
                 std::thread::Builder::new().name(format!("worker {index}")).stack_size(session::STACK_BYTES);
             let core = config.first_core.map(|first| first + index);
+            let signer = config.guard.as_ref().map(|_| Signer::start()).transpose()?;
             thread.spawn(move || {
                 let _span = span.entered();
                 governor::recycle_small_blocks();
                 if let Some(Err(error)) = core.map(runtime::keep_to_core) {
                     tracing::warn!(%error, "a worker cannot keep to its core");
                 }
-                let worker = Worker::new(crew, index, Database::new(endpoint.id(), seed, transactions));
+                let database = Database::new(endpoint.id(), seed, transactions);
+                let worker = Worker::new(crew, index, database, Handshakes::new(signer));
                 let _ = failed.try_send(runtime::block_on(worker.run(inbox, endpoint, serve)));
             })?;
         }
@@ -206,6 +211,7 @@ pub struct Worker {
     pub counters: Counters,
     pub timings: Timings,
     pub unfinished: Rc<Unfinished>,
+    pub handshakes: Handshakes,
     /// Those in a transaction or an exchange.
     pub busy_sessions: Cell<usize>,
     index: usize,
@@ -245,12 +251,13 @@ struct Listing {
 }
 
 impl Worker {
-    fn new(crew: Arc<Crew>, index: usize, database: Database) -> Rc<Worker> {
+    fn new(crew: Arc<Crew>, index: usize, database: Database, handshakes: Handshakes) -> Rc<Worker> {
         let engine = Engine::new(database.clone(), Rc::new(Machine(crew.clone())));
         let (counters, timings, sessions) = Default::default();
         Rc::new(Worker {
             busy_sessions: Cell::new(0),
             unfinished: Unfinished::new(crew.thread_bytes),
+            handshakes,
             crew,
             engine,
             counters,
@@ -288,20 +295,29 @@ impl Worker {
             Ok(conveyor) => conveyor,
             Err(error) => return error.into(),
         };
+        let mut lobby = Lobby::default();
+        let may_begin_login = |conveyor: &Conveyor| conveyor.has_room_for_newcomer() && !self.handshakes.is_behind();
         poll_fn(|task| {
             while let Poll::Ready(Some(command)) = inbox.poll_recv(task) {
                 match command {
-                    Command::Serve(arrival) => conveyor.push(serve(arrival, self.clone())),
+                    Command::Serve(arrival) => lobby.enter(arrival),
                     // Whoever asked may have given up.
                     Command::Answer(_, asker) if asker.is_closed() => {}
                     Command::Answer(question, asker) => _ = asker.send(self.answer(&question)),
                     Command::Shed(balancer, count) => self.shed(balancer, count),
                 }
             }
-            match conveyor.poll(task) {
-                Poll::Ready(Err(error)) => Poll::Ready(error.into()),
-                _ => Poll::Pending,
+            lobby.turn_away_overdue();
+            while !lobby.is_empty() && may_begin_login(&conveyor) {
+                conveyor.push_newcomer(serve(lobby.take_next().expect("it is not empty"), self.clone()));
             }
+            if let Poll::Ready(Err(error)) = conveyor.poll(task) {
+                return Poll::Ready(error.into());
+            }
+            if !lobby.is_empty() && may_begin_login(&conveyor) {
+                _ = std::pin::pin!(tokio::task::yield_now()).poll(task);
+            }
+            Poll::Pending
         })
         .await
     }
@@ -415,6 +431,10 @@ impl session::Host for Machine {
 
     fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
         Some(Box::pin(tokio::task::yield_now()))
+    }
+
+    fn log_surely(&self, log: &dyn Fn()) -> LocalBoxFuture<'static, bool> {
+        Box::pin(runtime::log::confirmed(log))
     }
 
     fn temporary_file(&self) -> std::io::Result<Arc<dyn session::TemporaryFile>> {

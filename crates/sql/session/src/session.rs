@@ -386,7 +386,7 @@ impl Session {
 
     async fn run_text(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
         if self.context.settings().logged != Logged::Nothing
-            && let Err(error) = self.log_script(text)
+            && let Err(error) = protocol::rarely(|| self.log_script(text)).await
         {
             return self.conclude(Err(error.into())).map_err(|error| in_characters(error, text));
         }

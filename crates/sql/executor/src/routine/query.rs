@@ -304,6 +304,7 @@ impl<'a> Activation<'a> {
         if self.caller.context.settings().logged == context::settings::Logged::All {
             let arguments = values.iter().zip(variables.iter().map(|variable| variable.ty));
             self.caller.context.log_statement(context::audit::Origin::Statement, &text, arguments);
+            rarely(|| self.caller.context.keep_pace_with_log()).await;
         }
         for (table, rows) in self.variables.iter().zip(&self.values).filter(|it| it.0.table_name.is_some()) {
             variables.push(table.clone());

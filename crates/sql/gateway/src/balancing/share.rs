@@ -21,7 +21,7 @@ impl ServerState {
             let (own, total) = field.split_once('/')?;
             Some((own.parse().ok()?, total.parse().ok()?))
         };
-        let is_down = value.trim_start().starts_with("DOWN");
+        let is_down = ["DOWN", "NOLB"].iter().any(|state| value.trim_start().starts_with(state));
         Some(ServerState { is_down, weight: pair("weight=")?, connections: pair("scur=")? })
     }
 
@@ -53,6 +53,7 @@ mod tests {
             ("another has recovered", "UP; weight=100/500; scur=250/1000", true, 50),
             ("the only connection", "UP; weight=100/500; scur=1/1", true, 0),
             ("cut off", "DOWN; weight=100/400; scur=200/1000", false, 200),
+            ("draining", "NOLB; weight=100/400; scur=200/1000", false, 200),
             ("all are down", "DOWN; weight=100/0; scur=200/1000", false, 0),
             ("coming back", "DOWN 1/2; weight=100/100; scur=200/1000", true, 0),
         ] {

@@ -191,7 +191,8 @@ impl Session {
         let own_positions = self.context.own_positions.take();
         let has_writes = open.transaction.changes_anything() || self.commits_staged_work();
         self.has_tried_commit |= has_writes;
-        let is_audited = checked.is_ok() && self.context.audit_commit();
+        let is_audited = checked.is_ok() && self.context.has_audited_changes();
+        let checked = if is_audited { rarely(|| self.context.audit_commit()).await } else { checked };
         let committed = match checked {
             Err(failure) => Err(failure),
             Ok(()) if self.context.state.borrow().staged.has_rows() => {

@@ -298,7 +298,9 @@ impl Session {
             return Ok(());
         };
         self.context.activity.begin_statement(statement.shown.get().cloned());
-        self.log_portal(place)?;
+        if self.portals[place].parameters_to_log.is_some() {
+            protocol::rarely(|| self.log_portal(place)).await?;
+        }
         self.check_not_failed(statement)?;
         let is_last = matches!(self.portals[place].progress, Progress::Bound(_))
             && match &statement.syntax {
@@ -383,7 +385,9 @@ impl Session {
     ) -> Outcome<u64> {
         self.load_names_for(name).await?;
         let place = self.find_portal(name)?;
-        self.log_portal(place)?;
+        if self.portals[place].parameters_to_log.is_some() {
+            protocol::rarely(|| self.log_portal(place)).await?;
+        }
         let portal = &mut self.portals[place];
         if portal.is_running() {
             return Err(cannot_be_run(name).into());

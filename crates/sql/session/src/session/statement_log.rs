@@ -9,49 +9,45 @@ use super::{Prepared, Session};
 
 impl Session {
     /// For a Query message. As in PostgreSQL, one that cannot be parsed is not logged.
-    #[cold]
-    pub(super) fn log_script(&self, text: &str) -> types::Result<()> {
-        context::failure::stoppable(|| {
-            if self.engine.parse(text)?.iter().any(|statement| self.is_logged(&statement.syntax)) {
+    pub(super) async fn log_script(&self, text: &str) -> types::Result<()> {
+        self.log_at_pace(|| {
+            let is_logged = self.engine.parse(text)?.iter().any(|it| self.is_logged(&it.syntax));
+            if is_logged {
                 self.context.log_statement(Origin::Client, text, []);
             }
-            Ok(())
+            Ok(is_logged)
         })
+        .await
     }
 
     /// For whatever first asks for a portal's rows: an Execute message, or a `FETCH`.
-    #[inline]
-    pub(super) fn log_portal(&mut self, place: usize) -> types::Result<()> {
-        match self.portals[place].parameters_to_log.take() {
-            Some(parameters) => {
-                self.log_execution(Origin::Client, &self.portals[place].prepared, &parameters)
-            }
-            None => Ok(()),
-        }
+    pub(super) async fn log_portal(&mut self, place: usize) -> types::Result<()> {
+        let Some(parameters) = self.portals[place].parameters_to_log.take() else { return Ok(()) };
+        self.log_execution(Origin::Client, &self.portals[place].prepared, &parameters).await
     }
 
-    #[cold]
-    pub(super) fn log_execution(
-        &self,
-        origin: Origin,
-        prepared: &Prepared,
-        parameters: &[Value],
-    ) -> types::Result<()> {
+    pub(super) async fn log_execution(&self, origin: Origin, prepared: &Prepared, parameters: &[Value]) -> types::Result<()> {
         let Some(statement) = prepared.statement.as_ref().filter(|it| self.is_logged(&it.syntax)) else {
             return Ok(());
         };
-        context::failure::stoppable(|| {
+        self.log_at_pace(|| {
             let text = match statement.shown.get() {
                 Some(text) if context::activity::is_shown_whole(text) => text.to_string(),
                 _ => parser::print(statement.syntax.clone())?,
             };
-            self.context.log_statement(
-                origin,
-                &text,
-                parameters.iter().zip(prepared.parameters.iter().copied()),
-            );
-            Ok(())
+            let typed = parameters.iter().zip(prepared.parameters.iter().copied());
+            self.context.log_statement(origin, &text, typed);
+            Ok(true)
         })
+        .await
+    }
+
+    /// `log` returns whether it has written a line.
+    async fn log_at_pace(&self, log: impl FnOnce() -> types::Result<bool>) -> types::Result<()> {
+        if context::failure::stoppable(log)? {
+            self.context.keep_pace_with_log().await;
+        }
+        Ok(())
     }
 
     fn is_logged(&self, statement: &Syntax) -> bool {
