@@ -179,3 +179,29 @@ fn an_urgent_task_does_not_wait_behind_a_crowd_nor_a_crowd_for_ever_behind_urgen
         })]));
     }
 }
+
+#[test]
+fn a_crowd_of_newcomers_gets_only_a_small_share_until_each_has_settled() {
+    let (steps, has_ended) = (Cell::new(0), Cell::new(false));
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let mut conveyor = Conveyor::new(|_| 0).unwrap();
+        conveyor.push_newcomer(task(async {
+            conveyor::set_urgent(false);
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+            assert!((1..500).contains(&steps.get()), "the crowd took {} steps during ten", steps.get());
+            has_ended.set(true);
+        }));
+        for _ in 0..10_000 {
+            conveyor.push_newcomer(task(async {
+                while !has_ended.get() {
+                    steps.set(steps.get() + 1);
+                    tokio::task::yield_now().await;
+                }
+            }));
+        }
+        assert!(!conveyor.has_room_for_newcomer());
+        poll_fn(|owner| conveyor.poll(owner)).await.unwrap();
+    });
+}

@@ -117,7 +117,10 @@ impl Write for Unlocked {
 
 /// False if another process has the turn. Where no lock can be had, all write without.
 fn try_take_turn() -> bool {
-    !matches!(fcntl_lock(io::stderr(), FlockOperation::NonBlockingLockExclusive), Err(Errno::AGAIN | Errno::ACCESS))
+    !matches!(
+        fcntl_lock(io::stderr(), FlockOperation::NonBlockingLockExclusive),
+        Err(Errno::AGAIN | Errno::ACCESS)
+    )
 }
 
 fn end_turn() {
@@ -140,11 +143,14 @@ fn write_queued() {
     let (mut is_holder_paused, mut losses_told) = (false, 0);
     loop {
         let waiting = HAS_LINES.wait_while(queue(), |queue| queue.lines.is_empty());
-        let line = waiting.unwrap_or_else(PoisonError::into_inner).lines.pop_front().expect("it has waited for one");
+        let line =
+            waiting.unwrap_or_else(PoisonError::into_inner).lines.pop_front().expect("it has waited for one");
         is_holder_paused = !await_turn(is_holder_paused);
         // The holder may have stopped in the middle of its line.
-        let mut pieces = [&b"\n"[..]].into_iter().filter(|_| is_holder_paused).chain(line.chunks(ATOMIC_BYTES));
-        let written = pieces.try_for_each(|it| Unlocked.write_all(it).map(|()| queue().moved_at = Some(Instant::now())));
+        let mut pieces =
+            [&b"\n"[..]].into_iter().filter(|_| is_holder_paused).chain(line.chunks(ATOMIC_BYTES));
+        let written = pieces
+            .try_for_each(|it| Unlocked.write_all(it).map(|()| queue().moved_at = Some(Instant::now())));
         end_turn();
         let mut queue = queue();
         written.unwrap_or_else(|_| queue.note_loss());

@@ -22,6 +22,7 @@ mod stream;
 mod temporary;
 mod trace;
 
+pub use admission::limiter::{Limiter, Permit};
 pub use cadence::Cadence;
 pub use commit::Stop;
 pub use commit::outcome::Outcome;

@@ -29,7 +29,13 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
     let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
     let rest =
         old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology)).chain(expiry(processes));
-    maintenance.chain(disks.into_values()).chain(slow_disks(processes)).chain(failing_logs(processes)).chain(slots).chain(rest).collect()
+    maintenance
+        .chain(disks.into_values())
+        .chain(slow_disks(processes))
+        .chain(failing_logs(processes))
+        .chain(slots)
+        .chain(rest)
+        .collect()
 }
 
 fn failing_logs(processes: &[Process]) -> impl Iterator<Item = String> {

@@ -175,7 +175,9 @@ impl Sessions {
         context.activity.client.set(client);
         context.activity.await_client(Status::Idle, started);
         context.audit_login();
-        Counted::of(&context).into_iter().for_each(|it| *self.counts.borrow_mut().entry(it).or_default() += 1);
+        Counted::of(&context)
+            .into_iter()
+            .for_each(|it| *self.counts.borrow_mut().entry(it).or_default() += 1);
         let known =
             self.listed.borrow_mut().insert(key.process_id, Listed { context, canceller, key, started });
         assert!(known.is_none(), "two sessions have the process id {}", key.process_id);

@@ -94,8 +94,11 @@ impl Context {
         if self.services.host.log_surely(&log).await {
             return Ok(());
         }
-        let error = Error::new(code::IO_ERROR, "could not write the audit log, so the change was not committed");
-        Err(error.with_hint("Check the reader of this gateway's standard error, or use another gateway.").into())
+        let error =
+            Error::new(code::IO_ERROR, "could not write the audit log, so the change was not committed");
+        Err(error
+            .with_hint("Check the reader of this gateway's standard error, or use another gateway.")
+            .into())
     }
 
     #[cold]

@@ -19,6 +19,7 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use governor::{WorkingSet, boxed};
 use session::{Client, Formats, Session, Status};
+use transaction::Permit;
 use types::{Error, Result, code};
 
 use crate::backend::Signal;
@@ -35,6 +36,7 @@ const NAME_WORKING_SET_EVERY: u32 = 128;
 /// Talks with a client until it leaves.
 pub fn attend(
     Arrival { caller, assignment, slot, eviction }: Arrival,
+    permit: Permit,
     worker: Rc<Worker>,
 ) -> LocalBoxFuture<'static, ()> {
     governor::pinned(|| async move {
@@ -42,8 +44,9 @@ pub fn attend(
         let is_local = matches!(caller, Caller::Local(_));
         let Ok(port) = caller.into_port() else { return };
         // A panic has been logged, and ends only this connection.
-        let _ =
-            AssertUnwindSafe(serve(&port, (address, is_local), slot, eviction, &worker)).catch_unwind().await;
+        let _ = AssertUnwindSafe(serve(&port, (address, is_local), slot, (eviction, permit), &worker))
+            .catch_unwind()
+            .await;
         let _ = tokio::time::timeout(STARTUP_TIME, port.drain()).await;
     })
 }
@@ -52,7 +55,7 @@ async fn serve(
     port: &Port,
     (address, is_local): (Option<SocketAddr>, bool),
     mut slot: Slot,
-    eviction: Eviction,
+    (eviction, permit): (Eviction, Permit),
     worker: &Worker,
 ) {
     let socket = Socket::new(port.clone(), is_local, worker.unfinished.clone());
@@ -62,6 +65,7 @@ async fn serve(
         greeted = greeting => greeted,
         () = eviction.wait() => return,
     };
+    drop(permit);
     let Ok(Some((socket, session))) = greeted else { return };
     conveyor::set_urgent(false);
     let shedding = Rc::new(Shedding {

@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,7 +21,7 @@ use router::{ProxyBypass, RequestCount};
 use runtime::Endpoint;
 use session::{Answer, Canceller, Engine, Question, Survey};
 use tokio::sync::{mpsc, oneshot};
-use transaction::Database;
+use transaction::{Database, Permit};
 
 use self::lobby::Lobby;
 use crate::connections::{Connections, Eviction, Slot};
@@ -37,7 +38,7 @@ pub const PUBLISH_EVERY: Duration = timing::REVIEW_INTERVAL;
 const SWEEP_EVERY: Duration = timing::FAILURE_TIMEOUT;
 
 /// Makes the task that talks with a client until it leaves.
-pub type Serve = fn(Arrival, Rc<Worker>) -> LocalBoxFuture<'static, ()>;
+pub type Serve = fn(Arrival, Permit, Rc<Worker>) -> LocalBoxFuture<'static, ()>;
 
 pub enum Command {
     Serve(Arrival),
@@ -295,8 +296,7 @@ impl Worker {
             Ok(conveyor) => conveyor,
             Err(error) => return error.into(),
         };
-        let mut lobby = Lobby::default();
-        let may_begin_login = |conveyor: &Conveyor| conveyor.has_room_for_newcomer() && !self.handshakes.is_behind();
+        let (mut lobby, mut next_look) = (Lobby::new(), pin!(tokio::time::sleep(Duration::ZERO)));
         poll_fn(|task| {
             while let Poll::Ready(Some(command)) = inbox.poll_recv(task) {
                 match command {
@@ -308,14 +308,19 @@ impl Worker {
                 }
             }
             lobby.turn_away_overdue();
-            while !lobby.is_empty() && may_begin_login(&conveyor) {
-                conveyor.push_newcomer(serve(lobby.take_next().expect("it is not empty"), self.clone()));
+            while !lobby.is_empty()
+                && conveyor.has_room_for_newcomer()
+                && !self.handshakes.is_behind()
+                && let Some((arrival, permit)) = lobby.let_one_in()
+            {
+                conveyor.push_newcomer(serve(arrival, permit, self.clone()));
             }
             if let Poll::Ready(Err(error)) = conveyor.poll(task) {
                 return Poll::Ready(error.into());
             }
-            if !lobby.is_empty() && may_begin_login(&conveyor) {
-                _ = std::pin::pin!(tokio::task::yield_now()).poll(task);
+            // Permits lapse unseen.
+            while !lobby.is_empty() && next_look.as_mut().poll(task).is_ready() {
+                next_look.as_mut().reset(tokio::time::Instant::now() + timing::RESOLUTION);
             }
             Poll::Pending
         })

@@ -26,7 +26,12 @@ impl Session {
         self.log_execution(Origin::Client, &self.portals[place].prepared, &parameters).await
     }
 
-    pub(super) async fn log_execution(&self, origin: Origin, prepared: &Prepared, parameters: &[Value]) -> types::Result<()> {
+    pub(super) async fn log_execution(
+        &self,
+        origin: Origin,
+        prepared: &Prepared,
+        parameters: &[Value],
+    ) -> types::Result<()> {
         let Some(statement) = prepared.statement.as_ref().filter(|it| self.is_logged(&it.syntax)) else {
             return Ok(());
         };

@@ -396,7 +396,10 @@ impl Session {
         let parameters =
             Execution::new(&self.context, &transaction, &arguments, &[]).collect().await?.remove(0);
         if self.context.settings().logged != context::settings::Logged::Nothing {
-            protocol::rarely(|| self.log_execution(context::audit::Origin::Statement, &prepared, &parameters)).await?;
+            protocol::rarely(|| {
+                self.log_execution(context::audit::Origin::Statement, &prepared, &parameters)
+            })
+            .await?;
         }
         self.query(
             Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last: false },
