@@ -75,9 +75,14 @@ impl Lookout {
             if let Some(call) = call {
                 let stream = Stream::new(&self.archive, &beginning)?;
                 // A store that takes no writes must not keep the heir from being seen.
+                let heir = async {
+                    while self.await_heir(&stream, || true).await.is_err() {
+                        sleep(SEAL_INTERVAL).await;
+                    }
+                };
                 tokio::select! {
                     outcome = self.respond(database, &stream, call) => return outcome.map(|()| false),
-                    Ok(()) = self.await_heir(&stream, || true) => {}
+                    () = heir => {}
                 }
             }
             seal_cluster(database, &self.archive, &self.slot).await?;
