@@ -40,6 +40,14 @@ async fn catch_up(database: &Database, stream: &Stream<'_>) -> String {
     name
 }
 
+/// Returns the place of a second backup, which is still empty, and the name of its slot.
+async fn second_slot(database: &Database, stream: &Stream<'_>) -> (Archive, String) {
+    let other = Archive::at(&format!("{}-other", stream.archive));
+    let slot = format!("{}1", slot_prefix(&other));
+    database.create_slot(&slot, Bytes::new()).await.unwrap();
+    (other, slot)
+}
+
 async fn lacks_nothing() -> Result<()> {
     panic!("the archive lacks commits")
 }
@@ -139,9 +147,7 @@ fn nothing_is_written_where_the_backup_used_to_be() {
 #[test]
 fn an_undo_heeds_the_heir_of_a_backup_that_was_not_demoted() {
     with_backup(async |database, stream| {
-        let other = Archive::at(&format!("{}-other", stream.archive));
-        let slot = format!("{}1", slot_prefix(&other));
-        database.create_slot(&slot, Bytes::new()).await.unwrap();
+        let (other, slot) = second_slot(database, stream).await;
         let (store, beginning) =
             (other.create().unwrap(), Beginning { slot: Some(slot), ..stream.beginning.clone() });
         assert!(store.put_beginning(&beginning, None).await.unwrap());
@@ -326,9 +332,7 @@ fn a_claim_that_has_been_undone_stops_the_primary_no_more() {
 #[test]
 fn a_claim_can_be_undone_before_it_is_met() {
     with_backup(async |database, stream| {
-        let other = Archive::at(&format!("{}-other", stream.archive));
-        let slot = format!("{}1", slot_prefix(&other));
-        database.create_slot(&slot, Bytes::new()).await.unwrap();
+        let (other, slot) = second_slot(database, stream).await;
         let beginning = Beginning { slot: Some(slot), ..stream.beginning.clone() };
         assert!(other.create().unwrap().put_beginning(&beginning, None).await.unwrap());
         assert!(complaint(undo(database, false).await).contains("not sealed"));
@@ -343,9 +347,7 @@ fn a_claim_can_be_undone_before_it_is_met() {
 #[test]
 fn a_primary_hands_over_to_one_backup_only() {
     with_backup(async |database, stream| {
-        let other = Archive::at(&format!("{}-other", stream.archive));
-        let slot = format!("{}1", slot_prefix(&other));
-        database.create_slot(&slot, Bytes::new()).await.unwrap();
+        let (other, slot) = second_slot(database, stream).await;
         seal_cluster(database, &other, &slot).await.unwrap();
         catch_up(database, stream).await;
         let outcome = make_claim(stream).await.obey(database, stream, lacks_nothing).await;
