@@ -48,6 +48,7 @@ lint:
 	@scripts/install-packages test
 	scripts/list-known-issues --check
 	scripts/lint-python
+	tests/clients/python scripts/check-links
 	scripts/check-layers
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- --deny warnings

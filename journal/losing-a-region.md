@@ -76,7 +76,7 @@ They probably keep arriving too late for each incarnation, which is not traced. 
 | broken | how | cause |
 |---|---|---|
 | D6 and D8, twice each | Gaps of 1.99 to 2.59 s, where 1.7 are allowed. None came as a zone was lost | Not traced. That build loaded one catalog at a time, and some gaps came while writes were held back for storage |
-| D9, twice | A store was not ready 90 s after its zone's return | It caught up at 0.7 MB/s, one page at a time, and then did the same with the row log. [Since mended](bugs/a-distant-store-caught-up-too-slowly.md) |
+| D9, twice | A store was not ready 90 s after its zone's return | It caught up at 0.7 MB/s, one page at a time, and then did the same with the row log. [Since mended](bugs/a-distant-store-caught-up-too-slowly.md), and not by [the first patch](patches/larger-pages-for-distant-peers.patch), which was never run |
 | D9 | A statement that draws 40 numbers had no answer after 40 s | Not traced. Its sequence is restarted every two seconds, mostly with `CACHE 1` |
 | B6, twice | Rows of 1 MB took 3.0 and 4.0 s to read | Probably a circuit's window, which is 256 KiB at any distance |
 | D76 | A slot's consumer had not caught up 120 s after the load | Probably the same, and one page at a time |
