@@ -18,6 +18,7 @@ Every *review* on these pages was made by a language model, separately from the 
 ## The decisions of 0.5
 
 - [A crowd at the door](a-crowd-at-the-door.md): logins that stopped a gateway, a stalled log, and a balancer that held on
+- [A catalog that tells the truth](a-catalog-that-tells-the-truth.md): each column is filled or refused, and `pg_locks` shows open writers
 - [The order of a statement's steps](the-order-of-a-statements-steps.md): which error comes first, and which rows a lock takes after its statement's own write
 - [Inlining set-returning functions](inlining-set-functions.md): only where a row may be tested again
 - [What an upgrade leaves behind](what-an-upgrade-leaves-behind.md): a mark on SQL that keeps its old meaning, and a review of privileges

@@ -67,6 +67,7 @@ pub async fn run(
     };
     format.set_columns(&Vec::from_iter(names.iter().map(Value::text)))?;
     let _shown = context.show_progress(table, Work::CopyTo);
+    program.columns.as_deref().unwrap_or_default().iter().try_for_each(|it| it.require_usual_bounds())?;
     copy_out(context, transaction, &program, names, &format, client).await
 }
 
@@ -157,6 +158,7 @@ async fn copy_in(
     let (table, places) = (&layout.table, places(&layout.table, copy)?);
     binder.require_for_copy_in(table, &places)?;
     context.check_may_write_in(table.schema, "COPY FROM")?;
+    context.activity.relations.note_writer(table.oid);
     format.set_columns(&Vec::from_iter(places.iter().map(|&place| table.columns[place].name.as_str())))?;
     let default = |(place, column)| {
         if places.contains(&place) {

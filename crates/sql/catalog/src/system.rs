@@ -13,15 +13,30 @@ pub const INFORMATION_SCHEMA: Oid = 13_000;
 pub const SYSTEM_SCHEMAS: [(Oid, &str); 2] =
     [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")];
 
-/// The one system table that is not for everybody to read, since it has the verifiers of passwords.
-pub const PG_AUTHID: Oid = 1260;
+/// Only a superuser may read these, since they have the verifiers of passwords.
+pub const SECRET_TABLES: [(Oid, &str); 2] = [(1260, "table pg_authid"), (12_005, "view pg_shadow")];
 
 #[derive(Debug)]
 pub struct SystemTable {
     pub oid: Oid,
     pub name: &'static str,
     pub columns: Vec<(&'static str, Type)>,
-    defaults: Vec<Option<&'static str>>,
+    /// In step with the columns.
+    fallbacks: Vec<Fallback>,
+    /// It is about a kind of object that cannot exist here.
+    pub is_always_empty: bool,
+}
+
+/// What a column holds in a row that gives it no value.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fallback {
+    /// Every row must give one.
+    None,
+    Value(&'static str),
+    /// That is the true answer.
+    Null,
+    /// It is NULL in `*`, and refused by name.
+    Unknown,
 }
 
 pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
@@ -31,9 +46,16 @@ pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     while let Some(word) = words.next() {
         match (word.split_once(':'), tables.last_mut()) {
             (Some((name, rest)), Some(table)) => table.declare(name, rest),
+            (None, Some(table)) if word == "empty" => table.is_always_empty = true,
             _ => {
                 let oid = words.next().and_then(|oid| oid.parse().ok()).expect("a table has an oid");
-                tables.push(SystemTable { oid, name: word, columns: Vec::new(), defaults: Vec::new() });
+                tables.push(SystemTable {
+                    oid,
+                    name: word,
+                    columns: Vec::new(),
+                    fallbacks: Vec::new(),
+                    is_always_empty: false,
+                });
             }
         }
     }
@@ -70,25 +92,34 @@ pub fn relation_oid(catalog: &Catalog, path: &[String], text: &str) -> Result<Oi
 
 impl SystemTable {
     fn declare(&mut self, name: &'static str, rest: &'static str) {
-        let (ty, default) = rest.split_once('=').map_or((rest, None), |(ty, default)| (ty, Some(default)));
+        let (ty, fallback) = match rest.split_once('=') {
+            Some((ty, value)) => (ty, Fallback::Value(value)),
+            None if let Some(ty) = rest.strip_suffix('?') => (ty, Fallback::Null),
+            None if let Some(ty) = rest.strip_suffix('!') => (ty, Fallback::Unknown),
+            None => (rest, Fallback::None),
+        };
         self.columns.push((name, Type::from_name(ty).expect("a system column has a built-in type")));
-        self.defaults.push(default);
+        self.fallbacks.push(fallback);
+    }
+
+    /// Whether we cannot tell what the column in this place holds.
+    pub fn is_unknown(&self, place: usize) -> bool {
+        self.fallbacks[place] == Fallback::Unknown
     }
 
     pub fn schema(&self) -> Oid {
         if self.name.starts_with("pg_") { PG_CATALOG } else { INFORMATION_SCHEMA }
     }
 
-    /// The catalog's flags and numbers are never NULL, so those without a default are zero.
-    pub fn blank_row(&self) -> Result<Vec<Value>> {
-        let blank = |(&(name, ty), default): (&(&str, Type), &Option<&str>)| match default {
-            Some(text) => types::parse_text(ty, &text.replace('␣', " "), &Fixed::default()),
-            None if name == "tableoid" => Ok(self.oid.into()),
-            None if self.schema() == PG_CATALOG && matches!(ty.length(), 1..=4) && ty != Type::CHAR => {
-                types::parse_text(ty, "0", &Fixed::default())
+    /// `None` for each column to which a row must give a value.
+    pub fn blank_row(&self) -> Result<Vec<Option<Value>>> {
+        let blank = |(&(name, ty), fallback): (&(&str, Type), &Fallback)| match fallback {
+            Fallback::Value(text) => {
+                types::parse_text(ty, &text.replace('␣', " "), &Fixed::default()).map(Some)
             }
-            None => Ok(Value::Null),
+            Fallback::Null | Fallback::Unknown => Ok(Some(Value::Null)),
+            Fallback::None => Ok((name == "tableoid").then(|| self.oid.into())),
         };
-        self.columns.iter().zip(&self.defaults).map(blank).collect()
+        self.columns.iter().zip(&self.fallbacks).map(blank).collect()
     }
 }

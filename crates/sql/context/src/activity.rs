@@ -211,6 +211,7 @@ impl Sessions {
                     .and_then(|it| Some((it.context.database, it.context.exports.find(secret)?))),
             ),
             Question::Locks => locks::answer(sessions.values()),
+            Question::LocksAndRelations => locks::answer_with_relations(sessions.values()),
             Question::Count { role, database } => Answer::Count {
                 of_role: count(Counted::Role(role)),
                 of_database: count(Counted::Database(database)),

@@ -5,6 +5,7 @@ mod deferral;
 mod exports;
 mod packed_keys;
 mod plan_cache_key;
+mod relations;
 mod rerun;
 mod rights;
 mod temporary;
@@ -451,7 +452,9 @@ impl Context {
     }
 
     /// Fails if a statement itself writes, and the transaction is read-only. Its routines' statements are asked in turn.
+    /// Every statement that writes or locks comes here before it runs, and so others are shown its relations from here on.
     pub fn check_program(&self, program: &Program) -> Result<()> {
+        self.activity.relations.note_statement(program);
         if !program.nesting.is_refused_if_read_only || !self.state.borrow().read_only {
             return Ok(());
         }

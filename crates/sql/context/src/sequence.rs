@@ -95,6 +95,7 @@ pub async fn call(
     match effect {
         Effect::NextValue => {
             context.check_may_write_in(sequence.schema, "nextval()")?;
+            context.activity.relations.note_writer(oid);
             if context.locks_keys() {
                 rarely(|| table_locks::queue_as_drawer(context, transaction, oid)).await?;
             }
@@ -117,6 +118,7 @@ pub async fn call(
         }
         Effect::SetValue => {
             context.check_may_write_in(sequence.schema, "setval()")?;
+            context.activity.relations.note_writer(oid);
             let (last, called) = (arguments[1].int(), arguments.get(2).is_none_or(Value::bool));
             let to_do = context.effects.borrow_mut().set_to_do(&sequence, (last, called));
             let went_back = match to_do {
@@ -133,6 +135,10 @@ pub async fn call(
             context.effects.borrow_mut().note_set(&sequence, (last, called), went_back);
             called.then(|| remember(last));
             Ok(last.into())
+        }
+        Effect::LastDrawn => {
+            let position = Box::pin(shown_position(context, transaction, &sequence)).await?;
+            Ok(position.called.then_some(position.last).into())
         }
         Effect::SequenceState => {
             let Position { last, called, .. } =

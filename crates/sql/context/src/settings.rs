@@ -603,16 +603,20 @@ pub fn proper_name(name: &str) -> &str {
     definition(name).map_or(name, |definition| definition.0)
 }
 
-/// A value as `pg_settings` has it, and its unit.
-pub fn in_base_unit(name: &str, value: &str) -> (String, Option<&'static str>) {
-    let is_time = name.ends_with("_timeout") || name.ends_with("_time_limit") || name.contains("_duration_");
-    let units = if is_time { MILLISECONDS } else { KILOBYTES };
-    match quantity(name, &mut value.to_owned(), units) {
-        Ok(amount) if is_time || name.contains("_mem") => {
-            (amount.to_string(), units.last().map(|unit| unit.0))
-        }
-        _ => (value.to_owned(), None),
+/// A value as `pg_settings` has it: a number of `unit`, such as `ms` or `8kB`, if it can be read as one.
+pub fn in_unit(value: &str, unit: &str) -> String {
+    let units = if unit.ends_with('B') { KILOBYTES } else { MILLISECONDS };
+    let read = |text: &str| quantity("", &mut text.to_owned(), units).ok();
+    let one = if unit.starts_with(char::is_numeric) { read(unit) } else { read(&format!("1{unit}")) };
+    match read(value).zip(one).filter(|_| value.ends_with(char::is_alphabetic)) {
+        Some((amount, one)) => (amount / one).to_string(),
+        None => value.to_owned(),
     }
+}
+
+/// What a setting is where nothing has set it, and whether it can be set at all.
+pub fn built_in_value(name: &str) -> Option<(&'static str, bool)> {
+    definition(name).map(|definition| (definition.1, !matches!(definition.2, Kind::ReadOnly)))
 }
 
 /// Reads a number with one of `units`, or in the last of them, and rewrites it in the largest that fits.

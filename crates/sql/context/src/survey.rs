@@ -61,6 +61,8 @@ pub enum Question {
         change: Epoch,
         topology_version: u64,
     },
+    /// As `Locks`, and which relations the sessions use. From cluster version 10 on.
+    LocksAndRelations,
 }
 
 /// What one engine says about its own sessions.
@@ -91,6 +93,11 @@ pub enum Answer {
         is_complete: bool,
     },
     OldestSnapshot(Option<Epoch>),
+    LocksAndRelations {
+        locks: Vec<LockReport>,
+        are_all: bool,
+        holders: Vec<HolderReport>,
+    },
 }
 
 /// The outcome of asking every engine.
@@ -224,6 +231,25 @@ pub struct LockReport {
     pub is_granted: bool,
 }
 
+/// A session that has rows in `pg_locks`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HolderReport {
+    pub process_id: i32,
+    pub database: Oid,
+    /// The number of its transaction among the session's.
+    pub transaction: u64,
+    /// All that the transaction has written or locked, however many other locks are left out.
+    pub relations: Vec<RelationLock>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelationLock {
+    pub relation: Oid,
+    /// PostgreSQL's number for it, from 1 for `ACCESS SHARE` to 8 for `ACCESS EXCLUSIVE`.
+    pub mode: u8,
+    pub is_granted: bool,
+}
+
 /// What a key stands for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum LockTarget {
@@ -269,6 +295,7 @@ impl Question {
             Question::Stop(key, _) => Some(key.process_id),
             Question::Snapshot { process_id, .. } => Some(*process_id),
             Question::Locks
+            | Question::LocksAndRelations
             | Question::Slots
             | Question::Unread(_)
             | Question::Lockers { .. }

@@ -88,6 +88,7 @@ pub async fn lock_for_statement(
     transaction: &Transaction,
     program: &Program,
 ) -> Outcome<()> {
+    context.activity.relations.note_statement(program);
     let of_use = |(table, row_use): (Oid, RowUse)| {
         let users = if row_use == RowUse::Write { Users::Writers } else { Users::RowLockers };
         key(table, users, own_stripe(context))
@@ -113,12 +114,14 @@ pub fn guard_views(transaction: &Transaction, program: &Program) {
 
 /// The same for any write of `table`.
 pub async fn lock_for_writing(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+    context.activity.relations.note_writer(table);
     let keys = [key(table, Users::Writers, own_stripe(context))];
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
 /// The same for a partition that a statement has not used so far. It fails if that has changed since the statement's catalog.
 pub async fn lock_further_partition(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+    context.activity.relations.note_writer(table);
     let keys = [key(table, Users::Writers, own_stripe(context))];
     transaction.lock_and_go_on(&keys, LockMode::SharedWrite, context.lock_wait()).await?;
     transaction.guard_schema(TableId(table));
@@ -131,6 +134,7 @@ pub async fn lock_for_row_locks(
     transaction: &Transaction,
     tables: impl Iterator<Item = Oid>,
 ) -> Outcome<()> {
+    let tables = tables.inspect(|&table| context.activity.relations.note(table, Mode::RowShareLock));
     let keys = Vec::from_iter(tables.map(|table| key(table, Users::RowLockers, own_stripe(context))));
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
@@ -198,6 +202,7 @@ async fn take_lock(
     mode: Mode,
     wait: Wait,
 ) -> Outcome<bool> {
+    context.activity.relations.note(table, mode);
     // Nobody else can know of it. And a routine that creates it would, when run again, have another to lock.
     if context.state.borrow().staged.own_objects.contains(&table) {
         return Ok(false);

@@ -252,6 +252,7 @@ pub fn serial_type(written: &ast::TypeName) -> Result<Option<Type>> {
 }
 
 pub fn check_column_type(name: &str, ty: Type) -> Result<()> {
+    parser::refuse([(ty.is_transient(), "storing the name of an operator")])?;
     if matches!(ty.category(), Category::Pseudo | Category::Unknown) {
         return Err(Error::new(
             code::INVALID_TABLE_DEFINITION,

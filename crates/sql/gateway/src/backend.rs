@@ -209,6 +209,9 @@ impl Client for Socket {
             out.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (place, (value, column)) in values.iter().zip(columns).enumerate() {
                 types::write_framed(value, out, |out| match formats.is_binary(place) {
+                    is_binary if column.counts_from_zero => {
+                        write_from_zero(value, column.ty, is_binary, environment, out)
+                    }
                     true => types::write_binary(value, column.ty, environment, out),
                     false => types::write_text(value, column.ty, environment, out),
                 })?;
@@ -330,4 +333,25 @@ impl Duplex for Socket {
     fn end_copy_both(&mut self) {
         self.end_copy_out();
     }
+}
+
+/// Writes an array of one dimension, with 0 as its first subscript.
+#[cold]
+fn write_from_zero(
+    array: &types::Value,
+    ty: types::Type,
+    is_binary: bool,
+    environment: &dyn types::Environment,
+    out: &mut Vec<u8>,
+) -> types::Result<()> {
+    /// After the number of dimensions, the flags, the type of the elements and the length.
+    const LOWER_BOUND: std::ops::Range<usize> = 16..20;
+    let (start, last) = (out.len(), array.elements().len().checked_sub(1));
+    if !is_binary {
+        out.extend(last.map(|last| format!("[0:{last}]=")).unwrap_or_default().bytes());
+        return types::write_text(array, ty, environment, out);
+    }
+    types::write_binary(array, ty, environment, out)?;
+    last.into_iter().for_each(|_| out[start..][LOWER_BOUND].fill(0));
+    Ok(())
 }

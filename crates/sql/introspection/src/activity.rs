@@ -1,7 +1,11 @@
 //! `pg_stat_activity`, `pg_stat_progress_*`, `pg_stat_statements` and `pg_locks`, which are about the sessions of all gateways.
 
+use std::collections::BTreeMap;
+
 use catalog::{Catalog, READ_ALL_STATS};
-use context::survey::{Costs, LockReport, LockTarget, Progress, Runner, SessionReport, Status, Work};
+use context::survey::{
+    Costs, HolderReport, LockReport, LockTarget, Progress, Runner, SessionReport, Status, Work,
+};
 use protocol::message::check::QueueMode;
 use types::{Fixed, Result, Type, calendar};
 
@@ -13,6 +17,17 @@ fn timestamp(micros: impl Into<Option<i64>>) -> Option<i64> {
 
 pub(super) fn address(client: std::net::SocketAddr) -> Result<types::Value> {
     types::parse_text(Type::INET, &client.ip().to_canonical().to_string(), &Fixed::default())
+}
+
+/// `client` is `None` for a Unix socket.
+pub(super) fn describe_client(
+    client: Option<std::net::SocketAddr>,
+    started: i64,
+    rows: &mut Rows,
+) -> Result<()> {
+    row!(rows + client_addr: client.map(address).transpose()?, backend_start: timestamp(started),
+        client_port: client.map_or(-1, |client| i32::from(client.port())));
+    Ok(())
 }
 
 fn lock_type(target: LockTarget) -> &'static str {
@@ -83,9 +98,8 @@ impl CatalogView<'_> {
             Some(Status::Failed) => "idle in transaction (aborted)",
         };
 
-        row!(rows + client_addr: session.client.map(address).transpose()?,
-            client_port: session.client.map_or(-1, |client| i32::from(client.port())),
-            backend_start: timestamp(session.started), xact_start: timestamp(session.transaction_started),
+        describe_client(session.client, session.started, rows)?;
+        row!(rows + xact_start: timestamp(session.transaction_started),
             query_start: timestamp(session.query_started), state_change: timestamp(session.state_changed),
             state: state, query: session.query, backend_type: "client backend");
         match (session.waits_for_client, session.waits_for_lock) {
@@ -97,8 +111,39 @@ impl CatalogView<'_> {
     }
 }
 
+/// By PostgreSQL's numbers, which start at 1.
+const TABLE_LOCK_MODES: [&str; 8] = [
+    "AccessShareLock",
+    "RowShareLock",
+    "RowExclusiveLock",
+    "ShareUpdateExclusiveLock",
+    "ShareLock",
+    "ShareRowExclusiveLock",
+    "ExclusiveLock",
+    "AccessExclusiveLock",
+];
+
+pub(super) fn pg_locks((locks, holders): (Vec<LockReport>, Vec<HolderReport>), rows: &mut Rows) {
+    let numbers = BTreeMap::from_iter(holders.iter().map(|it| (it.process_id, it.transaction)));
+    let transaction = |process_id| format!("{process_id}/{}", numbers.get(&process_id).unwrap_or(&0));
+    for lock in &locks {
+        lock_on_key(lock, rows);
+        row!(rows + virtualtransaction: transaction(lock.process_id));
+    }
+    for holder in holders.iter().filter(|it| !it.relations.is_empty()) {
+        let (pid, id) = (holder.process_id, transaction(holder.process_id));
+        row!(rows; locktype: "virtualxid", virtualxid: id.as_str(), virtualtransaction: id.as_str(), pid: pid,
+            mode: "ExclusiveLock", granted: true);
+        for lock in &holder.relations {
+            row!(rows; locktype: "relation", database: holder.database, relation: lock.relation, pid: pid,
+                virtualtransaction: id.as_str(), granted: lock.is_granted,
+                mode: TABLE_LOCK_MODES[usize::from(lock.mode.clamp(1, 8)) - 1]);
+        }
+    }
+}
+
 /// Anyone may read it, so it does not say which row is locked.
-pub(super) fn pg_locks(lock: &LockReport, rows: &mut Rows) {
+fn lock_on_key(lock: &LockReport, rows: &mut Rows) {
     let mode = match lock.mode {
         QueueMode::Add if matches!(lock.target, LockTarget::Advisory { .. }) => "ShareLock",
         QueueMode::Share => "ShareLock",
@@ -107,7 +152,7 @@ pub(super) fn pg_locks(lock: &LockReport, rows: &mut Rows) {
         QueueMode::Exclusive | QueueMode::Hint | QueueMode::Table => "ExclusiveLock",
     };
     row!(rows; locktype: lock_type(lock.target), database: lock.database, pid: lock.process_id, mode: mode,
-        granted: lock.is_granted, fastpath: false);
+        granted: lock.is_granted);
     match lock.target {
         LockTarget::Row { table } => row!(rows + relation: table),
         LockTarget::Advisory { high, low, arguments } => {

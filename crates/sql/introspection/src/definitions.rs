@@ -259,6 +259,12 @@ impl CatalogView<'_> {
         let text = self.print(&check.expression, Subject::Domain);
         if pretty { text } else { format!("({text})") }
     }
+
+    pub(super) fn domain_check_definition(&self, check: &catalog::Check, pretty: bool) -> String {
+        let suffix = if check.validated { "" } else { " NOT VALID" };
+        format!("CHECK ({}){suffix}", self.domain_condition(check, pretty))
+    }
+
     pub(super) fn constraint_definition(&self, constraint: Constraint, pretty: bool) -> String {
         let (table, mut text) = (constraint.table, constraint.kind().0.to_owned());
         match constraint.rule {
@@ -287,8 +293,7 @@ impl CatalogView<'_> {
                     &format!("INCLUDE ({})", column_list(table, &index.included)),
                 );
             }
-            Rule::Foreign(key) => {
-                let parent = self.catalog.table(key.parent);
+            Rule::Foreign(key, parent) => {
                 let (columns, parent_columns) =
                     (column_list(table, &key.columns), column_list(parent, &key.parent_columns));
                 text += &format!(

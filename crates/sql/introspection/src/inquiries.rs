@@ -3,8 +3,9 @@
 use catalog::{EVERYONE, Object, Oid, Privileges, TEMPORARY_SCHEMA};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
+use super::built_in::{MISSING_TYPES, OPERATORS};
+use super::classes::PG_CLASS;
 use super::outline::Relation;
-use super::pg_catalog::PG_CLASS;
 use super::{CatalogView, relation_oid};
 
 impl CatalogView<'_> {
@@ -72,6 +73,10 @@ impl CatalogView<'_> {
                 self.context.set(name, arguments[1].non_null().map(Value::text), says_yes)?;
                 self.context.show(name)?.into()
             }
+            "oidvectortypes" => {
+                let name = |oid: &Value| self.describe_type(oid, &Value::Null).unwrap_or_default();
+                Vec::from_iter(arguments[0].elements().iter().map(name)).join(", ").into()
+            }
             "format_type" => self.describe_type(&arguments[0], &arguments[1]).into(),
             "pg_get_userbyid" => {
                 self.role_name(oid()).unwrap_or_else(|| format!("unknown (OID={})", oid())).into()
@@ -84,8 +89,7 @@ impl CatalogView<'_> {
             "pg_get_constraintdef"
                 if let Some((_, check)) = self.domain_checks().find(|it| it.1.oid == oid()) =>
             {
-                let suffix = if check.validated { "" } else { " NOT VALID" };
-                format!("CHECK ({}){suffix}", self.domain_condition(check, says_yes)).into()
+                self.domain_check_definition(check, says_yes).into()
             }
             "pg_get_constraintdef" => self
                 .constraints()
@@ -108,7 +112,7 @@ impl CatalogView<'_> {
             "pg_partition_tree" => Value::Array(self.partition_tree(oid()).into()),
             "pg_get_triggerdef" => self.trigger_definition(oid(), says_yes).into(),
             _ if function.starts_with("pg_get_function") || function == "pg_function_is_visible" => {
-                self.inquire_about_routine(function, oid())
+                self.inquire_about_routine(function, oid(), arguments.get(1))?
             }
             "pg_get_serial_sequence" => {
                 self.serial_sequence(arguments[0].text(), arguments[1].text())?.into()
@@ -128,6 +132,8 @@ impl CatalogView<'_> {
             "pg_ts_dict_is_visible" => self.is_search_object_visible(Type::REGDICTIONARY, oid()).into(),
             "pg_type_is_visible" => {
                 let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element_or_self()));
+                let identity = identity
+                    .or_else(|| super::names::listed_type(oid()).map(|_| self.type_identity_of(oid())));
                 identity.map(|(schema, name)| self.is_visible(catalog::Among::Types, schema, &name)).into()
             }
             "obj_description" => {
@@ -139,6 +145,43 @@ impl CatalogView<'_> {
             "pg_get_publication_tables" | "pg_relation_is_publishable" | "pg_get_replica_identity_index" => {
                 self.inquire_about_replication(function, &arguments[0])?
             }
+            "pg_relation_is_updatable" => {
+                const DELETE: i32 = 16;
+                const INSERT_AND_UPDATE: i32 = 8 | 4;
+                let columns = self.relation(oid()).and_then(|it| self.writable_columns(it));
+                columns.map_or(0, |it| DELETE | if it.contains(&true) { INSERT_AND_UPDATE } else { 0 }).into()
+            }
+            "pg_column_is_updatable" => {
+                let (relation, number) = (self.relation(oid()), arguments[1].int());
+                let columns = relation.and_then(|it| self.writable_columns(it)).unwrap_or_default();
+                let place = if matches!(relation, Some(Relation::Table(_))) { number.min(1) } else { number };
+                (place > 0 && columns.get(place as usize - 1) == Some(&true)).into()
+            }
+            _ if function.ends_with("_has_property") => self.has_property(function, arguments).into(),
+            "pg_describe_object" | "pg_identify_object" => {
+                match (self.identify(oid(), arguments[1].int() as Oid, arguments[2].int())?, function) {
+                    (found, "pg_describe_object") => found.map(|it| it.description).into(),
+                    (Some(it), _) => Value::from_iter([Some(it.kind), it.schema, it.name, Some(it.identity)]),
+                    (None, _) => vec![Value::Null; 4].into(),
+                }
+            }
+            "pg_collation_is_visible" => self.collation_by_oid(oid()).map(|it| self.is_on_path(it.0)).into(),
+            "pg_operator_is_visible" => OPERATORS
+                .get(oid())
+                .and_then(|it| self.home_of(it))
+                .map(|schema| self.is_on_path(schema))
+                .into(),
+            "pg_opclass_is_visible" | "pg_opfamily_is_visible" => {
+                let own = |it: &catalog::OperatorClass| {
+                    if function == "pg_opclass_is_visible" { it.oid } else { it.family.0 }
+                };
+                self.catalog
+                    .operator_classes()
+                    .find(|it| own(it.0) == oid())
+                    .map(|it| self.is_on_path(it.1))
+                    .into()
+            }
+            "pg_get_ruledef" => self.rule_definition(oid()).into(),
             "acldefault" => self.default_access(arguments[0].text(), arguments[1].int() as Oid),
             _ if function.starts_with("has_") || function == "pg_has_role" => {
                 self.has_privilege(function, arguments)?.into()
@@ -153,18 +196,11 @@ impl CatalogView<'_> {
                     {
                         return Err(error);
                     }
-                    // NULL would say that a function is missing which is there.
-                    Err(error)
-                        if matches!(kind, Type::REGPROC | Type::REGPROCEDURE)
-                            && error.code == code::FEATURE_NOT_SUPPORTED
-                            && arguments[0]
-                                .text()
-                                .split(['.', '('])
-                                .any(|it| types::Function::kind_of(it).is_some()) =>
-                    {
-                        return Err(error);
-                    }
-                    found => found.ok().into(),
+                    // A type that we know only by name cannot be used.
+                    found => found
+                        .ok()
+                        .filter(|&oid| kind != Type::REGTYPE || MISSING_TYPES.get(oid).is_none())
+                        .into(),
                 },
                 None => return Err(Error::unsupported(format_args!("{function}()"))),
             },
@@ -197,7 +233,9 @@ impl CatalogView<'_> {
         let modifier = modifier.non_null().map(|modifier| modifier.int() as i32);
         Some(match (oid.non_null()?.int() as Oid, modifier) {
             (0, _) => "-".into(),
-            (oid, _) if self.domain(oid).is_some() => self.object_name(Type::REGTYPE, oid)?,
+            (oid, _) if Type::from_oid(oid).is_none() => {
+                self.object_name(Type::REGTYPE, oid).unwrap_or("???".into())
+            }
             // Said to have no length, it must not be read back as `character(1)`.
             (oid, Some(NO_MODIFIER)) => Type::from_oid(oid).map_or("???".into(), |ty| self.name_for_cast(ty)),
             (oid, _) => Type::from_oid(oid)
@@ -216,6 +254,17 @@ impl CatalogView<'_> {
             0 => self.index_definition(table, index, pretty),
             _ => columns.nth((column - 1) as usize).unwrap_or_default(),
         })
+    }
+
+    /// A view's only rule has the oid of the view.
+    fn rule_definition(&self, oid: Oid) -> Option<String> {
+        let view = match self.catalog.get(oid)? {
+            Object::View(view) => (**view).clone(),
+            Object::Table(table) => table.as_view()?,
+            _ => return None,
+        };
+        let (name, query) = (self.full_name(view.schema, &view.name), self.view_definition(&view));
+        Some(format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}"))
     }
 
     fn serial_sequence(&self, table: &str, column: &str) -> Result<Option<String>> {
@@ -242,10 +291,11 @@ impl CatalogView<'_> {
             "r" => Privileges::ON_TABLES,
             "s" => Privileges::ON_SEQUENCES,
             "n" => Privileges::ON_SCHEMAS,
-            "d" | "f" => {
+            "d" | "f" | "T" | "l" => {
                 let items = match kind {
                     "d" => [(EVERYONE, Privileges::OPEN_DATABASE), (owner, Privileges::ON_DATABASES)],
-                    _ => [(EVERYONE, Privileges::EXECUTE), (owner, Privileges::EXECUTE)],
+                    "f" => [(EVERYONE, Privileges::EXECUTE), (owner, Privileges::EXECUTE)],
+                    _ => [(EVERYONE, Privileges::USAGE), (owner, Privileges::USAGE)],
                 };
                 return items.into_iter().map(|(role, held)| self.access_item(role, held, owner)).collect();
             }

@@ -2,10 +2,16 @@
 //! describe it. They have the columns of PostgreSQL 15.
 //!
 //! Invariant: a statement sees them as of its own catalog, so they always agree with what it can query.
+//!
+//! Invariant: a column tells the truth, or is refused by name. `tests/catalog` compares each one with PostgreSQL's.
 
 mod activity;
+mod built_in;
+mod classes;
 mod definitions;
 mod dependencies;
+mod identities;
+mod index_properties;
 mod information_schema;
 mod inquiries;
 mod names;
@@ -13,11 +19,14 @@ mod operator_classes;
 mod outline;
 mod partitions;
 mod pg_catalog;
+mod pg_type;
 mod policies;
 mod privileges;
 mod replication;
 mod roles;
 mod routines;
+mod rows;
+mod settings;
 mod text_search;
 
 use std::rc::Rc;
@@ -30,6 +39,7 @@ use types::{Result, Type, Value};
 
 pub use self::definitions::mentions;
 pub use self::outline::{distinct_labels, expression_label};
+use self::rows::{Rows, row};
 
 /// The oid and the name of the only one.
 pub const TABLESPACE: (Oid, &str) = (1663, "pg_default");
@@ -41,25 +51,13 @@ pub async fn rows(
     catalog: Rc<Catalog>,
     time_left: Duration,
 ) -> Result<Vec<Vec<Value>>> {
-    // Unlike the catalog's, these tables' numbers may be NULL.
-    let may_be_null = matches!(
-        table.name,
-        "pg_stat_activity"
-            | "pg_locks"
-            | "pg_stat_all_tables"
-            | "pg_stat_user_tables"
-            | "pg_stat_all_indexes"
-            | "pg_stat_user_indexes"
-            | "pg_replication_slots"
-            | "pg_stat_replication"
-            | "pg_stat_progress_copy"
-            | "pg_stat_progress_create_index"
-    );
-    let blank = if may_be_null { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
-    let mut rows = Rows { table, blank, rows: Vec::new() };
+    if table.is_always_empty {
+        return Ok(Vec::new());
+    }
+    let mut rows = Rows::new(table)?;
     // A view may decide by these rows what its reader sees.
     let tells_rights = table.schema() == INFORMATION_SCHEMA
-        || matches!(table.name, "pg_roles" | "pg_user" | "pg_auth_members");
+        || matches!(table.name, "pg_roles" | "pg_user" | "pg_auth_members" | "pg_group");
     let has_lost_some = || {
         [context.role(), context.settings().identity.session]
             .iter()
@@ -101,45 +99,15 @@ pub async fn rows(
             .pg_sequences(&mut rows, time_left)
             .await
             .map_err(|failure| failure.into_error(context))?,
-        "pg_authid" => catalog_view.pg_authid(&mut rows)?,
-        "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await,
-        "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
+        "pg_authid" | "pg_shadow" => catalog_view.pg_authid(&mut rows)?,
+        "pg_settings" => catalog_view.pg_settings(&mut rows)?,
+        "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await?,
+        "pg_locks" => activity::pg_locks(context.locks_and_holders().await, &mut rows),
         _ if table.schema() == PG_CATALOG => catalog_view.pg_catalog(&mut rows),
         _ => catalog_view.information_schema(&mut rows),
     }
-    Ok(rows.rows)
+    rows.finish()
 }
-
-/// A system table being filled.
-struct Rows<'a> {
-    table: &'a SystemTable,
-    blank: Vec<Value>,
-    rows: Vec<Vec<Value>>,
-}
-
-impl Rows<'_> {
-    fn start(&mut self) {
-        self.rows.push(self.blank.clone());
-    }
-
-    fn set(&mut self, column: &str, value: Value) {
-        let place = self.table.columns.iter().position(|known| known.0 == column);
-        let place = place.unwrap_or_else(|| panic!("{} has no column {column}", self.table.name));
-        self.rows.last_mut().expect("a row has been started")[place] = value;
-    }
-}
-
-/// `row!(rows; a: 1, b: "x")` adds a row, and `row!(rows + c: 2)` sets more of its columns.
-macro_rules! row {
-    ($rows:ident; $($column:ident: $value:expr),* $(,)?) => {{
-        $rows.start();
-        row!($rows + $($column: $value),*);
-    }};
-    ($rows:ident + $($column:ident: $value:expr),* $(,)?) => {{
-        $($rows.set(stringify!($column), $value.into());)*
-    }};
-}
-use row;
 
 /// The catalog as one session sees it.
 pub struct CatalogView<'a> {

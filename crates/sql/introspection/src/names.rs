@@ -1,21 +1,26 @@
 //! From oids to names and back. A name carries its schema only if the search path would not find it.
 
-use catalog::{Among, Object, Oid, Privileges};
+use std::rc::Rc;
+
+use catalog::{Among, Object, Oid, Privileges, Routine};
 use parser::{Name, split_identifiers};
 use planner::bind::Binder;
 use types::{Error, NO_MODIFIER, Result, Type, code, quote_identifier};
 
+use super::built_in::{Entry, FUNCTIONS, MISSING_TYPES, OPERATORS, TYPES};
 use super::outline::array_element;
+use super::routines::parameter_type;
 use super::{CatalogView, PG_CATALOG, relation_oid};
 
-/// The functions that clients look for in `pg_type`, to tell arrays and enums from other types.
-pub const PROCEDURES: [(Oid, &str); 5] = [
-    (750, "array_in"),
-    (2400, "array_recv"),
-    (3506, "enum_in"),
-    (3532, "enum_recv"),
-    (6179, "array_subscript_handler"),
-];
+/// A built-in type, even one that we know only by name.
+pub fn listed_type(oid: Oid) -> Option<Entry> {
+    TYPES.get(oid).or_else(|| MISSING_TYPES.get(oid))
+}
+
+/// The two parts of `name(types)`.
+fn name_and_types(text: &str) -> (&str, Option<&str>) {
+    text.split_once('(').map_or((text, None), |(name, rest)| (name, rest.trim_end().strip_suffix(')')))
+}
 
 impl CatalogView<'_> {
     pub(super) fn is_visible(&self, among: Among, schema: Oid, name: &str) -> bool {
@@ -67,16 +72,22 @@ impl CatalogView<'_> {
             Type::REGTYPE if let Some((ty, _)) = self.domain(oid) => {
                 Some(self.short_name(Among::Types, ty.schema, &ty.name))
             }
-            Type::REGTYPE => Type::from_oid(oid).map(|ty| self.format_type(ty, NO_MODIFIER)),
+            Type::REGTYPE if let Some(ty) = Type::from_oid(oid) => Some(self.format_type(ty, NO_MODIFIER)),
+            Type::REGTYPE => listed_type(oid).map(|it| it.text("spelling").into()),
             Type::REGNAMESPACE => {
                 self.schemas().find(|schema| schema.0 == oid).map(|schema| quote_identifier(schema.1))
             }
             Type::REGCONFIG | Type::REGDICTIONARY => self.catalog.search_object_name(kind, oid, &self.path),
             Type::REGROLE => self.role_name(oid).map(|name| quote_identifier(&name)),
-            _ if let Some(routine) = self.catalog.routine(oid) => {
-                Some(self.routine_name(routine, kind == Type::REGPROCEDURE))
+            Type::REGOPER | Type::REGOPERATOR => {
+                self.operator_name(OPERATORS.get(oid)?, kind == Type::REGOPERATOR)
             }
-            _ => PROCEDURES.iter().find(|procedure| procedure.0 == oid).map(|procedure| procedure.1.into()),
+            _ => self.any_routine(oid).map(|routine| match kind {
+                Type::REGPROC if self.routines_named(None, &routine.name).len() > 1 => {
+                    self.full_name(routine.schema, &routine.name)
+                }
+                _ => self.routine_name(&routine, kind == Type::REGPROCEDURE),
+            }),
         }
     }
 
@@ -92,7 +103,6 @@ impl CatalogView<'_> {
         if !parts.is_empty() && matches!(kind, Type::REGNAMESPACE | Type::REGROLE) {
             return Err(Error::new(code::INVALID_NAME, "invalid name syntax"));
         }
-        let binder = Binder::new(self.context, &self.catalog);
         let (found, code, what) = match kind {
             Type::REGCLASS => return self.relation_named(text),
             Type::REGCONFIG | Type::REGDICTIONARY => {
@@ -100,25 +110,115 @@ impl CatalogView<'_> {
                 self.context.require(&self.catalog, self.context.role(), Privileges::USAGE, found.schema)?;
                 return Ok(found.oid);
             }
-            Type::REGTYPE => return binder.type_oid(text),
+            Type::REGTYPE => return self.type_named(text),
+            Type::REGOPER | Type::REGOPERATOR => return self.operator_named(text),
             Type::REGNAMESPACE => (
                 self.schemas().find(|schema| schema.1 == name).map(|schema| schema.0),
                 code::INVALID_SCHEMA_NAME,
                 "schema",
             ),
             Type::REGROLE => (self.role_oid(&name), code::UNDEFINED_OBJECT, "role"),
-            _ if let Some(oid) = binder.routine_oid(text)? => return Ok(oid),
-            _ => (
-                PROCEDURES.iter().find(|it| name.split('(').next() == Some(it.1)).map(|it| it.0),
-                code::UNDEFINED_FUNCTION,
-                "function",
-            ),
+            _ if let Some(oid) = Binder::new(self.context, &self.catalog).routine_oid(text)? => {
+                return Ok(oid);
+            }
+            _ => (self.built_in_function(text)?, code::UNDEFINED_FUNCTION, "function"),
         };
         let function = name.split('(').next().unwrap_or_default();
-        if found.is_none() && code == code::UNDEFINED_FUNCTION && types::Function::is_built_in(function) {
-            return Err(Error::unsupported("the OID of a built-in function"));
+        if found.is_none()
+            && code == code::UNDEFINED_FUNCTION
+            && types::Function::is_built_in(function)
+            && FUNCTIONS.named(function).next().is_none()
+        {
+            return Err(Error::unsupported(format_args!("function {function}")));
         }
         found.ok_or_else(|| Error::new(code, format!("{what} \"{name}\" does not exist")))
+    }
+
+    fn type_named(&self, text: &str) -> Result<Oid> {
+        Binder::new(self.context, &self.catalog).type_oid(text).or_else(|error| {
+            let name = text.trim().trim_start_matches("pg_catalog.");
+            let is_it = |it: &Entry| {
+                [it.text("typname"), it.text("spelling")].iter().any(|it| it.eq_ignore_ascii_case(name))
+            };
+            let unusable =
+                TYPES.all().filter(|it| it.text("extension").is_empty()).chain(MISSING_TYPES.all());
+            unusable.filter(is_it).map(|it| it.oid("oid")).next().ok_or(error)
+        })
+    }
+
+    /// A list with commas, in which `NONE` stands for an operator's missing side.
+    fn types_named(&self, list: &str) -> Result<Vec<Oid>> {
+        let each = list.split(',').map(str::trim).filter(|it| !it.is_empty());
+        each.map(|it| if it.eq_ignore_ascii_case("none") { Ok(0) } else { self.type_named(it) }).collect()
+    }
+
+    fn operator_name(&self, operator: Entry, with_operands: bool) -> Option<String> {
+        let (schema, name) = (self.home_of(operator)?, operator.text("oprname"));
+        let namesakes =
+            OPERATORS.named(name).filter(|&it| self.home_of(it).is_some_and(|home| self.is_on_path(home)));
+        let name = match self.is_on_path(schema) && (with_operands || namesakes.count() == 1) {
+            true => name.into(),
+            false => format!("{}.{name}", quote_identifier(self.schema_name(schema))),
+        };
+        let [left, right] = ["oprleft", "oprright"]
+            .map(|side| self.object_name(Type::REGTYPE, operator.oid(side)).unwrap_or("NONE".into()));
+        Some(if with_operands { format!("{name}({left},{right})") } else { name })
+    }
+
+    fn operator_named(&self, text: &str) -> Result<Oid> {
+        let (name, types) = name_and_types(text);
+        let (schema, symbol) = name
+            .trim()
+            .rsplit_once('.')
+            .map_or((None, name.trim()), |(schema, symbol)| (Some(schema), symbol));
+        let types = types.map(|list| self.types_named(list)).transpose()?;
+        let is_meant = |it: &Entry| {
+            self.home_of(*it).is_some_and(|home| {
+                schema.map_or(self.is_on_path(home), |name| name == self.schema_name(home))
+            }) && types.as_ref().is_none_or(|types| *types == [it.oid("oprleft"), it.oid("oprright")])
+        };
+        match Vec::from_iter(OPERATORS.named(symbol).filter(is_meant))[..] {
+            [only] => Ok(only.oid("oid")),
+            [] => Err(Error::new(code::UNDEFINED_FUNCTION, format!("operator does not exist: {text}"))),
+            _ => Err(Error::new(code::AMBIGUOUS_FUNCTION, format!("more than one operator named {text}"))),
+        }
+    }
+
+    /// Built-in ones first, in this schema or along the search path.
+    fn routines_named(&self, schema: Option<&str>, name: &str) -> Vec<Rc<Routine>> {
+        let is_reached = |routine: &Rc<Routine>| match schema {
+            Some(schema) => self.schema_name(routine.schema) == schema,
+            None => self.is_on_path(routine.schema),
+        };
+        let built_in = FUNCTIONS.named(name).filter_map(|it| self.as_routine(it)).filter(is_reached);
+        built_in
+            .chain(
+                self.catalog.overloads(Name { schema, ..Name::bare(name) }, &self.path).into_iter().cloned(),
+            )
+            .collect()
+    }
+
+    pub(super) fn is_on_path(&self, schema: Oid) -> bool {
+        schema == PG_CATALOG || self.path.iter().any(|it| it == self.schema_name(schema))
+    }
+
+    /// The one that `name` or `name(types)` means.
+    fn built_in_function(&self, text: &str) -> Result<Option<Oid>> {
+        let (name, types) = name_and_types(text);
+        let parts = split_identifiers(name, '.');
+        let name = Name::from_parts(&Vec::from_iter(parts.iter().map(String::as_str)))?;
+        let mut found = self.routines_named(name.schema, name.name);
+        if let Some(types) = types.filter(|_| !found.is_empty()) {
+            let types = self.types_named(types)?;
+            found.retain(|routine| routine.inputs().map(parameter_type).eq(types.iter().copied()));
+        }
+        if found.len() > 1 {
+            return Err(Error::new(
+                code::AMBIGUOUS_FUNCTION,
+                format!("more than one function named \"{name}\""),
+            ));
+        }
+        Ok(found.first().map(|routine| routine.oid))
     }
 
     pub(super) fn role_name(&self, oid: Oid) -> Option<String> {

@@ -2,14 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{FOUNDER, Index, IndexKey, IndexMethod, KeySource, OperatorClass, Table};
-use planner::bind::Binder;
+use catalog::{FOUNDER, Index, IndexKey, IndexMethod, OperatorClass, Table};
 
-use super::pg_catalog::PG_EXTENSION;
 use super::{CatalogView, Rows, row};
-
-const PG_OPCLASS: u32 = 2616;
-const PG_OPFAMILY: u32 = 2753;
 
 impl CatalogView<'_> {
     pub(super) fn pg_opclass(&self, rows: &mut Rows) {
@@ -28,18 +23,6 @@ impl CatalogView<'_> {
         }
     }
 
-    /// Without these rows, pg_dump would take an extension's classes for a user's and try to dump them.
-    pub(super) fn pg_depend_of_operator_classes(&self, rows: &mut Rows) {
-        for (class, _) in self.catalog.operator_classes() {
-            let Some((_, extension)) = class.extension().and_then(|it| self.catalog.extension(it)) else {
-                continue;
-            };
-            for (table, oid) in [(PG_OPCLASS, class.oid), (PG_OPFAMILY, class.family.0)] {
-                row!(rows; classid: table, objid: oid, refclassid: PG_EXTENSION, refobjid: extension.oid, deptype: "e");
-            }
-        }
-    }
-
     /// `None` if the key is an expression that can no longer be bound.
     pub(super) fn operator_class(
         &self,
@@ -47,13 +30,7 @@ impl CatalogView<'_> {
         index: &Index,
         key: &IndexKey,
     ) -> Option<&'static OperatorClass> {
-        let ty = match &key.source {
-            KeySource::Column(position) => table.columns[*position].ty,
-            KeySource::Expression(sql) => {
-                let mut binder = Binder::new(self.context, &self.catalog).unrestricted().over_table(table);
-                binder.stored_expression("index expression", sql).ok()?.ty
-            }
-        };
+        let ty = self.key_type(table, &key.source)?;
         // A column may since have been given a type that the declared class, or the whole method, does not take.
         let choices = [
             (index.method, key.operator_class.as_deref()),

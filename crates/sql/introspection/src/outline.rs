@@ -51,6 +51,11 @@ impl<'a> Relation<'a> {
         }
     }
 
+    /// Whether it is a system table that every role may read.
+    pub fn is_public(self) -> bool {
+        matches!(self, Relation::System(table) if system::SECRET_TABLES.iter().all(|it| it.0 != table.oid))
+    }
+
     pub fn comment(self) -> &'a Option<String> {
         match self {
             Relation::Table(table) => &table.comment,
@@ -74,7 +79,8 @@ pub struct Constraint<'a> {
 pub enum Rule<'a> {
     Key(&'a Index),
     Check(&'a Check),
-    Foreign(&'a ForeignKey),
+    /// With the table that it refers to.
+    Foreign(&'a ForeignKey, &'a Table),
     Trigger(catalog::Deferral),
 }
 
@@ -87,7 +93,7 @@ impl Constraint<'_> {
             Rule::Key(_) => ("UNIQUE", "u"),
             Rule::Trigger(_) => ("TRIGGER", "t"),
             Rule::Check(_) => ("CHECK", "c"),
-            Rule::Foreign(_) => ("FOREIGN KEY", "f"),
+            Rule::Foreign(..) => ("FOREIGN KEY", "f"),
         }
     }
 
@@ -96,10 +102,14 @@ impl Constraint<'_> {
         match self.rule {
             Rule::Key(index) => index.as_declared().columns().unwrap_or_default(),
             Rule::Trigger(_) => Vec::new(),
-            Rule::Foreign(key) => key.columns.clone(),
+            Rule::Foreign(key, _) => key.columns.clone(),
             Rule::Check(check) => {
-                let columns = self.table.visible().filter(|(place, _)| check.expression.names_column(*place));
-                columns.map(|(place, _)| place).collect()
+                let mut seen = std::collections::BTreeSet::new();
+                let named = check
+                    .expression
+                    .meanings()
+                    .filter_map(|it| if let Meaning::Column(place) = *it { Some(place) } else { None });
+                named.filter(|&place| seen.insert(place)).collect()
             }
         }
     }
@@ -107,7 +117,7 @@ impl Constraint<'_> {
     /// Whether it can be deferred, and whether it is at first.
     pub fn deferral(self) -> (bool, bool) {
         match self.rule {
-            Rule::Foreign(key) => key.deferral().flags(),
+            Rule::Foreign(key, _) => key.deferral().flags(),
             Rule::Key(index) => index.deferral().flags(),
             Rule::Trigger(deferral) => deferral.flags(),
             Rule::Check(_) => (false, false),
@@ -118,7 +128,7 @@ impl Constraint<'_> {
         match self.rule {
             Rule::Key(_) | Rule::Trigger(_) => true,
             Rule::Check(check) => check.validated,
-            Rule::Foreign(key) => key.validity == catalog::Validity::Valid,
+            Rule::Foreign(key, _) => key.validity == catalog::Validity::Valid,
         }
     }
 }
@@ -188,7 +198,7 @@ impl CatalogView<'_> {
 
     /// Dropped ones too, each with its attribute number.
     pub(super) fn attributes<'a>(&self, relation: Relation<'a>) -> Vec<(i16, Cow<'a, Column>)> {
-        let made_up = |&(name, ty): &(&str, Type)| Cow::Owned(Column::new(name, ty, NO_MODIFIER));
+        let made_up = |&(name, ty): &(&str, Type)| Cow::<Column>::Owned(Column::new(name, ty, NO_MODIFIER));
         let stored = |columns: &'a [Column]| {
             columns.iter().filter(|column| column.state != ColumnState::RowId).map(Cow::Borrowed).collect()
         };
@@ -196,17 +206,23 @@ impl CatalogView<'_> {
             Relation::Table(table) => stored(&table.columns),
             Relation::View(view) => stored(&view.columns),
             Relation::Composite(ty) => stored(ty.parts()),
-            Relation::System(table) => table.columns.iter().map(made_up).collect(),
+            Relation::System(table) => {
+                table.columns.iter().filter(|it| it.0 != "tableoid").map(made_up).collect()
+            }
             Relation::Sequence(_) => {
                 [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)]
                     .iter()
-                    .map(made_up)
+                    .map(|it| Cow::Owned(Column { not_null: true, ..made_up(it).into_owned() }))
                     .collect()
             }
             Relation::Index(table, index) => {
                 let index = index.as_declared();
-                let copy =
-                    |column: &Column| Cow::Owned(Column::new(&column.name, column.ty, column.modifier));
+                let copy = |column: &Column| {
+                    Cow::Owned(Column {
+                        domain: column.domain,
+                        ..Column::new(&column.name, column.ty, column.modifier)
+                    })
+                };
                 let keys = index.keys.iter().map(|key| match &key.source {
                     KeySource::Column(place) => copy(&table.columns[*place]),
                     KeySource::Expression(text) => made_up(&(
@@ -216,6 +232,9 @@ impl CatalogView<'_> {
                 });
                 let mut columns: Vec<Cow<Column>> =
                     keys.chain(index.included.iter().map(|&place| copy(&table.columns[place]))).collect();
+                for (column, key) in columns.iter_mut().zip(&index.keys) {
+                    column.to_mut().collation = self.key_collation(table, key);
+                }
                 let names = distinct_labels(&columns.iter().map(|it| &it.name).collect::<Vec<_>>());
                 columns.iter_mut().zip(names).for_each(|(column, name)| column.to_mut().name = name);
                 columns
@@ -224,11 +243,49 @@ impl CatalogView<'_> {
         (1..).zip(columns).collect()
     }
 
+    /// `None` for the database's. An expression has that of its first column which has one.
+    pub(super) fn key_collation(&self, table: &Table, key: &IndexKey) -> Option<types::Collation> {
+        key.collation.or_else(|| match &key.source {
+            KeySource::Column(place) => table.columns[*place].collation,
+            KeySource::Expression(sql) => table
+                .visible()
+                .filter(|it| sql.names_column(it.0))
+                .find_map(|it| it.1.collation)
+                .filter(|_| self.type_of(table, sql).is_ok_and(Type::is_collatable)),
+        })
+    }
+
+    pub(super) fn key_type(&self, table: &Table, source: &KeySource) -> Option<Type> {
+        match source {
+            KeySource::Column(place) => Some(table.columns[*place].ty),
+            KeySource::Expression(sql) => self.type_of(table, sql).ok(),
+        }
+    }
+
+    /// If a write can go to it or through it, whether each column takes one.
+    pub(super) fn writable_columns(&self, relation: Relation) -> Option<Vec<bool>> {
+        match relation {
+            Relation::Table(table) if table.materialized.is_none() => {
+                Some(vec![true; table.columns.len().max(1)])
+            }
+            Relation::View(view) => {
+                planner::bind::Binder::new(self.context, &self.catalog).unrestricted().writable_columns(view)
+            }
+            _ => None,
+        }
+    }
+
     fn label_of(&self, table: &Table, expression: &catalog::Sql) -> String {
         let binder = planner::bind::Binder::new(self.context, &self.catalog).unrestricted();
         let parsed =
             parser::parse_expression(&binder.print(expression, planner::bind::Subject::Table(table)));
-        parsed.as_ref().map_or("expr", expression_label).into()
+        parsed
+            .as_ref()
+            .ok()
+            .map(|it| column_name(it).0)
+            .filter(|name| *name != "?column?")
+            .unwrap_or("expr")
+            .into()
     }
 
     fn type_of(&self, table: &Table, expression: &catalog::Sql) -> types::Result<Type> {
@@ -253,7 +310,7 @@ impl CatalogView<'_> {
                 .foreign_keys
                 .iter()
                 .filter(|it| !it.is_tentative())
-                .map(|it| (it.oid, &it.name, Rule::Foreign(it)));
+                .map(|it| (it.oid, &it.name, Rule::Foreign(it, self.catalog.table(it.parent))));
             let triggers = table
                 .triggers
                 .iter()
@@ -276,6 +333,17 @@ impl CatalogView<'_> {
         let exists = |ty: &Type| ty.extension().is_none_or(|it| self.catalog.extension(it).is_some());
         let elements = Type::BUILTIN.iter().copied().filter(exists).chain(defined);
         elements.flat_map(|ty| [Some(ty), ty.array()]).flatten()
+    }
+
+    /// As [`Self::type_identity`], for any oid in `pg_type`.
+    pub(super) fn type_identity_of(&self, oid: Oid) -> (Oid, String) {
+        match (self.domain(oid), Type::from_oid(oid)) {
+            (Some((ty, _)), _) => (ty.schema, ty.name.clone()),
+            (_, Some(ty)) => self.type_identity(ty),
+            _ => {
+                (super::PG_CATALOG, super::names::listed_type(oid).map_or("", |it| it.text("typname")).into())
+            }
+        }
     }
 
     /// Its schema, and its name in `pg_type`.

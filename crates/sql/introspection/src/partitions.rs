@@ -1,6 +1,9 @@
 //! Partitions, as the system tables and `pg_dump` see them.
 
-use catalog::{BoundValue, KeySource, Oid, PartitionBound, Table, literal_value};
+use catalog::{
+    BoundValue, IndexKey, IndexMethod, KeySource, Oid, PartitionBound, PartitionStrategy, Table,
+    literal_value,
+};
 use planner::bind::{Binder, Subject};
 use types::{Type, Value};
 
@@ -37,7 +40,18 @@ impl CatalogView<'_> {
                     .iter()
                     .filter_map(|key| Some(self.print(key.sql()?, Subject::Table(table)))),
             );
-            row!(rows; partrelid: table.oid, partstrat: partitioning.strategy.word()[..1].to_lowercase(),
+            let method = if partitioning.strategy == PartitionStrategy::Hash {
+                IndexMethod::Hash
+            } else {
+                IndexMethod::Btree
+            };
+            let class =
+                |key| Some(self.catalog.operator_class(method, self.key_type(table, key)?, None).ok()?.oid);
+            let collation = |source: &KeySource| {
+                self.key_collation_oid(table, &IndexKey { source: source.clone(), ..IndexKey::column(0) })
+            };
+            row!(rows; partclass: Value::from_iter(partitioning.keys.iter().map(|key| class(key).unwrap_or(0))),
+                partcollation: Value::from_iter(partitioning.keys.iter().map(collation)), partrelid: table.oid, partstrat: partitioning.strategy.word()[..1].to_lowercase(),
                 partnatts: partitioning.keys.len() as i64, partdefid: default.map_or(0, |it| it.0),
                 partattrs: Value::from_iter(partitioning.keys.iter().map(number)),
                 partexprs: (!texts.is_empty()).then(|| texts.join(", ")));

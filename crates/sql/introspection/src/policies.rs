@@ -1,11 +1,9 @@
 //! Policies and the options of views, as the system tables show them.
 
-use catalog::{EVERYONE, Oid, Policy, PolicyCommand, Sql, Table, ViewSecurity};
+use catalog::{EVERYONE, Policy, PolicyCommand, Sql, Table, ViewSecurity};
 use types::Value;
 
 use super::{CatalogView, Rows, row};
-
-pub const PG_POLICY: Oid = 3256;
 
 impl CatalogView<'_> {
     pub(super) fn policies(&self) -> impl Iterator<Item = (&Table, &Policy)> {

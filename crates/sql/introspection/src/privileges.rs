@@ -3,11 +3,12 @@
 //! An object that is given by name must exist. One that is given by oid may have been dropped since
 //! the query read the oid, and then the answer is NULL.
 
-use catalog::{Catalog, EVERYONE, Oid, Privileges, undefined_relation};
+use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, undefined_relation};
 use types::{Error, Result, Type, Value, code};
 
 use super::outline::Relation;
-use super::{CatalogView, SYSTEM_SCHEMAS};
+use super::routines::{is_built_in, language_name_of, language_oid};
+use super::{CatalogView, SYSTEM_SCHEMAS, TABLESPACE};
 
 const OF_TABLES: &[&str] = &["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"];
 const OF_COLUMNS: &[&str] = &["SELECT", "INSERT", "UPDATE", "REFERENCES"];
@@ -21,6 +22,10 @@ struct Wanted {
     word: &'static str,
     /// The question is whether the role may pass it on.
     is_to_grant: bool,
+}
+
+fn undefined(kind: &str, name: &Value) -> Error {
+    Error::new(code::UNDEFINED_OBJECT, format!("{kind} \"{}\" does not exist", name.text()))
 }
 
 /// Reads a list such as `select, insert with grant option`.
@@ -66,11 +71,46 @@ impl CatalogView<'_> {
             "has_database_privilege" => self.has_on_database(role, object, list),
             "has_function_privilege" => {
                 let (oid, wanted) = (self.oid_of(Type::REGPROCEDURE, object)?, wanted(list, &["EXECUTE"])?);
-                self.catalog
-                    .routine(oid)
-                    .map(|_| self.holds_any(role, oid, Privileges::NONE, &wanted))
+                let held_by_all = |it: &catalog::Routine| {
+                    if is_built_in(it) { Privileges::EXECUTE } else { Privileges::NONE }
+                };
+                self.any_routine(oid)
+                    .map(|it| self.holds_any(role, oid, held_by_all(&it), &wanted))
                     .transpose()
             }
+            "has_type_privilege" => {
+                let oid = self.oid_of(Type::REGTYPE, object)?;
+                let owner = self.owner(Type::from_oid(oid).and_then(Type::user_id).unwrap_or(oid));
+                let has_any = self.has_fixed(role, owner, true, &wanted(list, &["USAGE"])?);
+                Ok(self.object_name(Type::REGTYPE, oid).map(|_| has_any))
+            }
+            "has_language_privilege" => {
+                let name = match object {
+                    Value::Int(oid) => language_name_of(*oid as Oid),
+                    name => Some(
+                        language_oid(name.text())
+                            .map(|_| name.text())
+                            .ok_or_else(|| undefined("language", name))?,
+                    ),
+                };
+                let wanted = wanted(list, &["USAGE"])?;
+                Ok(name.map(|_| self.has_fixed(role, FOUNDER, true, &wanted)))
+            }
+            "has_tablespace_privilege" => {
+                let has_any = self.has_fixed(role, FOUNDER, false, &wanted(list, &["CREATE"])?);
+                match object {
+                    Value::Int(oid) => Ok((*oid == i64::from(TABLESPACE.0)).then_some(has_any)),
+                    name if name.text() == TABLESPACE.1 => Ok(Some(has_any)),
+                    name => Err(undefined("tablespace", name)),
+                }
+            }
+            "has_server_privilege" | "has_foreign_data_wrapper_privilege" => match object {
+                Value::Int(_) => Ok(None),
+                name => Err(undefined(
+                    if function == "has_server_privilege" { "server" } else { "foreign-data wrapper" },
+                    name,
+                )),
+            },
             "has_schema_privilege" => {
                 let (schema, wanted) =
                     (self.oid_of_exact_name(Type::REGNAMESPACE, object)?, wanted(list, OF_SCHEMAS)?);
@@ -116,8 +156,7 @@ impl CatalogView<'_> {
             let message = format!("\"{}\" is not a sequence", relation.identity().2);
             return Err(Error::new(code::WRONG_OBJECT_TYPE, message));
         }
-        let is_public = matches!(relation, Relation::System(_)) && oid != catalog::system::PG_AUTHID;
-        let mut also_held = if is_public { Privileges::SELECT } else { Privileges::NONE };
+        let mut also_held = if relation.is_public() { Privileges::SELECT } else { Privileges::NONE };
         if let [_, column, _] = question {
             let Some(place) = place_of(relation, column)? else { return Ok(None) };
             also_held =
@@ -135,6 +174,11 @@ impl CatalogView<'_> {
         };
         let has_any = self.holds_any(role, oid, Privileges::NONE, &wanted(list, OF_DATABASES)?)?;
         Ok(self.catalog.exists(oid).then_some(has_any))
+    }
+
+    /// For a kind of object on which nothing can be granted or revoked. Everybody has its privilege, or only its owner does.
+    fn has_fixed(&self, role: Oid, owner: Oid, is_open: bool, wanted: &[Wanted]) -> bool {
+        is_open && wanted.iter().any(|it| !it.is_to_grant) || self.at_present(|it| it.acts_as(role, owner))
     }
 
     /// Only an owner may pass a privilege on.

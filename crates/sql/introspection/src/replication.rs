@@ -13,28 +13,41 @@ use super::{CatalogView, Rows, row};
 const FIRST_MEMBER: Oid = 7 << 29;
 
 impl CatalogView<'_> {
+    /// The tables and schemas that publications list, each after its oid and its publication.
+    pub(super) fn published_members(&self) -> impl Iterator<Item = (Oid, &Publication, &Object)> {
+        let members = self.catalog.publications().flat_map(move |publication| {
+            let listed = publication.tables.iter().chain(&publication.schemas);
+            listed.filter_map(move |&member| Some((publication, self.catalog.get(member)?)))
+        });
+        (FIRST_MEMBER..).zip(members).map(|(oid, (publication, member))| (oid, publication, member))
+    }
+
+    /// `pg_publication_rel` or `pg_publication_namespace`.
+    pub(super) fn publication_members(&self, rows: &mut Rows) {
+        for (oid, publication, member) in self.published_members() {
+            match (rows.table.name, member) {
+                ("pg_publication_rel", Object::Table(table)) => {
+                    let [columns, filter] = self.excerpt(publication.excerpts.get(&table.oid), table);
+                    row!(rows; oid: oid, prpubid: publication.oid, prrelid: table.oid, prattrs: columns, prqual: filter);
+                }
+                ("pg_publication_namespace", Object::Schema(schema)) => {
+                    row!(rows; oid: oid, pnpubid: publication.oid, pnnspid: schema.oid)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// `pg_publication` or `pg_publication_tables`.
     pub(super) fn publications(&self, rows: &mut Rows) {
-        let mut counted = FIRST_MEMBER..;
         for publication in self.catalog.publications() {
             let Publication { oid, ref name, ref actions, .. } = *publication;
-            let exists = |member: &&Oid| self.catalog.get(**member).is_some();
             match rows.table.name {
                 "pg_publication" => {
                     row!(rows; oid: oid, pubname: name.as_str(), pubowner: self.catalog.owner(oid),
                         puballtables: publication.has_all_tables, pubviaroot: publication.is_via_root);
                     for (action, name) in PublishedAction::ALL {
                         rows.set(&format!("pub{name}"), actions.contains(&action).into());
-                    }
-                }
-                "pg_publication_rel" => {
-                    for &table in publication.tables.iter().filter(exists) {
-                        let [columns, filter] = self.excerpt(publication.excerpts.get(&table), self.catalog.table(table));
-                        row!(rows; oid: counted.next(), prpubid: oid, prrelid: table, prattrs: columns, prqual: filter);
-                    }
-                }
-                "pg_publication_namespace" => {
-                    for &schema in publication.schemas.iter().filter(exists) {
-                        row!(rows; oid: counted.next(), pnpubid: oid, pnnspid: schema);
                     }
                 }
                 _ => self.tables_in(publication).for_each(|table| {
@@ -114,7 +127,7 @@ impl CatalogView<'_> {
         Ok(())
     }
 
-    pub(super) async fn pg_stat_replication(&self, rows: &mut Rows<'_>) {
+    pub(super) async fn pg_stat_replication(&self, rows: &mut Rows<'_>) -> Result<()> {
         for used in self.context.services.slots_in_use().await.0 {
             let Some((sent, flushed)) = used.progress else { continue };
             let Some(session) = self.context.sessions(Some(used.process_id)).await.pop() else { continue };
@@ -123,7 +136,9 @@ impl CatalogView<'_> {
             if self.may_watch(session.role) {
                 row!(rows + state: "streaming", sent_lsn: Lsn(sent), write_lsn: Lsn(flushed), flush_lsn: Lsn(flushed),
                     replay_lsn: Lsn(flushed), sync_priority: 0, sync_state: "async");
+                super::activity::describe_client(session.client, session.started, rows)?;
             }
         }
+        Ok(())
     }
 }

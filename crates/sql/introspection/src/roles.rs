@@ -10,6 +10,9 @@ use super::{CatalogView, Rows, row};
 /// The rows of `pg_default_acl` have no oids of their own, so they are counted from here.
 const FIRST_DEFAULT_ACL: Oid = 3 << 30;
 
+/// The role, the schema and the kind of object that an access list is for, and its items.
+type DefaultAccess = ((Oid, Oid, Class), Vec<String>);
+
 fn limit(limit: Option<u32>) -> i64 {
     limit.map_or(-1, i64::from)
 }
@@ -38,7 +41,7 @@ impl CatalogView<'_> {
         }
     }
 
-    /// Of its figures only the number of sessions is kept by database. The others are NULL.
+    /// Of its figures only the number of sessions is kept by database.
     pub(super) fn pg_stat_database(
         &self,
         sessions: Option<&[context::survey::SessionReport]>,
@@ -55,6 +58,7 @@ impl CatalogView<'_> {
     pub(super) fn roles(&self, rows: &mut Rows) {
         for role in self.catalog.roles().filter(|role| role.oid != EVERYONE) {
             let (name, defaults) = (self.role_name(role.oid), role.defaults.get(&EVERYWHERE).map(config));
+            let verifier = role.verifier.as_deref().filter(|it| *it != catalog::NO_PASSWORD);
             match rows.table.name {
                 "pg_roles" | "pg_authid" => {
                     row!(rows; oid: role.oid, rolname: name, rolsuper: role.superuser, rolcanlogin: role.login,
@@ -62,17 +66,27 @@ impl CatalogView<'_> {
                         rolreplication: role.replication, rolcreaterole: role.creates_roles,
                         rolinherit: !role.inherits_nothing, rolbypassrls: role.bypasses_row_security, rolvaliduntil: role.valid_until);
                     if rows.table.name == "pg_authid" {
-                        row!(rows + rolpassword: role.verifier.as_deref().filter(|it| *it != catalog::NO_PASSWORD));
+                        row!(rows + rolpassword: verifier);
                     } else {
                         row!(rows + rolconfig: defaults);
                     }
                 }
-                "pg_user" if role.login => {
+                "pg_user" | "pg_shadow" if role.login => {
                     row!(rows; usesysid: role.oid, usename: name, usesuper: role.superuser,
                         usecreatedb: role.creates_databases, userepl: role.replication, useconfig: defaults,
-                        usebypassrls: role.bypasses_row_security, valuntil: role.valid_until)
+                        usebypassrls: role.bypasses_row_security, valuntil: role.valid_until);
+                    if rows.table.name == "pg_shadow" {
+                        row!(rows + passwd: verifier);
+                    }
                 }
-                "pg_user" => {}
+                "pg_group" if !role.login => {
+                    let members = self
+                        .catalog
+                        .roles()
+                        .filter(|it| it.member_of.contains(&role.oid) || it.administers.contains(&role.oid));
+                    row!(rows; groname: name, grosysid: role.oid, grolist: Value::from_iter(members.map(|it| it.oid)));
+                }
+                "pg_user" | "pg_shadow" | "pg_group" => {}
                 _ => {
                     for &group in role.member_of.union(&role.administers) {
                         row!(rows; roleid: group, member: role.oid, grantor: FOUNDER, admin_option: role.administers.contains(&group));
@@ -85,7 +99,7 @@ impl CatalogView<'_> {
     /// It has the verifiers of passwords, which pg_dumpall copies.
     pub(super) fn pg_authid(&self, rows: &mut Rows) -> types::Result<()> {
         if !self.context.is_superuser(&self.catalog) {
-            return Err(catalog::denied("permission denied for table pg_authid"));
+            return Err(catalog::denied(format!("permission denied for table {}", rows.table.name)));
         }
         self.roles(rows);
         Ok(())
@@ -109,7 +123,8 @@ impl CatalogView<'_> {
         oid == EVERYWHERE || self.catalog.exists(oid)
     }
 
-    pub(super) fn pg_default_acl(&self, rows: &mut Rows) {
+    /// Each after its oid.
+    pub(super) fn default_access_lists(&self) -> impl Iterator<Item = (Oid, DefaultAccess)> {
         let mut lists = BTreeMap::<_, Vec<String>>::new();
         for role in self.catalog.roles() {
             for (grant, &held) in &role.default_grants {
@@ -123,7 +138,11 @@ impl CatalogView<'_> {
                 }
             }
         }
-        for (oid, ((role, schema, class), list)) in (FIRST_DEFAULT_ACL..).zip(lists) {
+        (FIRST_DEFAULT_ACL..).zip(lists)
+    }
+
+    pub(super) fn pg_default_acl(&self, rows: &mut Rows) {
+        for (oid, ((role, schema, class), list)) in self.default_access_lists() {
             let letter = match class {
                 Class::TablesAndViews => "r",
                 Class::Sequences => "S",

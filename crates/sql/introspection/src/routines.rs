@@ -1,29 +1,56 @@
 //! Routines and triggers, as the system tables and `pg_dump` see them.
 
-use catalog::{Event, FOUNDER, Language, Mode, Oid, Parameter, Privileges, Routine, Table, Timing, Trigger};
+use catalog::{Event, FOUNDER, Mode, Oid, Parameter, Privileges, Routine, Table, Timing, Trigger};
 use parser::{Name, split_identifiers};
 use planner::bind::{Subject, shown_body};
-use types::{NO_MODIFIER, Type, Value, Volatility, quote_identifier, quote_literal};
+use types::{Error, NO_MODIFIER, Result, Type, Value, Volatility, quote_identifier, quote_literal};
 
+use super::built_in::{FUNCTIONS, LANGUAGES};
 use super::{CatalogView, Rows, row};
 
-pub const PG_PROC: Oid = 1255;
-pub const PG_TRIGGER: Oid = 2620;
+/// The oid of the language, and of its extension.
+pub const PLPGSQL: Oid = 13_500;
 
 /// What PostgreSQL assumes of a function unless it is told.
 const USUAL_COST: f64 = 100.0;
 const USUAL_ROWS: f64 = 1000.0;
 
-const LANGUAGES: [(Oid, &str); 4] = [(12, "internal"), (13, "c"), (14, "sql"), (13_500, "plpgsql")];
+const LANGUAGE_OIDS: [(Oid, &str); 4] = [(12, "internal"), (13, "c"), (14, "sql"), (PLPGSQL, "plpgsql")];
 
-fn language_oid(language: Language) -> Oid {
-    LANGUAGES.iter().find(|known| known.1 == language.name()).map_or(0, |known| known.0)
+pub fn language_oid(name: &str) -> Option<Oid> {
+    LANGUAGE_OIDS.iter().find(|known| known.1 == name).map(|known| known.0)
+}
+
+pub fn language_name_of(oid: Oid) -> Option<&'static str> {
+    LANGUAGE_OIDS.iter().find(|known| known.0 == oid).map(|known| known.1)
 }
 
 pub(super) fn pg_language(rows: &mut Rows) {
-    for (oid, name) in LANGUAGES {
-        row!(rows; oid: oid, lanname: name, lanowner: FOUNDER, lanpltrusted: name.ends_with("sql"));
+    for language in LANGUAGES.all() {
+        rows.start_with(language);
+        row!(rows + oid: language_oid(language.text("lanname")), lanowner: FOUNDER);
     }
+}
+
+pub fn is_built_in(routine: &Routine) -> bool {
+    routine.oid < catalog::FIRST_OID
+}
+
+pub fn language_name(routine: &Routine) -> &'static str {
+    if is_built_in(routine) { "internal" } else { routine.language.name() }
+}
+
+/// `prokind`.
+pub fn kind_letter(routine: &Routine) -> &'static str {
+    FUNCTIONS.get(routine.oid).map_or(&routine.kind()[..1], |function| function.text("prokind"))
+}
+
+pub fn parameter_type(parameter: &Parameter) -> Oid {
+    parameter.domain.unwrap_or(parameter.ty.oid())
+}
+
+pub fn result_type(routine: &Routine) -> Oid {
+    routine.result_domain.unwrap_or(routine.row_of.map_or(routine.result, Type::composite).oid())
 }
 
 fn volatility_word(routine: &Routine) -> &'static str {
@@ -44,7 +71,7 @@ fn mode_letter(parameter: &Parameter) -> &'static str {
     }
 }
 
-fn level(trigger: &Trigger) -> &'static str {
+pub fn level(trigger: &Trigger) -> &'static str {
     if trigger.for_each_row { "ROW" } else { "STATEMENT" }
 }
 
@@ -55,22 +82,23 @@ impl CatalogView<'_> {
 
     pub(super) fn pg_proc(&self, routine: &Routine, rows: &mut Rows) {
         let (all, hints) = (|| routine.parameters.iter(), &routine.hints);
-        let inputs: Value = routine.inputs().map(|it| it.domain.unwrap_or(it.ty.oid())).collect();
+        let inputs: Value = routine.inputs().map(parameter_type).collect();
+        let defaults = Vec::from_iter(all().filter_map(|it| self.parameter_default(it)));
         row!(rows; oid: routine.oid, proname: routine.name.as_str(), pronamespace: routine.schema,
-            proowner: self.catalog.owner(routine.oid), prolang: language_oid(routine.language),
-            procost: hints.cost.unwrap_or(USUAL_COST), prokind: &routine.kind()[..1],
+            proowner: self.owner(routine.oid), prolang: language_oid(language_name(routine)),
+            procost: hints.cost.unwrap_or(USUAL_COST), prokind: kind_letter(routine),
             prorows: hints.rows.unwrap_or(if routine.returns_set { USUAL_ROWS } else { 0.0 }),
             prosecdef: routine.security_definer, proleakproof: hints.leakproof, proisstrict: routine.strict,
             proretset: routine.returns_set, provolatile: &volatility_word(routine)[..1],
             proparallel: hints.parallel.as_deref().map_or("u", |word| &word[..1]),
             pronargs: routine.inputs().count() as i64, proargtypes: inputs,
-            prorettype: routine.result_domain.unwrap_or(routine.row_of.map_or(routine.result, Type::composite).oid()),
+            prorettype: result_type(routine),
             provariadic: all().find(|it| it.is_variadic).map_or(0, |it| it.ty.element_or_self().oid()),
-            pronargdefaults: all().filter(|it| it.default.is_some()).count() as i64,
+            pronargdefaults: defaults.len() as i64, proargdefaults: (!defaults.is_empty()).then(|| defaults.join(", ")),
             prosrc: &*shown_body(routine), prosqlbody: self.standard_body(routine),
-            proacl: self.routine_access_list(routine.oid));
+            proacl: (!is_built_in(routine)).then(|| self.routine_access_list(routine.oid)));
         if routine.outputs().next().is_some() || all().any(|it| it.is_variadic) {
-            row!(rows + proallargtypes: Value::from_iter(all().map(|it| it.domain.unwrap_or(it.ty.oid()))),
+            row!(rows + proallargtypes: Value::from_iter(all().map(parameter_type)),
                 proargmodes: Value::from_iter(all().map(mode_letter)));
         }
         if all().any(|it| !it.name.is_empty()) {
@@ -110,56 +138,35 @@ impl CatalogView<'_> {
             tgattr: Value::from_iter(trigger.columns.iter().map(|&place| table.attribute_number(place))));
     }
 
-    /// `information_schema.routines`.
-    pub(super) fn describe_routine(&self, routine: &Routine, rows: &mut Rows) {
-        let (database, schema) = (self.context.database_name.as_str(), self.schema_name(routine.schema));
-        let data_type = match routine.result {
-            ty if ty.element().is_some() => "ARRAY".into(),
-            ty if ty.user_id().is_some() || routine.row_of.is_some() => "USER-DEFINED".into(),
-            ty => ty.to_string(),
-        };
-        row!(rows; specific_catalog: database, specific_schema: schema, routine_catalog: database,
-            specific_name: format!("{}_{}", routine.name, routine.oid), routine_schema: schema,
-            routine_name: routine.name.as_str(), routine_type: routine.kind().to_uppercase(),
-            data_type: (!routine.is_procedure).then_some(data_type), routine_definition: self.owns(routine.oid).then_some(&*shown_body(routine)),
-            external_language: routine.language.name().to_uppercase());
-    }
-
-    /// `information_schema.triggers`, which has a row for each event.
-    pub(super) fn describe_trigger(&self, table: &Table, trigger: &Trigger, rows: &mut Rows) {
-        let (database, schema) = (self.context.database_name.as_str(), self.schema_name(table.schema));
-        for event in trigger.events.iter().filter(|event| **event != Event::Truncate) {
-            let is_alike = |other: &&Trigger| {
-                (other.timing, other.for_each_row) == (trigger.timing, trigger.for_each_row)
-                    && other.events.contains(event)
-            };
-            let order =
-                table.triggers.iter().filter(is_alike).filter(|other| other.name <= trigger.name).count();
-            row!(rows; trigger_catalog: database, trigger_schema: schema, trigger_name: trigger.name.as_str(),
-                event_manipulation: event.word(), event_object_catalog: database, event_object_schema: schema,
-                event_object_table: table.name.as_str(), action_order: order as i64,
-                action_condition: self.trigger_condition(table, trigger),
-                action_statement: self.trigger_action(trigger), action_orientation: level(trigger),
-                action_reference_old_table: trigger.transition_tables[0].as_deref(),
-                action_reference_new_table: trigger.transition_tables[1].as_deref(),
-                action_timing: trigger.timing.word());
-        }
-    }
-
     /// The functions that ask about one routine. NULL if there is none with that oid.
-    pub(super) fn inquire_about_routine(&self, function: &str, oid: Oid) -> Value {
-        let Some(routine) = self.catalog.routine(oid) else {
-            // Any other function is built in.
-            return (function == "pg_function_is_visible").then_some(true).into();
-        };
-        match function {
+    pub(super) fn inquire_about_routine(
+        &self,
+        function: &str,
+        oid: Oid,
+        number: Option<&Value>,
+    ) -> Result<Value> {
+        let Some(routine) = &self.any_routine(oid) else { return Ok(Value::Null) };
+        Ok(match function {
             "pg_function_is_visible" => self.is_routine_visible(routine).into(),
             "pg_get_function_arguments" => self.parameter_list(routine, true).into(),
             "pg_get_function_identity_arguments" => self.parameter_list(routine, false).into(),
             "pg_get_function_result" => self.result_definition(routine).into(),
             "pg_get_function_sqlbody" => self.standard_body(routine).into(),
+            "pg_get_function_arg_default" => {
+                let parameter =
+                    (1..).zip(&routine.parameters).find(|it| Some(it.0) == number.map(Value::int));
+                parameter.and_then(|it| self.parameter_default(it.1)).into()
+            }
+            _ if kind_letter(routine) == "a" => {
+                let message = format!("\"{}\" is an aggregate function", routine.name);
+                return Err(Error::new(types::code::WRONG_OBJECT_TYPE, message));
+            }
             _ => self.routine_definition(routine).into(),
-        }
+        })
+    }
+
+    pub(super) fn parameter_default(&self, parameter: &Parameter) -> Option<String> {
+        parameter.default.as_ref().map(|sql| self.value_definition(sql, parameter.ty, Subject::Nothing))
     }
 
     /// They begin with a mark if it keeps an older release's meaning.
@@ -175,6 +182,9 @@ impl CatalogView<'_> {
     }
 
     fn is_routine_visible(&self, routine: &Routine) -> bool {
+        if is_built_in(routine) {
+            return self.is_on_path(routine.schema);
+        }
         self.catalog.overloads(Name::bare(&routine.name), &self.path).iter().any(|it| it.oid == routine.oid)
     }
 
@@ -198,9 +208,8 @@ impl CatalogView<'_> {
         };
         let name =
             if parameter.name.is_empty() { String::new() } else { quote_identifier(&parameter.name) + " " };
-        let default = parameter.default.as_ref().filter(|_| with_default);
-        let default = default
-            .map(|it| format!(" DEFAULT {}", self.value_definition(it, parameter.ty, Subject::Nothing)));
+        let default =
+            self.parameter_default(parameter).filter(|_| with_default).map(|it| format!(" DEFAULT {it}"));
         format!(
             "{mode}{name}{}{}",
             self.declared_type(parameter.ty, parameter.domain),
@@ -237,7 +246,7 @@ impl CatalogView<'_> {
         let mut lines =
             vec![format!("CREATE OR REPLACE {kind} {name}({})", self.parameter_list(routine, true))];
         lines.extend(self.result_definition(routine).map(|result| format!(" RETURNS {result}")));
-        lines.push(format!(" LANGUAGE {}", routine.language.name()));
+        lines.push(format!(" LANGUAGE {}", language_name(routine)));
         let attributes = [
             (!routine.is_volatile()).then(|| volatility_word(routine).to_uppercase()),
             hints.parallel.as_ref().map(|word| format!("PARALLEL {}", word.to_uppercase())),
@@ -265,15 +274,13 @@ impl CatalogView<'_> {
         format!("{}\nAS {quote}${}{quote}$\n", lines.join("\n"), shown_body(routine))
     }
 
-    fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Option<String> {
+    pub(super) fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Option<String> {
         trigger.condition.as_ref().map(|sql| format!("({})", self.print(sql, Subject::Trigger(table))))
     }
 
-    fn trigger_action(&self, trigger: &Trigger) -> String {
-        let function = self
-            .catalog
-            .routine(trigger.function)
-            .map_or("tsvector_update_trigger".into(), |it| self.routine_name(it, false));
+    pub(super) fn trigger_action(&self, trigger: &Trigger) -> String {
+        let function =
+            self.any_routine(trigger.function).map(|it| self.routine_name(&it, false)).unwrap_or_default();
         let arguments: Vec<_> = trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
         format!("EXECUTE FUNCTION {function}({})", arguments.join(", "))
     }

@@ -4,28 +4,37 @@ use catalog::{FOUNDER, Oid, SearchObject};
 use search::{Dictionary, PARSER_OID};
 use types::Type;
 
-use super::pg_catalog::{PG_EXTENSION, PG_NAMESPACE};
-use super::{CatalogView, PG_CATALOG, Rows, row};
+use super::built_in::{Entry, SEARCH_TEMPLATES};
+use super::{CatalogView, Rows, row};
 
-pub const PG_TS_CONFIG: Oid = 3602;
-const PG_TS_DICT: Oid = 3600;
 const SIMPLE_TEMPLATE: Oid = 3727;
 const SNOWBALL_TEMPLATE: Oid = 13_279;
+pub const UNACCENT_TEMPLATE: Oid = 13_277;
 
 impl CatalogView<'_> {
     pub(super) fn text_search(&self, rows: &mut Rows) {
         match rows.table.name {
-            "pg_ts_parser" => row!(rows; oid: PARSER_OID, prsname: "default", prsnamespace: PG_CATALOG),
             "pg_ts_template" => {
-                for (oid, name) in [(SIMPLE_TEMPLATE, "simple"), (SNOWBALL_TEMPLATE, "snowball")] {
-                    row!(rows; oid: oid, tmplname: name, tmplnamespace: PG_CATALOG);
+                for (oid, template, schema) in self.search_templates() {
+                    rows.start_with(template);
+                    row!(rows + oid: oid, tmplnamespace: schema);
                 }
             }
             "pg_ts_dict" => {
                 for SearchObject { oid, schema, name } in self.catalog.search_objects(Type::REGDICTIONARY) {
-                    let stems = matches!(Dictionary::from_oid(oid), Some(Dictionary::Snowball(_)));
-                    row!(rows; oid: oid, dictname: name, dictnamespace: schema, dictowner: FOUNDER,
-                        dicttemplate: if stems { SNOWBALL_TEMPLATE } else { SIMPLE_TEMPLATE });
+                    let (template, options) = match (Dictionary::from_oid(oid), name.strip_suffix("_stem")) {
+                        (Some(dictionary), Some(language)) if dictionary.has_stop_words() => (
+                            SNOWBALL_TEMPLATE,
+                            Some(format!("language = '{language}', stopwords = '{language}'")),
+                        ),
+                        (_, Some(language)) => (SNOWBALL_TEMPLATE, Some(format!("language = '{language}'"))),
+                        (Some(Dictionary::Unaccent), _) => {
+                            (UNACCENT_TEMPLATE, Some("rules = 'unaccent'".into()))
+                        }
+                        _ => (SIMPLE_TEMPLATE, None),
+                    };
+                    row!(rows; oid: oid, dictname: name, dictnamespace: schema, dictowner: FOUNDER, dicttemplate: template,
+                        dictinitoption: options);
                 }
             }
             "pg_ts_config" => {
@@ -41,6 +50,15 @@ impl CatalogView<'_> {
         }
     }
 
+    /// Each between its oid and its schema.
+    pub(super) fn search_templates(&self) -> impl Iterator<Item = (Oid, Entry, Oid)> {
+        self.present(&SEARCH_TEMPLATES).map(|(template, schema)| match template.text("tmplname") {
+            "simple" => (SIMPLE_TEMPLATE, template, schema),
+            "snowball" => (SNOWBALL_TEMPLATE, template, schema),
+            _ => (UNACCENT_TEMPLATE, template, schema),
+        })
+    }
+
     pub(super) fn is_search_object_visible(&self, kind: Type, oid: Oid) -> Option<bool> {
         let object = self.catalog.search_objects(kind).into_iter().find(|it| it.oid == oid)?;
         Some(self.catalog.is_search_object_visible(kind, &object, &self.path))
@@ -54,17 +72,6 @@ impl CatalogView<'_> {
                     row!(rows; mapcfg: oid, maptokentype: i32::from(kind), mapseqno: number, mapdict: dictionary);
                 }
             }
-        }
-    }
-
-    /// By these pg_dump leaves out the extension's dictionary, and puts a configuration after its schema.
-    pub(super) fn pg_depend_of_text_search(&self, rows: &mut Rows) {
-        if let Some((_, extension)) = self.catalog.extension("unaccent") {
-            row!(rows; classid: PG_TS_DICT, objid: Dictionary::Unaccent.oid(), refclassid: PG_EXTENSION,
-                refobjid: extension.oid, deptype: "e");
-        }
-        for (schema, it) in self.catalog.search_configurations() {
-            row!(rows; classid: PG_TS_CONFIG, objid: it.oid, refclassid: PG_NAMESPACE, refobjid: schema.oid, deptype: "n");
         }
     }
 }

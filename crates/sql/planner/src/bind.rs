@@ -46,6 +46,7 @@ mod stored;
 mod text_query;
 mod trigger;
 mod typing;
+mod unknown_column;
 mod variable;
 mod vector;
 mod view;
@@ -221,6 +222,8 @@ pub struct Binder<'a> {
     /// expression, such as a trigger's NEW. In PostgreSQL it keeps its type.
     casts_to_record: bool,
     is_in_default_argument: bool,
+    /// The column that is being bound may have been a part of a `*`.
+    may_be_part_of_star: bool,
     /// How many pieces of stored text this binder is within.
     stored_depth: usize,
     tables: Vec<Rc<Layout>>,
@@ -256,6 +259,8 @@ struct SlotInfo {
     /// Its fields, if it is a record of a known shape.
     fields: &'static [(&'static str, Type)],
     shapes: shape::Shapes,
+    /// Present if it holds a system table's column that we cannot fill.
+    unknown: Option<unknown_column::UnknownColumn>,
 }
 
 /// A plan, and the columns to compute from each of its rows.
@@ -401,6 +406,7 @@ impl<'a> Binder<'a> {
             casts_to_domain: false,
             casts_to_record: false,
             is_in_default_argument: false,
+            may_be_part_of_star: false,
             stored_depth: 0,
             tables: Vec::new(),
             has_before_triggers: false,
@@ -468,9 +474,12 @@ impl<'a> Binder<'a> {
             named_relations: std::mem::take(&mut self.named_relations),
             inlined_routines: std::mem::take(&mut self.inlining.routines),
         };
+        let from_zero =
+            Vec::from_iter(query.outputs.iter_mut().map(|it| self.lets_vector_out(&mut it.value)));
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
-        let columns =
-            returns_rows.then(|| query.outputs.iter().map(|output| self.describe(output)).collect());
+        let describe =
+            |(output, counts_from_zero)| OutputColumn { counts_from_zero, ..self.describe(output) };
+        let columns = returns_rows.then(|| query.outputs.iter().zip(from_zero).map(describe).collect());
         let settled = |&ty: &Type| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
         let mut program = Program {
             plan: query.plan,
@@ -547,6 +556,7 @@ impl<'a> Binder<'a> {
             collation: Default::default(),
             fields: &[],
             shapes: Default::default(),
+            unknown: None,
         });
         self.slots.len() - 1
     }
@@ -568,6 +578,7 @@ impl<'a> Binder<'a> {
             (self.slots[slot].origin, self.slots[slot].fields) =
                 (self.slots[source].origin, self.slots[source].fields);
             self.slots[slot].view_column = self.slots[source].view_column;
+            self.slots[slot].unknown = self.slots[source].unknown;
         }
         slot
     }

@@ -55,11 +55,18 @@ pub struct OutputColumn {
     pub collation: Option<Collation>,
     /// It is text that is made from columns whose collations differ.
     pub has_two_collations: bool,
+    /// It is an array whose first subscript is 0. Only a client can be told so, since no value has bounds.
+    pub counts_from_zero: bool,
 }
 
 impl OutputColumn {
+    pub fn require_usual_bounds(&self) -> types::Result<()> {
+        parser::refuse([(self.counts_from_zero, "storing or copying an array that does not count from 1")])
+    }
+
     /// Fails unless a table or a view can be given this column.
     pub fn require_collation(&self) -> types::Result<()> {
+        self.require_usual_bounds()?;
         if !self.has_two_collations {
             return Ok(());
         }
@@ -80,6 +87,7 @@ impl OutputColumn {
             domain: None,
             collation: None,
             has_two_collations: false,
+            counts_from_zero: false,
         }
     }
 

@@ -49,6 +49,10 @@ impl Dictionary {
         }
     }
 
+    pub fn has_stop_words(self) -> bool {
+        matches!(self, Self::Snowball(language) if !stop_words(language).is_empty())
+    }
+
     /// Empty for a stop word.
     pub fn normalize(self, token: &str, alphabet: &dyn Alphabet) -> String {
         match self {

@@ -23,6 +23,7 @@ mod moved_keys;
 mod notifications;
 mod oids;
 mod online_builds;
+mod open_writers;
 mod outcome_oracle;
 mod outcomes;
 mod partitions;

@@ -674,7 +674,7 @@ fn a_role_sees_and_stops_only_its_own_sessions() {
         clerk:   SELECT pg_backend_pid()                                => 3
         manager: BEGIN; SELECT 1 / 0                                    => ERROR 22012
         clerk+:  SELECT usename, state, left(query, 14) FROM pg_stat_activity ORDER BY pid => root | NULL | <insufficient ; clerk | idle | SELECT pg_back; manager | NULL | <insufficient ; clerk | active | SELECT usename
-        clerk:   SELECT pid, locktype, relation::regclass, classid, objid, objsubid, granted FROM pg_locks ORDER BY 2, 6 => 2 | advisory | NULL | 1 | 2 | 1 | t; 2 | advisory | NULL | 1 | 4294967294 | 2 | t; 2 | tuple | wallets | NULL | NULL | NULL | t
+        clerk:   SELECT pid, locktype, relation::regclass, classid, objid, objsubid, granted FROM pg_locks ORDER BY 2, 6 => 2 | advisory | NULL | 1 | 2 | 1 | t; 2 | advisory | NULL | 1 | 4294967294 | 2 | t; 2 | relation | wallets | NULL | NULL | NULL | t; 2 | tuple | wallets | NULL | NULL | NULL | t; 2 | virtualxid | NULL | NULL | NULL | NULL | t
         clerk:   SELECT pg_cancel_backend(5), pg_cancel_backend(99)     => t | f
         clerk:   SELECT pg_cancel_backend(pg_backend_pid())             => ERROR 57014
         clerk:   SELECT pg_terminate_backend(4)                         => denied

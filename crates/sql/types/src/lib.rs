@@ -27,6 +27,7 @@ pub mod key;
 mod large;
 mod letter;
 mod lsn;
+mod measures;
 mod network;
 mod numeric;
 mod pack;
@@ -52,6 +53,7 @@ pub use functions::{
 pub use json::Json;
 pub use large::stopped;
 pub use lsn::Lsn;
+pub use measures::{Measures, nameconcatoid};
 pub use numeric::Numeric;
 pub use search::Configuration as SearchMapping;
 pub use terms::{Terms, Wanted};

@@ -103,6 +103,8 @@ builtins! {
     VARBIT 1562 1563 "varbit" "bit varying" -1 BitString;
     NUMERIC 1700 1231 "numeric" "numeric" -1 Number;
     REGPROCEDURE 2202 2207 "regprocedure" "regprocedure" 4 Number;
+    REGOPER 2203 2208 "regoper" "regoper" 4 Number;
+    REGOPERATOR 2204 2209 "regoperator" "regoperator" 4 Number;
     REGCLASS 2205 2210 "regclass" "regclass" 4 Number;
     REGTYPE 2206 2211 "regtype" "regtype" 4 Number;
     RECORD 2249 2287 "record" "record" -1 Pseudo;
@@ -305,6 +307,11 @@ impl Type {
     /// An OID that prints as its object's name.
     pub fn is_object_name(self) -> bool {
         self.category() == Category::Number && self.name().starts_with("reg")
+    }
+
+    /// Queries about the catalog may use it, but nothing that is stored may have it.
+    pub fn is_transient(self) -> bool {
+        matches!(self.element_or_self(), Type::REGOPER | Type::REGOPERATOR)
     }
 
     /// Whether values of this type may be compared, grouped and indexed.

@@ -499,8 +499,11 @@ impl Catalog {
 
     /// As [`Self::require`] for an object of this catalog, but by the roles of another.
     pub fn require_under(&self, roles: &Catalog, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
-        if oid == crate::system::PG_AUTHID && wanted != Privileges::NONE && !roles.is_superuser(role) {
-            return Err(denied("permission denied for table pg_authid"));
+        if let Some((_, name)) = crate::system::SECRET_TABLES.iter().find(|it| it.0 == oid)
+            && wanted != Privileges::NONE
+            && !roles.is_superuser(role)
+        {
+            return Err(denied(format!("permission denied for {name}")));
         }
         let Some(object) = self.get(oid) else { return Ok(()) };
         if self.is_temporary(oid) {

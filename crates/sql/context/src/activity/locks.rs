@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Index, Oid};
 use protocol::message::check::QueueMode;
-use protocol::{Key, TableId, TransactionId};
+use protocol::{ClusterVersion, Key, TableId, TransactionId};
 use transaction::RowLock;
 use types::code;
 
 use super::Listed;
 use crate::context::Context;
 use crate::services::advisory;
-use crate::survey::{Answer, LockReport, LockTarget, Question};
+use crate::survey::{Answer, HolderReport, LockReport, LockTarget, Question, RelationLock};
+use crate::table_locks::table_of;
 
 /// The most granted locks that one engine reports. Those of the sessions that have most are left out.
 const MOST_GRANTED: usize = 16_384;
@@ -73,7 +74,43 @@ impl Listed {
 }
 
 pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
-    let mut sessions: Vec<_> = sessions.map(|session| (&session.context, session.locks())).collect();
+    let (locks, are_all) = reports(sessions.map(|session| (&*session.context, session.locks())).collect());
+    Answer::Locks { locks, are_all }
+}
+
+/// A table's lock is shown once, with its mode, and not as the keys that it is made of.
+pub(super) fn answer_with_relations<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
+    let (mut others, mut holders) = (Vec::new(), Vec::new());
+    for session in sessions {
+        let (context, mut locks) = (&*session.context, session.locks());
+        let (transaction, used) = context.activity.relations.report();
+        if locks.is_empty() && used.is_empty() {
+            continue;
+        }
+        let mut awaited =
+            BTreeSet::from_iter(locks.iter().filter(|it| !it.is_granted).filter_map(|it| table_of(&it.key)));
+        // Of its modes on one table, it waits for the one that it has asked for last.
+        let relations = Vec::from_iter(used.into_iter().rev().map(|(relation, mode)| RelationLock {
+            relation,
+            mode: mode as u8,
+            is_granted: !awaited.remove(&relation),
+        }));
+        let shown = BTreeSet::from_iter(relations.iter().map(|it| it.relation));
+        locks.retain(|lock| table_of(&lock.key).is_none_or(|table| !shown.contains(&table)));
+        holders.push(HolderReport {
+            process_id: context.process_id,
+            database: context.database,
+            transaction,
+            relations,
+        });
+        others.push((context, locks));
+    }
+    let (locks, are_all) = reports(others);
+    Answer::LocksAndRelations { locks, are_all, holders }
+}
+
+/// Also returns whether those are all.
+fn reports(mut sessions: Vec<(&Context, Vec<RowLock>)>) -> (Vec<LockReport>, bool) {
     sessions.sort_by_key(|(_, locks)| locks.len());
     let (mut reports, mut are_all, mut targets) = (Vec::new(), true, Targets::default());
     for (context, locks) in sessions {
@@ -98,23 +135,35 @@ pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
             });
         }
     }
-    Answer::Locks { locks: reports, are_all }
+    (reports, are_all)
 }
 
 impl Context {
-    /// Those of all gateways.
-    pub async fn all_locks(&self) -> Vec<LockReport> {
-        let (mut all, mut is_whole) = (Vec::new(), true);
-        for answer in self.survey(Question::Locks).await {
-            if let Answer::Locks { locks, are_all } = answer {
-                all.extend(locks);
-                is_whole &= are_all;
-            }
+    /// What `pg_locks` shows, of all gateways.
+    pub async fn locks_and_holders(&self) -> (Vec<LockReport>, Vec<HolderReport>) {
+        if self.services.database.cluster_version() >= ClusterVersion::V10 {
+            return self.ask_about_locks(Question::LocksAndRelations).await;
+        }
+        self.warn(code::WARNING, "open writers are left out until the cluster's upgrade is complete");
+        self.ask_about_locks(Question::Locks).await
+    }
+
+    async fn ask_about_locks(&self, question: Question) -> (Vec<LockReport>, Vec<HolderReport>) {
+        let (mut all, mut all_holders, mut is_whole) = (Vec::new(), Vec::new(), true);
+        for answer in self.survey(question).await {
+            let (locks, are_all, holders) = match answer {
+                Answer::Locks { locks, are_all } => (locks, are_all, Vec::new()),
+                Answer::LocksAndRelations { locks, are_all, holders } => (locks, are_all, holders),
+                _ => continue,
+            };
+            all.extend(locks);
+            all_holders.extend(holders);
+            is_whole &= are_all;
         }
         if !is_whole {
             self.warn(code::WARNING, "some locks of the largest transactions are left out");
         }
-        all
+        (all, all_holders)
     }
 }
 
@@ -127,7 +176,8 @@ pub struct Waits {
 
 impl Waits {
     pub async fn of_all_gateways(context: &Context) -> Waits {
-        let (locks, mut waiters) = (context.all_locks().await, BTreeMap::<Key, usize>::new());
+        let (locks, mut waiters) =
+            (context.ask_about_locks(Question::Locks).await.0, BTreeMap::<Key, usize>::new());
         for lock in governor::paced(&locks).filter(|lock| !lock.is_granted) {
             *waiters.entry(lock.key.clone()).or_default() += 1;
         }

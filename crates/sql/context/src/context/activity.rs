@@ -32,6 +32,7 @@ pub struct Activity {
     /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
     pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
     pub transaction: RefCell<Weak<Transaction>>,
+    pub relations: super::relations::UsedRelations,
     /// A write has been committed since the last ReadyForQuery.
     pub owes_news_of_commit: Cell<bool>,
     pub(crate) terminated: Signal,

@@ -69,6 +69,7 @@ impl Execution<'_> {
         Ok(match effect {
             Effect::NextValue
             | Effect::CurrentValue
+            | Effect::LastDrawn
             | Effect::LastValue
             | Effect::SetValue
             | Effect::SequenceState => {

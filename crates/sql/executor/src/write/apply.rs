@@ -332,6 +332,7 @@ pub(crate) async fn write_part(
         false => None,
     };
     let layout = &**settled.as_ref().unwrap_or(&changes.layout);
+    context.activity.relations.note_writer(layout.table.oid);
     if wait.is_some() && table_locks::is_due(context, layout.table.oid) {
         rarely(|| table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }

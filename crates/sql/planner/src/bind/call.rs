@@ -20,6 +20,7 @@ use crate::plan::{AggregateCall, SetCall};
 const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("nextval", Effect::NextValue, &[Type::REGCLASS], 1, Type::INT8),
     ("currval", Effect::CurrentValue, &[Type::REGCLASS], 1, Type::INT8),
+    ("pg_sequence_last_value", Effect::LastDrawn, &[Type::REGCLASS], 1, Type::INT8),
     ("lastval", Effect::LastValue, &[], 0, Type::INT8),
     ("setval", Effect::SetValue, &[Type::REGCLASS, Type::INT8, Type::BOOL], 2, Type::INT8),
     ("pg_export_snapshot", Effect::ExportSnapshot, &[], 0, Type::TEXT),

@@ -135,6 +135,7 @@ impl Binder<'_> {
             }
             value => value?,
         };
+        self.require_known(&value)?;
         self.note_column(reference, &value);
         self.note_whole_row(&value, reference);
         Ok(value)
@@ -347,6 +348,7 @@ impl Binder<'_> {
                 _ => value,
             };
             self.note_use([&value]);
+            self.require_known(&value)?;
             step += steps.len();
         }
         Ok(value)

@@ -156,6 +156,7 @@ impl<'a> Binder<'a> {
             self.slots[first..]
                 .iter_mut()
                 .for_each(|slot| slot.collation = Derived::Implicit(types::Collation::C));
+            self.mark_unknown_columns(table, first);
             // An estimate takes a sample of its table, so it is made only for the rows of which it is asked.
             if let Some(place) = columns.iter().position(|it| matches!(&*it.name, "reltuples" | "n_live_tup"))
             {
@@ -600,6 +601,7 @@ impl<'a> Binder<'a> {
             };
             let mut pair = vec![find(left)?, find(right)?];
             self.note_use(&pair);
+            pair.iter().try_for_each(|column| self.require_known(column))?;
             condition.push(self.operator("=", pair.clone())?);
             let written = pair.clone();
             let ty = self.unify("JOIN/USING", pair.iter_mut().collect())?;

@@ -201,7 +201,7 @@ impl Binder<'_> {
             }
             let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
             let (names_before, rows_before) = (self.names_noted(), self.unlisted_rows.len());
-            let value = self.expression(node)?;
+            let value = self.output_value(node)?;
             if unpack!(node, ColumnRef).is_ok() {
                 self.note_bare_column(&value);
             }
@@ -288,7 +288,7 @@ impl Binder<'_> {
         node: &ast::Node,
         outputs: &[Output],
     ) -> Result<Option<usize>> {
-        Ok(match required(&node.node)? {
+        let place = match required(&node.node)? {
             Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Ival(number)), .. }) => {
                 let place =
                     usize::try_from(i64::from(number.ival) - 1).ok().filter(|&place| place < outputs.len());
@@ -315,7 +315,8 @@ impl Binder<'_> {
                 first
             }
             _ => None,
-        })
+        };
+        place.map_or(Ok(()), |place| self.require_known(&outputs[place].value)).map(|()| place)
     }
 
     /// The slot that holds a key to sort or group by. If it needs computing, it is added to `projected`.
@@ -567,6 +568,7 @@ impl Binder<'_> {
                 check_comparable(ty)?;
             }
             let slot = self.new_slot(name.clone());
+            self.pass_on_unknown(slot, [first, second]);
             self.declare_like(slot, &[first, second])?;
             slots.push(slot);
             outputs.push(Output { name: name.clone(), value: Expr::slot(slot, ty) });

@@ -21,7 +21,7 @@ use crate::plan::expression::{Comparison, Expr, Op};
 const MISSING_TYPES: &str = "box circle line lseg macaddr macaddr8 money path point polygon \
     timetz xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
     cstring internal event_trigger index_am_handler table_am_handler cid \
-    regcollation regoper regoperator pg_snapshot txid_snapshot sql_identifier";
+    regcollation pg_snapshot txid_snapshot sql_identifier";
 const INFORMATION_DOMAINS: [&str; 4] = ["cardinal_number", "character_data", "time_stamp", "yes_or_no"];
 
 impl Binder<'_> {
@@ -38,6 +38,12 @@ impl Binder<'_> {
         let builtin = Type::from_name(name.name)
             .filter(|_| !is_own && matches!(name.schema, None | Some("pg_catalog")));
         let element = match (builtin, object) {
+            (Some(ty), _)
+                if ty.is_transient()
+                    && (self.levels.is_empty() || self.is_noting() || self.is_describing) =>
+            {
+                return Err(Error::unsupported(format_args!("type {ty} in a definition")));
+            }
             (Some(ty), _) if ty.category() != Category::Pseudo || matches!(ty, Type::RECORD | Type::VOID) => {
                 ty
             }

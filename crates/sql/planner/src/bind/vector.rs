@@ -2,7 +2,7 @@
 //!
 //! A vector counts from 0, and in PostgreSQL it still does after a cast to an array. Our arrays all count
 //! from 1, so that cast is refused, except in the places here: those that never look at a subscript, and
-//! those where one can be corrected.
+//! those where one can be corrected. A client's own select list is one, since the bounds can be written with the value.
 
 use std::rc::Rc;
 
@@ -32,6 +32,13 @@ pub(super) fn renumber(array: &mut Expr) -> bool {
 }
 
 impl Binder<'_> {
+    /// Whether a statement's `output` is the cast of a column that is a vector, and will be sent with its bounds.
+    pub(super) fn lets_vector_out(&self, output: &mut Expr) -> bool {
+        self.scope.is_none()
+            && output.arguments.first().is_some_and(|it| it.as_slot().is_some())
+            && renumber(output)
+    }
+
     /// Lets a call of the function `name` take casts of vectors, if it can.
     pub(super) fn accept_vectors(&mut self, name: &str, mut call: Expr) -> Result<Expr> {
         if IGNORE_SUBSCRIPTS.contains(&name) {

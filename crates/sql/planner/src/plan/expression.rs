@@ -136,6 +136,8 @@ pub enum Effect {
     /// As the default of an identity column, it has the oid of that table as a second argument.
     NextValue,
     CurrentValue,
+    /// The last value that any session has drawn.
+    LastDrawn,
     LastValue,
     SetValue,
     SequenceState,

@@ -237,6 +237,7 @@ impl Session {
         if let Some(open) = &self.open {
             open.transaction.free_many_writes().await;
         }
+        self.context.activity.relations.end_transaction();
         self.end();
         if self.is_listening() {
             rarely(|| self.await_notifications(seen)).await;
@@ -283,6 +284,12 @@ impl Session {
         .await
     }
 
+    /// As [`Self::rollback`], for a transaction that is not going to be run again.
+    pub(super) fn rollback_for_good(&mut self) {
+        self.rollback();
+        self.context.activity.relations.end_transaction();
+    }
+
     pub(super) fn rollback(&mut self) {
         self.note_release();
         if let Some(open) = self.open.take() {
@@ -321,6 +328,15 @@ impl Session {
 
     /// To be called after any error. It frees the transaction's locks, if no savepoint can save it.
     pub fn fail(&mut self) {
+        self.fail_this_try();
+        match self.savepoints().checked_sub(1) {
+            Some(last) => self.context.activity.relations.roll_back_to(last),
+            None => self.context.activity.relations.end_transaction(),
+        }
+    }
+
+    /// The same for a transaction that may yet be run again, unseen by its client.
+    pub(super) fn fail_this_try(&mut self) {
         let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
         if let Some((.., saved)) = self.open.as_ref().and_then(|open| open.savepoints.last()) {
             *self.context.state.borrow_mut() = saved.clone();
@@ -388,7 +404,7 @@ impl Session {
                 if commits {
                     self.commit().await?
                 } else {
-                    self.rollback()
+                    self.rollback_for_good()
                 }
                 if control.chain {
                     let open = self.begin();
@@ -453,6 +469,7 @@ impl Session {
         if kind == ast::TransactionStmtKind::TransStmtSavepoint {
             super::check_room(savepoints.len(), "savepoints")?;
             savepoints.push((name.into(), transaction.savepoint(), state));
+            self.context.activity.relations.save(self.savepoints() - 1);
             return Ok("SAVEPOINT");
         }
         let place = savepoints.iter().rposition(|savepoint| savepoint.0 == name);
@@ -476,6 +493,7 @@ impl Session {
         transaction.rollback_to(savepoints[place].1);
         let state = savepoints[place].2.clone();
         *self.context.state.borrow_mut() = state;
+        self.context.activity.relations.roll_back_to(place);
         self.portals.retain(|portal| portal.committed || portal.savepoints <= place);
         self.status = Status::InTransaction;
         Ok("ROLLBACK")

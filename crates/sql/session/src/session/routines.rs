@@ -116,7 +116,7 @@ impl Session {
         if commits {
             self.commit().await?
         } else {
-            self.rollback()
+            self.rollback_for_good()
         }
         self.context.forget_effects();
         self.begin().is_fresh = false;

@@ -455,7 +455,7 @@ impl Session {
             });
             self.losses.get_or_insert_default().note(key, tables.map(|table| protocol::TableId(table.oid)));
         }
-        self.fail();
+        self.fail_this_try();
         rarely(|| self.pace_loser()).await;
         let engine = &self.context.services;
         !self.context.locks.have_changed.get()

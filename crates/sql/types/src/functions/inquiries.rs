@@ -4,7 +4,7 @@ use super::function::{Call, Table};
 use super::rows;
 use crate::large::OFFLOADED_BYTES;
 use crate::text::KEYWORDS;
-use crate::{Error, Lsn, Numeric, Result, Value, code};
+use crate::{Error, Lsn, Measures, Numeric, Result, Value, code, nameconcatoid};
 
 pub(super) fn define(table: &mut Table) {
     table.scalar("pg_typeof(any) regtype lax stable", |_, call| Ok(call.argument(0).oid().into()));
@@ -52,6 +52,7 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("-(pg_lsn, numeric) pg_lsn", |sides, _| {
         lsn_at(&position(&sides[0]).subtract(sides[1].numeric())?)
     });
+    table.scalar("pg_tablespace_location(oid) text stable", |_, _| Ok("".into()));
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
     table.set("pg_listening_channels() text stable", |_, call| rows(inquire(&[], call)?.elements()));
     table.scalar("pg_client_encoding,getdatabaseencoding() name stable", |_, _| Ok("UTF8".into()));
@@ -74,16 +75,66 @@ rows(Vec::from_iter(inquire(table, call)?.elements().as_chunks::<4>().0.iter().m
             rows(Vec::from_iter(options[0].elements().iter().filter_map(Value::non_null).filter_map(pair)))
         },
     );
+    table.set(
+        "pg_identify_object(oid, oid, int4) record stable type:text schema:text name:text identity:text",
+        |address, call| {
+            rows(Vec::from_iter(
+                inquire(address, call)?
+                    .elements()
+                    .as_chunks::<4>()
+                    .0
+                    .iter()
+                    .map(|row| call.record(row.clone())),
+            ))
+        },
+    );
+    define_helpers_of_views(table);
     // An array of numbers is all that drivers ever pass.
     table.set("_pg_expandarray(T) record x:int2 n:int4 | int2vector _int2", |array, call| {
         rows(Vec::from_iter((1..).zip(array[0].elements()).map(|(n, x)| call.record([x, Value::Int(n)]))))
     });
 }
 
+/// Those of `information_schema`, which tools copy from the definitions of its views.
+fn define_helpers_of_views(table: &mut Table) {
+    table.scalar("nameconcatoid(name, oid) name", |parts, _| {
+        Ok(nameconcatoid(parts[0].text(), parts[1].int() as u32).into())
+    });
+    table.scalar(
+        "_pg_char_max_length,_pg_char_octet_length,_pg_numeric_precision,_pg_numeric_precision_radix,_pg_numeric_scale,\
+         _pg_datetime_precision(oid, int4) int4",
+        |ty, call| {
+            let measures = Measures::of(ty[0].int() as u32, ty[1].int() as i32);
+            Ok(Value::from(match call.function.name {
+                "_pg_char_max_length" => measures.length,
+                "_pg_char_octet_length" => measures.octets,
+                "_pg_numeric_precision" => measures.precision,
+                "_pg_numeric_precision_radix" => measures.radix,
+                "_pg_numeric_scale" => measures.scale,
+                _ => measures.fraction_digits,
+            }))
+        },
+    );
+    // No interval here is restricted to some of its fields.
+    table.scalar("_pg_interval_type(oid, int4) text", |_, _| Ok(Value::Null));
+    table.scalar("_pg_truetypid(record, record) oid", |rows, _| true_type(rows, "atttypid", "typbasetype"));
+    table.scalar("_pg_truetypmod(record, record) int4", |rows, _| true_type(rows, "atttypmod", "typtypmod"));
+}
+
+/// A field of a row of `pg_attribute`, or if the row of `pg_type` after it is a domain's, a field of that.
+fn true_type(rows: &[Value], of_column: &str, of_domain: &str) -> Result<Value> {
+    let field = |row: &Value, name: &str| {
+        let found = row.record().iter().find(|field| field.name == name).map(|field| field.value.clone());
+        found
+            .filter(|it| matches!(it, Value::Null | Value::Int(_)) || name == "typtype")
+            .ok_or_else(|| Error::invalid_parameter("the arguments must be rows of pg_attribute and pg_type"))
+    };
+    let is_domain = matches!(field(&rows[1], "typtype")?, Value::Text(letter) if letter == "d");
+    if is_domain { field(&rows[1], of_domain) } else { field(&rows[0], of_column) }
+}
+
 /// Any such object is built in.
-const ALWAYS_VISIBLE: &str = "pg_collation_is_visible,pg_conversion_is_visible,pg_opclass_is_visible,\
-    pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,\
-    pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
+const ALWAYS_VISIBLE: &str = "pg_conversion_is_visible,pg_statistics_obj_is_visible,pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
 const UTF8_NUMBER: i64 = 6;
 
 fn position(lsn: &Value) -> Numeric {
@@ -140,6 +191,8 @@ const INQUIRIES: &[&str] = &[
     "pg_my_temp_schema() oid stable",
     "pg_is_other_temp_schema(oid) bool stable",
     "format_type(oid, int4) text lax stable",
+    "oidvectortypes(oidvector) text stable",
+    "pg_get_function_arg_default(oid, int4) text stable",
     "pg_ts_config_is_visible,pg_ts_dict_is_visible(oid) bool stable",
     "to_regclass(text) regclass stable",
     "to_regtype(text) regtype stable",
@@ -164,11 +217,27 @@ const INQUIRIES: &[&str] = &[
     "has_column_privilege(T, int2, text) bool stable | text oid",
     "has_column_privilege(name, T, text, text) bool stable | text oid",
     "has_column_privilege(name, T, int2, text) bool stable | text oid",
-    "has_database_privilege,has_function_privilege(T, text) bool stable | text oid",
-    "has_database_privilege,has_function_privilege(name, T, text) bool stable | text oid",
-    "has_table_privilege,has_sequence_privilege,has_schema_privilege(oid, T, text) bool stable | text oid",
-    "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(T, text) bool stable | text oid",
-    "has_table_privilege,has_any_column_privilege,has_sequence_privilege,has_schema_privilege(name, T, text) bool stable | text oid",
+    "has_column_privilege(oid, T, text, text) bool stable | text oid",
+    "has_column_privilege(oid, T, int2, text) bool stable | text oid",
+    "has_any_column_privilege,has_database_privilege,has_function_privilege,has_language_privilege,has_schema_privilege,\
+     has_sequence_privilege,has_table_privilege,has_tablespace_privilege,has_type_privilege,has_server_privilege,\
+     has_foreign_data_wrapper_privilege(T, text) bool stable | text oid",
+    "has_any_column_privilege,has_database_privilege,has_function_privilege,has_language_privilege,has_schema_privilege,\
+     has_sequence_privilege,has_table_privilege,has_tablespace_privilege,has_type_privilege,has_server_privilege,\
+     has_foreign_data_wrapper_privilege(name, T, text) bool stable | text oid",
+    "has_any_column_privilege,has_database_privilege,has_function_privilege,has_language_privilege,has_schema_privilege,\
+     has_sequence_privilege,has_table_privilege,has_tablespace_privilege,has_type_privilege,has_server_privilege,\
+     has_foreign_data_wrapper_privilege(oid, T, text) bool stable | text oid",
+    "pg_relation_is_updatable(regclass, bool) int4 stable",
+    "pg_column_is_updatable(regclass, int2, bool) bool stable",
+    "pg_indexam_has_property(oid, text) bool stable",
+    "pg_index_has_property(regclass, text) bool stable",
+    "pg_index_column_has_property(regclass, int4, text) bool stable",
+    "pg_describe_object(oid, oid, int4) text stable",
+    "pg_collation_is_visible,pg_opclass_is_visible,pg_opfamily_is_visible,pg_operator_is_visible(oid) bool stable",
+    "pg_get_ruledef(oid, bool?) text stable",
+    "to_regoper(text) regoper stable",
+    "to_regoperator(text) regoperator stable",
     "pg_has_role(T, text) bool stable | name oid",
     "pg_has_role(name, T, text) bool stable | name oid",
     "pg_has_role(oid, T, text) bool stable | name oid",
@@ -180,8 +249,7 @@ const INQUIRIES: &[&str] = &[
 
 /// Tools ask these about kinds of object that we have none of.
 const UNANSWERED: &[&str] = &[
-    "pg_get_ruledef(oid, bool?) text stable",
-    "pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns,pg_tablespace_location(oid) text stable",
+    "pg_get_statisticsobjdef,pg_get_statisticsobjdef_columns(oid) text stable",
     "pg_last_wal_receive_lsn,pg_last_wal_replay_lsn() pg_lsn volatile",
     "shobj_description(oid, name) text stable",
 ];

@@ -1,0 +1,74 @@
+//! The relations that a transaction has written or locked, which `pg_locks` shows as PostgreSQL's locks on them.
+//!
+//! Invariant: a relation is listed before its statement draws a number or writes a row, and stays so until the commit is
+//! visible or the work is given up for good. A transaction that is silently run again is the same one to others, and keeps its list.
+
+use std::cell::{Cell, RefCell};
+
+use catalog::Oid;
+use planner::plan::{Program, RowUse};
+
+use crate::table_locks::Mode;
+
+/// Nothing is sent anywhere until somebody reads `pg_locks`.
+#[derive(Default)]
+pub struct UsedRelations {
+    /// In the order of first use. Each pair is there once, so the catalog's size bounds it.
+    list: RefCell<Vec<(Oid, Mode)>>,
+    /// How long the list was at each savepoint.
+    savepoints: RefCell<Vec<usize>>,
+    /// How many of the session's transactions have ended.
+    ended: Cell<u64>,
+}
+
+impl UsedRelations {
+    #[inline]
+    pub fn note(&self, relation: Oid, mode: Mode) {
+        let list = &mut *self.list.borrow_mut();
+        if !list.iter().rev().any(|known| *known == (relation, mode)) {
+            list.push((relation, mode));
+        }
+    }
+
+    #[inline]
+    pub fn note_writer(&self, relation: Oid) {
+        self.note(relation, Mode::RowExclusiveLock);
+    }
+
+    /// Notes the tables and views whose rows a statement may write or lock, whether or not it finds any.
+    #[inline]
+    pub fn note_statement(&self, program: &Program) {
+        let view_use = if program.changes_rows { RowUse::Write } else { RowUse::Lock };
+        let views = program.nesting.guarded_views.iter().map(|&view| (view, view_use));
+        for (relation, row_use) in program.row_uses.iter().copied().chain(views) {
+            self.note(
+                relation,
+                if row_use == RowUse::Write { Mode::RowExclusiveLock } else { Mode::RowShareLock },
+            );
+        }
+    }
+
+    /// A savepoint is made after `depth` others.
+    pub fn save(&self, depth: usize) {
+        let savepoints = &mut *self.savepoints.borrow_mut();
+        savepoints.truncate(depth);
+        savepoints.push(self.list.borrow().len());
+    }
+
+    pub fn roll_back_to(&self, depth: usize) {
+        if let Some(&length) = self.savepoints.borrow().get(depth) {
+            self.list.borrow_mut().truncate(length);
+        }
+    }
+
+    #[inline]
+    pub fn end_transaction(&self) {
+        self.list.borrow_mut().clear();
+        self.ended.update(|count| count + 1);
+    }
+
+    /// The number of the transaction within its session, and the list.
+    pub(crate) fn report(&self) -> (u64, Vec<(Oid, Mode)>) {
+        (self.ended.get() + 1, self.list.borrow().clone())
+    }
+}
