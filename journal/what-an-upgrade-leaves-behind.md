@@ -36,7 +36,8 @@ A unique key on a `tsquery` has no expression to mark. `upgrade` gives it a stor
 | Materialized view | To refresh each would destroy one that is kept as a record of the past | It is refreshed only if it has exactly the rows that the old rules give now |
 
 All three run in a session that logs in as the owner. A function with the owner's rights was not enough, since [a deferred trigger outlived it](bugs/an-upgrade-fired-an-owners-trigger-as-the-superuser.md).
-Indexes and checks are still built and validated by the first superuser. They can call only functions that are a single expression, with no query and no volatile call.
+Indexes are built and checks validated in such a session too. They can call only a function that is a single expression, but even that can ask for `current_user` or a setting.
+No reading of a body in PL/pgSQL can be compared, so a materialized view above one is looked at only if the body has a pattern that may ignore case, or a list with a fraction.
 
 What rests on a function or a domain is now found by comparing bound expressions, down into the checks of domains. Before, it was found by words in the text, which took `subtotal` for `total` and did not see through a cast.
 

@@ -46,7 +46,7 @@ OF_FORMAT_7 = [
     *generated("computed", f"name {WORD}"), *generated("bounded", f"name {WORD}", "CHECK (is_word)"),
     function("quoted"), *table("calls_quoted", "name text CHECK (quoted(name))", WORDS),
     function("below_column"), *generated("calls_in_column", "below_column(name)"),
-    f"CREATE FUNCTION procedural(t text) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN t {WORD}; END $$",
+    f"CREATE FUNCTION procedural(t text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN t {WORD}; END $$",
     "CREATE FUNCTION with_default(b bool DEFAULT '\u017f' ~* '[a-z]') RETURNS bool LANGUAGE sql AS 'select b'"]
 SCHEMA = [
     *OF_FORMAT_7,
@@ -75,6 +75,7 @@ SCHEMA = [
     *table("casts_in_check", "name text CHECK (name::plain <> '')", WORDS),
     "CREATE DOMAIN flag AS bool DEFAULT ('\u017f' ~* '[a-z]')", *table("flags", "n int, is_word flag", "VALUES (1)"),
     f"CREATE MATERIALIZED VIEW kept AS SELECT * FROM names WHERE name {WORD}", "CREATE MATERIALIZED VIEW above_view AS TABLE listed",
+    "CREATE MATERIALIZED VIEW above_routine AS SELECT * FROM names WHERE procedural(name)",
     "CREATE MATERIALIZED VIEW above_kept AS SELECT count(*) FROM kept",
     *table("secured", "name text", NAMES), "ALTER TABLE secured ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
     f"CREATE POLICY words ON secured USING (name {WORD})",

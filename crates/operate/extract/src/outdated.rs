@@ -4,7 +4,7 @@
 //! valid. Whatever keeps the older rules is [printed with a mark](context::misread). So at any moment, also after a failure,
 //! a dump restores with the same rows.
 //!
-//! Whatever writes rows or runs a query does so in a session of the object's owner, which cannot become anybody else's.
+//! Whatever computes an object's SQL does so in a session of the object's owner, which cannot become anybody else's.
 
 mod dependents;
 mod in_place;
@@ -16,12 +16,12 @@ mod validated;
 
 use crate::own_session::{self, Loader};
 use crate::schema::{Schema, living_catalog};
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use backup::Cluster;
 use catalog::{Catalog, Object, Oid, Rules};
 use std::fmt::{self, Display};
 use transaction::Database;
-use types::{code, quote_identifier};
+use types::quote_identifier;
 
 /// Tells what it does. What cannot be renewed stays as it is, and holds up nothing else.
 pub fn renew_outdated(cluster: &Cluster, tell: impl Fn(String) -> Result<()> + Sync) -> Result<()> {
@@ -48,14 +48,17 @@ struct Renewal<'a> {
 }
 
 /// Why some statements have failed.
-struct Refusal {
-    message: String,
-    is_conflict: bool,
+struct Refusal(anyhow::Error, Option<types::Error>);
+
+impl Refusal {
+    fn is(&self, code: &str) -> bool {
+        self.1.as_ref().is_some_and(|error| error.code == code)
+    }
 }
 
 impl Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.message.fmt(formatter)
+        self.0.fmt(formatter)
     }
 }
 
@@ -115,11 +118,9 @@ impl Renewal<'_> {
     async fn run_by(&self, rules: Option<Rules>, role: Oid, statements: &str) -> Result<(), Refusal> {
         let mut client = Loader { copy_data: None, rows: 0 };
         let session = own_session::open_as(self.database, &self.name, role, rules, &mut client).await;
-        let mut session =
-            session.map_err(|error| Refusal { message: error.to_string(), is_conflict: false })?;
-        session.simple(statements, &mut client).await.map_err(|error| Refusal {
-            message: format!("{error}. {}", error.detail.as_deref().unwrap_or_default()),
-            is_conflict: error.code == code::SERIALIZATION_FAILURE,
+        let outcome = session.map_err(|error| Refusal(error, None))?.simple(statements, &mut client).await;
+        outcome.map_err(|error| {
+            Refusal(anyhow!("{error}. {}", error.detail.as_deref().unwrap_or_default()), Some(error))
         })
     }
 }

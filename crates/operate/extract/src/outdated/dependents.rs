@@ -57,7 +57,7 @@ pub fn parts_with_results(catalog: &Catalog) -> Vec<Part> {
 }
 
 /// A body in quotes counts by its mere words.
-fn may_use(catalog: &Catalog, object: &Object) -> Vec<Oid> {
+pub fn may_use(catalog: &Catalog, object: &Object) -> Vec<Oid> {
     let mut used = object.named_in_sql();
     used.extend(catalog.domains(Some(object.oid())).map(|(ty, _)| ty.oid));
     if let Object::Routine(routine) = object {

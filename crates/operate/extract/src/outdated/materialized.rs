@@ -3,9 +3,10 @@
 //! Invariant: a refresh changes nothing but what was misread. So it is made only where the rows are those that the old rules
 //! give now. Any others are a record of the past, which nothing could bring back.
 
+use super::dependents::may_use;
 use super::{Renewal, qualified};
 use anyhow::Result;
-use catalog::{Catalog, Holder, Object, Oid, Rules, Table};
+use catalog::{Catalog, Holder, Object, Oid, Routine, Rules, Table};
 use context::misread::differ;
 use planner::bind::Binder;
 use std::collections::BTreeSet;
@@ -24,7 +25,8 @@ pub async fn refresh(renewal: &mut Renewal<'_>, renewed: &BTreeSet<Oid>) -> Resu
             Binder::new(&schema, it).reading_of(&Object::Table(it.table(view.oid).clone()), Holder::Query)
         });
         let reads_wrong = !wrong.is_disjoint(&foundations);
-        if !reads_wrong && !differ(readings) {
+        let mut routines = foundations.iter().filter_map(|&oid| catalog.routine(oid));
+        if !reads_wrong && !differ(readings) && !routines.any(|it| may_have_been_misread(it)) {
             continue;
         }
         let (owner, name) = (catalog.owner(view.oid), qualified(catalog, view.schema, &view.name));
@@ -55,11 +57,24 @@ pub async fn refresh(renewal: &mut Renewal<'_>, renewed: &BTreeSet<Oid>) -> Resu
     Ok(())
 }
 
+/// A body that is no single expression is bound only as it runs. So this goes by its text: a pattern that may ignore case, or
+/// a list that has a fraction.
+fn may_have_been_misread(routine: &Routine) -> bool {
+    let text = routine.source().to_lowercase().replace(char::is_whitespace, "");
+    let has_fraction = |rest: &str| {
+        rest.split(')')
+            .next()
+            .is_some_and(|list| list.split(',').any(|it| it.contains('.') && it.parse::<f64>().is_ok()))
+    };
+    ["~*", "(?i", "regexp_", "like_regex"].iter().any(|sign| text.contains(sign))
+        || text.split("in(").skip(1).any(has_fraction)
+}
+
 pub fn is_filled(table: &Table) -> bool {
     table.materialized.as_ref().is_some_and(|it| it.is_populated)
 }
 
-/// All that its query uses, also by way of views.
+/// All that its query uses, also by way of views and routines.
 fn foundations_of(catalog: &Catalog, view: &Table) -> BTreeSet<Oid> {
     let query_of =
         |table: &Table| Vec::from_iter(table.materialized.iter().flat_map(|it| it.query.foundations()));
@@ -67,7 +82,7 @@ fn foundations_of(catalog: &Catalog, view: &Table) -> BTreeSet<Oid> {
     while let Some(oid) = next.pop() {
         match catalog.get(oid).filter(|_| found.insert(oid)) {
             Some(Object::Table(table)) => next.extend(query_of(table)),
-            other => next.extend(other.into_iter().flat_map(Object::named_in_sql)),
+            other => next.extend(other.into_iter().flat_map(|it| may_use(catalog, it))),
         }
     }
     found

@@ -8,7 +8,7 @@ use anyhow::Result;
 use catalog::{Generated, Holder, Object, Rules, Table};
 use planner::bind::{Binder, Subject, marked};
 use std::rc::Rc;
-use types::{quote_identifier, quote_literal};
+use types::{code, quote_identifier, quote_literal};
 
 /// It loses to any write to the table, and is then made again.
 const ATTEMPTS: usize = 3;
@@ -22,7 +22,7 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
         let mut outcome = Ok(());
         for _ in 0..ATTEMPTS {
             outcome = renewal.run(catalog.owner(table.oid), &statements).await;
-            if !outcome.as_ref().is_err_and(|error| error.is_conflict) {
+            if !outcome.as_ref().is_err_and(|error| error.is(code::SERIALIZATION_FAILURE)) {
                 break;
             }
         }

@@ -6,20 +6,21 @@ use super::dependents::{Dependents, Part};
 use super::{Renewal, in_place, qualified};
 use crate::schema::{Schema, plain};
 use anyhow::Result;
-use catalog::{Catalog, Check, Definition, FOUNDER, Holder, Object, Oid, Rules, Table, UserType};
+use catalog::{Catalog, Check, Definition, FOUNDER, Holder, Object, Oid, Routine, Rules, Table, UserType};
 use context::misread::renewed_routine;
 use context::stale::{are_alike, compute_alike};
 use planner::bind::{Binder, looks_standard};
 use planner::expression::Op;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use types::quote_identifier;
+use types::{code, quote_identifier};
 
 /// Its names are quoted.
 pub struct Constraint {
     kind: &'static str,
     pub holder: String,
     pub name: String,
+    owner: Oid,
     was_validated: bool,
     /// An earlier run may have been interrupted before it had validated this.
     is_renewed: bool,
@@ -27,9 +28,11 @@ pub struct Constraint {
 
 #[derive(Default)]
 struct Outdated {
-    indexes: Vec<String>,
+    /// Each with the role that rebuilds it.
+    indexes: Vec<(String, Oid)>,
     checks: BTreeMap<Oid, Constraint>,
-    functions: Vec<(Oid, String)>,
+    /// Each with its name, and the role that defines it again.
+    functions: Vec<(Oid, String, Oid)>,
     /// Those of the checks and functions that are to get the older rules back.
     going_back: BTreeSet<Oid>,
 }
@@ -50,12 +53,12 @@ pub async fn go_back(
     for object in objects {
         match object {
             Object::Routine(it) => {
-                outdated.functions.push((it.oid, qualified(catalog, it.schema, &it.name)));
+                outdated.add_function(catalog, it, changed);
                 outdated.going_back.insert(it.oid);
             }
             Object::Type(ty) => {
                 for check in ty.domain().iter().flat_map(|domain| &domain.checks) {
-                    let found = Constraint::new("DOMAIN", qualified(catalog, ty.schema, &ty.name), check);
+                    let found = Constraint::new(catalog, ty.oid, check);
                     outdated.checks.insert(check.oid, Constraint { is_renewed: false, ..found });
                     outdated.going_back.insert(check.oid);
                 }
@@ -72,17 +75,21 @@ async fn carry_out(outdated: Outdated, renewal: &mut Renewal<'_>) -> Result<()> 
         true => format!("Old rows rest on the old meaning of {described}, so it gets that back."),
         false => format!("Renewing {described}, which an older release misread."),
     };
-    for index in indexes {
+    for (index, owner) in indexes {
         let described = renewal.describe(format_args!("the index {index}"));
         renewal.tell(format!("Rebuilding {described}, which an older release misread."))?;
-        if let Err(error) = renewal.run(FOUNDER, &format!("REINDEX INDEX {index}")).await {
-            renewal.failures.push(format!("{described}: {error}"));
+        match renewal.run(owner, &format!("REINDEX INDEX {index}")).await {
+            Ok(()) => {}
+            Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
+                renewal.tell(format!("Its owner cannot do that: {error}"))?
+            }
+            Err(error) => renewal.failures.push(format!("{described}: {error}")),
         }
     }
     // A check that uses a domain or a function ceases to be valid before that is renewed.
     let (mut checks, mut to_validate, mut is_any_left) = (Vec::from_iter(checks), Vec::new(), false);
     checks.sort_by_key(|(_, check)| check.kind == "DOMAIN");
-    for (oid, Constraint { kind, holder, name, was_validated, is_renewed }) in checks {
+    for (oid, Constraint { kind, holder, name, owner, was_validated, is_renewed }) in checks {
         let described = renewal.describe(format_args!("the check {name} of {holder}"));
         if is_renewed {
             renewal.tell(format!("Note that {described} is NOT VALID until you validate it."))?;
@@ -95,20 +102,20 @@ async fn carry_out(outdated: Outdated, renewal: &mut Renewal<'_>) -> Result<()> 
             renewal.failures.push(format!("{described}: {error}"));
             is_any_left = true;
         } else if was_validated {
-            to_validate.push((described, format!("ALTER {kind} {holder} VALIDATE CONSTRAINT {name}")));
+            to_validate.push((described, owner, format!("ALTER {kind} {holder} VALIDATE CONSTRAINT {name}")));
         } else {
             renewal.tell("It is NOT VALID until you validate it.".into())?;
         }
     }
-    for (oid, name) in functions.into_iter().filter(|_| !is_any_left) {
+    for (oid, name, role) in functions.into_iter().filter(|_| !is_any_left) {
         let described = renewal.describe(format_args!("the function {name}"));
         renewal.tell(announcement(oid, &described))?;
-        if let Err(error) = renewal.run(FOUNDER, &defined_again(oid, going_back.contains(&oid))).await {
+        if let Err(error) = renewal.run(role, &defined_again(oid, going_back.contains(&oid))).await {
             renewal.tell(format!("That has failed: {error}"))?;
         }
     }
-    for (described, validation) in to_validate {
-        if let Err(error) = renewal.run(FOUNDER, &validation).await {
+    for (described, owner, validation) in to_validate {
+        if let Err(error) = renewal.run(owner, &validation).await {
             renewal.tell(format!(
                 "Now {described} binds new rows, and is NOT VALID until you validate it: {error}"
             ))?;
@@ -181,7 +188,8 @@ impl Outdated {
             let (was, is) = (layout_of(catalog, old)?, layout_of(&newer, renewed)?);
             for (index, (was, is)) in table.indexes.iter().zip(was.indexes.iter().zip(&is.indexes)) {
                 if !are_alike(was, is, &|_, _| false) {
-                    self.indexes.push(qualified(catalog, table.schema, &index.name));
+                    self.indexes
+                        .push((qualified(catalog, table.schema, &index.name), catalog.owner(table.oid)));
                 }
             }
             for (check, (was, is)) in table.checks.iter().zip(was.checks.chunks(1).zip(is.checks.chunks(1))) {
@@ -212,8 +220,7 @@ impl Outdated {
             } else if in_place::is_in_use(catalog, ty.oid) || !casts.is_empty() {
                 self.validate_again(catalog, &casts);
                 for check in misread {
-                    let holder = qualified(catalog, ty.schema, &ty.name);
-                    self.checks.entry(check.oid).or_insert(Constraint::new("DOMAIN", holder, check));
+                    self.checks.entry(check.oid).or_insert(Constraint::new(catalog, ty.oid, check));
                 }
             }
         }
@@ -239,9 +246,16 @@ impl Outdated {
             let changed = dependents.changed_by(schema, catalog, renewed_routine(old).into());
             if !changed.is_empty() && !looks_standard(old) && !changed.iter().any(is_beyond_repair) {
                 self.validate_again(catalog, &changed);
-                self.functions.push((old.oid, qualified(catalog, old.schema, &old.name)));
+                self.add_function(catalog, old, &changed);
             }
         }
+    }
+
+    /// Unless an index is rebuilt for it, nothing calls it meanwhile. Its owner need then have no right to create it.
+    fn add_function(&mut self, catalog: &Catalog, function: &Routine, changed: &[Part]) {
+        let is_called = changed.iter().any(|(_, holder)| matches!(holder, Holder::Index(_)));
+        let role = if is_called { catalog.owner(function.oid) } else { FOUNDER };
+        self.functions.push((function.oid, qualified(catalog, function.schema, &function.name), role));
     }
 
     fn validate_again(&mut self, catalog: &Catalog, parts: &[Part]) {
@@ -255,9 +269,14 @@ impl Outdated {
 }
 
 impl Constraint {
-    fn new(kind: &'static str, holder: String, check: &Check) -> Constraint {
+    /// `of` is its table or its domain.
+    fn new(catalog: &Catalog, of: Oid, check: &Check) -> Constraint {
+        let object = catalog.get(of).expect("the check was found in it");
+        let (kind, (_, schema, holder)) =
+            (if let Object::Type(_) = object { "DOMAIN" } else { "TABLE" }, object.identity());
+        let (holder, owner) = (qualified(catalog, schema, holder), catalog.owner(of));
         let (name, is_renewed) = (quote_identifier(&check.name), !check.expression.has_older_rules());
-        Constraint { kind, holder, name, was_validated: check.validated, is_renewed }
+        Constraint { kind, holder, name, owner, was_validated: check.validated, is_renewed }
     }
 }
 
@@ -275,12 +294,12 @@ pub fn origin(catalog: &Catalog, table: &Table, check: &Check) -> Option<(Oid, C
     if let Some(place) = check.from_domain.map(|it| it.column) {
         return catalog.domains(table.columns[place].domain).find_map(|(ty, domain)| {
             let own = domain.checks.iter().find(|own| check.is_copy_of(own, place))?;
-            Some((own.oid, Constraint::new("DOMAIN", qualified(catalog, ty.schema, &ty.name), own)))
+            Some((own.oid, Constraint::new(catalog, ty.oid, own)))
         });
     }
     let mut ancestors = table.ancestors.iter().rev().map(|&oid| &**catalog.table(oid)).chain([table]);
     ancestors.find_map(|table| {
         let own = table.own_checks().find(|it| it.name == check.name)?;
-        Some((own.oid, Constraint::new("TABLE", qualified(catalog, table.schema, &table.name), own)))
+        Some((own.oid, Constraint::new(catalog, table.oid, own)))
     })
 }
