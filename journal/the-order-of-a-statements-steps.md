@@ -29,10 +29,11 @@ Two writes that each picked a job with `LIMIT 1 FOR UPDATE` picked the same. Pos
 | option | verdict |
 |---|---|
 | Pass over the rows that a write has *found* | A write finds all its rows first, so a locking subquery in its `SET` would lose them |
-| Pass over those whose changes have been *gathered*, always | A hash join reads its right side first. So `old JOIN new`, of a locking query and an update of the same row, would be empty here and have its row in PostgreSQL |
-| The same, unless a lock is joined to a write's rows | Chosen (`optimize/own_changes.rs`). In such a statement PostgreSQL's answer depends on its plan, and we give the one that has the row. A lateral join has an order, and so passes over |
+| Pass over those whose changes have been *gathered*, always | Which side of a join runs first then decides the answer. `new JOIN old`, of an update and a locking query of the same 41 rows, gave none here and 40 in PostgreSQL 15 |
+| The same, unless a lock is joined to a write's rows | Chosen (`optimize/own_changes.rs`). In such a statement PostgreSQL's answer depends on its plan, and we give all 41. A lock that is written second still passes over if it is lateral or has a `LIMIT` |
 
-The first two were rejected by reading. The verdict is made once for a statement, so one such join also keeps its other locks from passing over.
+The first was rejected by reading. We had guessed that `old JOIN new` would be the one to come back empty, and that PostgreSQL gives all its rows. It gave 41 here, and 1 there. The exception for a `LIMIT` came second: without it, a pick that was joined to a write still took that write's row.
+The verdict is made once for a statement, so one such join also keeps its other locks from passing over.
 
 ## A row that a MERGE moves
 

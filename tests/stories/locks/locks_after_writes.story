@@ -82,3 +82,25 @@ UPDATE jobs SET state = old.state + 1 FROM (SELECT * FROM jobs WHERE id > 198 FO
 --> state:int4 | state:int4
 --> 0 | 1
 --> 0 | 1
+-- A pick that is joined to an earlier write takes another row.
+WITH x AS (DELETE FROM jobs WHERE id = (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE) RETURNING id),
+  y AS (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE) SELECT x.id, y.id FROM x, y;
+--> id:int4 | id:int4
+--> 8 | 9
+
+=== a_lock_that_is_joined_to_a_write_comes_first
+\except postgres: its answers depend on its plan
+-- A lock that is joined to a write of the same rows comes first. PostgreSQL gives 1 to 41 of these rows, as its plan has it.
+CREATE TABLE jobs (id int PRIMARY KEY, state int NOT NULL DEFAULT 0);
+--> CREATE TABLE
+INSERT INTO jobs SELECT generate_series(1, 41);
+--> INSERT 0 41
+WITH old AS (SELECT * FROM jobs FOR UPDATE), new AS (UPDATE jobs SET state = 1 RETURNING *) SELECT count(*), max(old.state) FROM old JOIN new USING (id);
+--> count:int8 | max:int4
+--> 41 | 0
+WITH old AS (SELECT * FROM jobs FOR UPDATE), new AS (UPDATE jobs SET state = 2 RETURNING *) SELECT count(*), max(old.state) FROM new JOIN old USING (id);
+--> count:int8 | max:int4
+--> 41 | 1
+WITH old AS (SELECT * FROM jobs FOR UPDATE), new AS (UPDATE jobs SET state = 3 RETURNING *) SELECT count(*) FROM new WHERE id IN (SELECT id FROM old);
+--> count:int8
+--> 41

@@ -2,7 +2,7 @@
 //!
 //! In PostgreSQL they always do. But where a locking query is joined to a write's rows, it is the join's method that decides
 //! which runs first, and ours may not be PostgreSQL's. There the lock is taken to come first, as a statement that reads a
-//! row's old values beside its new ones expects.
+//! row's old values beside its new ones expects. Only a lock with a `LIMIT` that is written second is taken to mean the next rows.
 
 use crate::plan::expression::{Expr, Op, SubqueryKind};
 use crate::plan::{Node, Plan, Program};
@@ -12,6 +12,8 @@ use crate::plan::{Node, Plan, Program};
 struct Reach {
     /// A lock that feeds no write.
     locks: bool,
+    /// One such has no `LIMIT`.
+    locks_all: bool,
     writes: bool,
 }
 
@@ -39,7 +41,11 @@ pub fn are_passed_over(program: &mut Program) -> bool {
 
 impl Reach {
     fn and(self, other: Reach) -> Reach {
-        Reach { locks: self.locks || other.locks, writes: self.writes || other.writes }
+        Reach {
+            locks: self.locks || other.locks,
+            locks_all: self.locks_all || other.locks_all,
+            writes: self.writes || other.writes,
+        }
     }
 }
 
@@ -62,13 +68,13 @@ impl Survey {
         let rows = inputs.into_iter().fold(Reach::default(), Reach::and);
         let expressions = plan.node.parts().expressions.into_iter();
         let reach = expressions.fold(rows, |reach, expr| self.with_subqueries(reach, expr, is_condition));
-        match plan.node {
-            Node::Write(_) => Reach { locks: false, writes: true },
-            Node::Lock(_) => {
+        match &plan.node {
+            Node::Write(_) => Reach { writes: true, ..Reach::default() },
+            Node::Lock(lock) => {
                 self.has_lock = true;
-                Reach { locks: true, ..reach }
+                Reach { locks: true, locks_all: reach.locks_all || lock.limit.is_none(), ..reach }
             }
-            Node::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or_default(),
+            &Node::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or_default(),
             _ => reach,
         }
     }
@@ -86,6 +92,6 @@ impl Survey {
     }
 }
 
-fn is_race(one: Reach, other: Reach) -> bool {
-    one.locks && other.writes || one.writes && other.locks
+fn is_race(first: Reach, second: Reach) -> bool {
+    first.locks && second.writes || first.writes && second.locks_all
 }
