@@ -14,8 +14,8 @@ We kept the gathering, and made the order show only where a client can see it. A
 
 The check (`write/first_error.rs`) now follows any error that a row may have caused, wherever a statement runs: for a client, in a routine, under `EXPLAIN ANALYZE`, and in `INSERT … SELECT`. A lowered write gives up, and leaves the verdict to the operators. An upsert makes all of its rows before it looks for conflicts, so it puts a row's error off until the earlier rows are done.
 
-**Cost.** A failed write with earlier rows takes one more round trip, and may wait for a rival's key, as it would in PostgreSQL.
-**What is left.** Rows that have gone to the stage of a bulk load are not checked, since that could take minutes and would change only the error. Nor are those of `COPY`, whose checks PostgreSQL too runs a thousand rows ahead of its keys. An upsert beside another write of the same statement does not put its error off, since the failed write could be asked for rows again.
+**Cost.** A failed write with earlier rows takes one more round trip, and may wait for a rival's key, as it would in PostgreSQL. A large `INSERT … SELECT` that fails first loads the rows before the bad one, which takes as long as a load of that size.
+**What is left.** The rows of `COPY` are not checked. PostgreSQL too runs its checks up to a thousand rows ahead of its keys there. An upsert does not put off the error of a `WITH` query that it reads, since that could then be asked for rows again.
 
 ## Writes in WITH
 

@@ -11,4 +11,4 @@ And which rows have been changed "by then" depends on the order of a join, which
 
 **Fix.** A lock passes over the keys of the changes that have been gathered, unless it is joined to a write's rows. [The order of a statement's steps](../the-order-of-a-statements-steps.md) has the options.
 
-**Tests.** `tests/bugs/locks/two_writes_of_a_statement_pick_different_rows.py`, and the script `locks_after_writes.sql`.
+**Tests.** `tests/bugs/locks/two_writes_of_a_statement_pick_different_rows.py`, and `tests/stories/locks/locks_after_writes.story`.

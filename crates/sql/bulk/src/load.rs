@@ -14,15 +14,17 @@ mod spill;
 use std::rc::Rc;
 
 use catalog::{Catalog, Oid, Table, Validity};
-use context::failure::Outcome;
+use context::failure::{Failure, Outcome};
 use context::{Context, table_locks};
 use ddl::stage::Stage;
-use executor::{Change, Changes, Execution, Reservation, TableReader, apply, change_list, first_key};
+use executor::{
+    Change, Changes, Execution, Reservation, TableReader, apply, change_list, first_key, is_of_a_row,
+};
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
 use protocol::TableId;
 use transaction::{Isolation, Reading, Transaction, Wait};
-use types::Value;
+use types::{Error, Value, code};
 
 pub use self::commit::{check_fit, commit, may_catch_up};
 use self::narrow::Room;
@@ -180,6 +182,25 @@ impl<'a> Load<'a> {
             Box::pin(self.take_back(replacement.stage)).await?;
         }
         self.write().await
+    }
+
+    /// The next row has met `failure`. A duplicate among the earlier ones comes first. They are undone with the statement.
+    async fn earliest_failure(mut self, failure: Failure) -> Failure {
+        if !matches!(self.route, Route::Replacing(_)) {
+            return self.statement.earliest_failure_after(self.take_changes(), failure).await;
+        } else if !is_of_a_row(&failure) {
+            return failure;
+        }
+        let table = self.layout.table.clone();
+        let is_early = |error: &Error| {
+            (error.code == code::UNIQUE_VIOLATION || error.code == code::EXCLUSION_VIOLATION)
+                && table.deferrable_constraints().all(|(_, name)| error.constraint.as_deref() != Some(name))
+        };
+        match self.finish().await {
+            Err(Failure::Sql(error)) if !is_early(&error) && error.code != code::QUERY_CANCELED => failure,
+            Err(earlier) => earlier,
+            Ok(()) => failure,
+        }
     }
 
     /// Lets the stage begin, or else gives it up.
@@ -415,17 +436,20 @@ pub async fn insert_rows_of_query(
     let writing = Writing::AtTheEnd(context.lock_wait());
     let mut load = Load::new(&execution, write.layout.clone(), writing);
     let (mut cursor, mut count) = (execution.open(&program.plan.inputs[0]), 0);
-    let made = async {
-        while load.alongside(cursor.next()).await? {
-            let row = load.alongside(execution.proposed_row(write, None, values)).await?;
-            load.push(row.expect("only a trigger skips a row")).await?;
-            count += 1;
+    let mut next_row = async || match cursor.next().await? {
+        true => {
+            Ok(Some(execution.proposed_row(write, None, values).await?.expect("only a trigger skips a row")))
         }
-        Ok(())
+        false => Ok(None),
     };
-    if let Err(failure) = made.await {
-        // Rows that have gone to a stage are not looked at.
-        return Err(Box::pin(execution.earliest_failure_after(load.take_changes(), failure)).await);
+    loop {
+        // The outer failure is the load's own.
+        match load.alongside(async { Ok(next_row().await) }).await? {
+            Ok(Some(row)) => load.push(row).await?,
+            Ok(None) => break,
+            Err(failure) => return Err(Box::pin(load.earliest_failure(failure)).await),
+        }
+        count += 1;
     }
     load.finish().await?;
     execution.finish().await.map(|()| count)

@@ -719,12 +719,6 @@ pub struct CounterBound {
 }
 
 impl Program {
-    #[inline]
-    pub fn has_several_writes(&self) -> bool {
-        let in_with = self.ctes.iter().filter(|cte| cte.writes).count();
-        in_with > 1 || in_with == 1 && self.tag != "SELECT"
-    }
-
     /// False if it surely reads neither a table nor the catalog's relations.
     pub fn has_sources(&self) -> bool {
         fn has_any(plan: &Plan) -> bool {

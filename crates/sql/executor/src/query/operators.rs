@@ -142,7 +142,8 @@ impl Execution<'_> {
             return Ok(rows.clone());
         }
         let body = &self.program.ctes[cte];
-        let rows = Rc::new(self.collect_rows(&body.plan, &body.outputs).await?);
+        let rows = self.collect_rows(&body.plan, &body.outputs).await;
+        let rows = Rc::new(rows.inspect_err(|_| self.with_writes.has_failed.set(true))?);
         self.ctes.borrow_mut().insert(cte, rows.clone());
         Ok(rows)
     }

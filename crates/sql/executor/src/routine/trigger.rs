@@ -110,7 +110,8 @@ impl ChangedRow {
 impl Agenda {
     #[inline]
     pub fn of(program: &Program) -> Agenda {
-        let has_steps = program.has_several_writes()
+        let writes = program.ctes.iter().filter(|cte| cte.writes).count();
+        let has_steps = (writes > 1 || writes == 1 && program.tag != "SELECT")
             && program.nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
         Agenda { steps: has_steps.then(RefCell::default), ..Agenda::default() }
     }

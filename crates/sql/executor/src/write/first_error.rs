@@ -25,7 +25,7 @@ pub(crate) struct Unreached {
 }
 
 /// Whether some row's values may be the cause, and not a wait, a limit or an operator's order.
-pub(crate) fn is_of_a_row(failure: &Failure) -> bool {
+pub fn is_of_a_row(failure: &Failure) -> bool {
     const OTHER_CLASSES: [&str; 6] = ["40", "53", "54", "55", "57", "XX"];
     let is_of_other_class =
         |error: &Error| OTHER_CLASSES.iter().any(|class| error.code.as_str().starts_with(class));

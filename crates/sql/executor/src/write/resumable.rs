@@ -205,6 +205,7 @@ impl Execution<'_> {
                 ControlFlow::Break(done) => return done,
                 ControlFlow::Continue(cte) => {
                     let failure = self.resume_write(resumable, paused, cte).await.err();
+                    self.with_writes.has_failed.update(|known| known || failure.is_some());
                     resumable.writes[&cte].failure.set(failure);
                 }
             }

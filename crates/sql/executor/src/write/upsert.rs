@@ -163,7 +163,7 @@ impl Execution<'_> {
             // must not be asked for rows again.
             let proposed = proposing.await;
             if proposed.as_ref().is_err_and(|failure| {
-                proposals.is_empty() || self.program.has_several_writes() || !is_of_a_row(failure)
+                proposals.is_empty() || self.with_writes.has_failed.get() || !is_of_a_row(failure)
             }) {
                 return proposed;
             }

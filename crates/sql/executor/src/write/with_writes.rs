@@ -27,6 +27,8 @@ pub(crate) struct Progress {
     under_way: RefCell<BTreeSet<usize>>,
     pub(super) resumable: OnceCell<Box<Resumable>>,
     have_ended: Cell<bool>,
+    /// A WITH query that may have several readers has failed.
+    pub(crate) has_failed: Cell<bool>,
     /// The keys by which the rows that have been replaced or deleted would be locked, if a lock is to pass over those.
     replaced: RefCell<Seldom<BTreeSet<Key>>>,
     /// How many rows of a table had been changed when a write began that PostgreSQL too makes after all of those.

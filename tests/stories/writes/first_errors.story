@@ -20,15 +20,12 @@ INSERT INTO seats VALUES (9, 20, 0) RETURNING 1 / tries;
 --> ERROR 23505
 INSERT INTO seats VALUES (20, 20, 0), (9, 21, 1) RETURNING 1 / tries;
 --> ERROR 22012
--- A bulk load checks its keys last, so it reports the other of the two faults.
 INSERT INTO seats SELECT g, g, g / 20 FROM generate_series(3, 90) g;
 --> ERROR 23505
---[tiny]> ERROR 23514
 INSERT INTO seats SELECT g, g, g / 20 FROM generate_series(10, 90) g;
 --> ERROR 23514
 INSERT INTO seats SELECT g, g, 1 / (g - 70) FROM generate_series(3, 90) g;
 --> ERROR 23505
---[tiny]> ERROR 22012
 INSERT INTO seats SELECT g, g, g / 20 FROM generate_series(3, 90) g RETURNING id;
 --> ERROR 23505
 EXPLAIN ANALYZE INSERT INTO seats VALUES (9, 20, 0), (21, 21, 5);
@@ -170,3 +167,9 @@ TABLE t;
 --> 5
 --> 6
 --> 7
+-- An upsert beside another write.
+WITH w AS (DELETE FROM t RETURNING id) INSERT INTO seats SELECT id + 20, 9, id - 4 FROM w ON CONFLICT (id) DO NOTHING;
+--> ERROR 23505
+WITH w AS (INSERT INTO t VALUES (1), (NULL) RETURNING id)
+  INSERT INTO seats SELECT 1, 0, 0 UNION ALL SELECT id, 0, 0 FROM w ON CONFLICT (id) DO UPDATE SET note = (SELECT count(*) FROM w);
+--> ERROR 23502
