@@ -54,3 +54,37 @@ A witness that joined after the images were taken is not in their topology. Nor 
 
 **What failed on the way.** Seed 48 of `second-history` tripped a checker's assertion that generations rise. The longer roll is struck off in more steps, so the second history sooner has a higher version than the first, with an earlier generation.
 A checker that had been told the first's topology, and streamed nothing under it, took both. It now ignores the second, as it might be a witness.
+
+## A replica that has been out of touch
+
+Call the sequencer's machines A, B and C. C is out of touch, A and B commit, A is put back with its memory, and B dies. A and C then went on without those commits, and if no router or store remembered them, nobody noticed.
+
+A replica of the sequencer that has heard nobody for 2 s now [rejoins as after a reboot](a-replica-that-comes-back.md), so it waits for both its peers. B would expose A. If B is gone, an operator has to vouch for A.
+
+- **It is spared that if one peer had fallen silent over a second before the other.** Then nothing could be committed without it. So a replica may pause or crash while another machine is dead, or under maintenance.
+- **Hearing only a follower does not count,** since only a leader tells of the third. Such a replica waits once the silent peer is back, if it has heard no leader for 2 s either. The first version asked only whether a leader was known just then, and so stopped a second replica for nothing.
+- **The silence outlasts the process.** The witness says whether both peers were there, and its age is the silence.
+- **Journals have no such rule.** A cut shows what a journal has forgotten. Nor has `ledgerline up`, whose replicas share one machine.
+
+| other options | why not |
+|---|---|
+| Wait after 2 s without a *leader* | It is the exact condition. But if B dies and a slow election takes that long, both survivors wait for B, and one failure needs an operator |
+| Wait after every restart of a process | That was the bug of `a_process_may_crash_while_a_machine_is_under_maintenance.py` |
+| A lighter state, which ends with any word from both | The word may have waited in a buffer, and says nothing of the third. Rejoining has solved both, and `force-rejoin` knows it |
+| A shorter limit | Each stall of a busy host would open a time in which a death needs an operator |
+
+**The price.** If C has been away for over 2 s and B dies before C is back, the cluster waits for B or for `force-rejoin --trust-disks`, although as a rule nobody was put back. Before, it went on when C returned.
+The same goes for two replicas that are down together for that long, of which one returns. Both take two overlapping faults, and the cluster had already stopped. The clock decides only when to wait, so a wrong one costs no answer.
+
+### What three replicas cannot tell apart
+
+Let n replicas go on with f dead, while r have forgotten without knowing it. A commit can wait for no more than n − f, and neither can whoever takes over. The two sets may share as few as n − 2f, and one of those must remember. So n ≥ 2f + r + 1, which is four.
+
+With three, take two runs in which no message reaches C for less than its limit.
+
+1. B dies as the silence begins.
+2. A and B commit, A is put back to the beginning of the silence, and B dies.
+
+A and C are then bit for bit the same in both. The first run has one failure and a stall, and must go on. So the second goes on too. A clock can only bound the time in which that is possible.
+It now takes a snapshot, a commit, a put-back and a death within 2 s by C's clock, and no other process that saw the commit. Or B must return, commit and die again within one silence of C.
+If *all three* are put back with their memory, none has been out of touch, and no roll is called. [The promises](../docs/promises.md#what-they-assume) state this.

@@ -97,5 +97,5 @@ a node its disk from another founding. It has no `init`, no supervisor and no ov
 
 ## What is left
 
-- A machine that is put back with its memory, to a time since which its surviving peer has not heard from it. That cannot be prevented, as shown above, but [it is noticed](a-second-history.md) if anybody who saw the commits survives.
+- A machine that is put back with its memory, to a time since which its surviving peer has not heard from it. That cannot be prevented, as shown above. But the peer now [waits if that was over 2 s](every-witness-is-heard.md#a-replica-that-has-been-out-of-touch), and [it is noticed](a-second-history.md) if anybody who saw the commits survives.
 - Two machines without a log that both answer for one address on one network may both run on. They change no answer, but take each other's connections.

@@ -9,7 +9,7 @@ Take two runs. In the first, all machines lose their power at some moment, and a
 Every disk that answers has the same bytes in both runs, and no memory survives. So the machines do the same in both. If they serve in the first, they hide acknowledged commits in the second, which M still has.
 A clock does not help, since an outage may last as long as the lost history did.
 
-So `a_cluster_starts_after_a_loss_of_power_without_one_machine.py` stays marked. That takes two faults. The same argument covers `three_faults_that_leave_no_witness_lose_no_commit.py`, where the two machines that are left look just as they would after one death, which must need no operator.
+So `a_cluster_starts_after_a_loss_of_power_without_one_machine.py` stays marked. That takes two faults.
 
 ## The rule
 

@@ -3,7 +3,6 @@
 No protocol can prevent that and also survive the death of one machine: see "A machine that is put back" in journal/one-history.md, and journal/a-second-history.md.
 Here the snapshot is the machine's directory and the memory in which its logs' witnesses are kept. Its other processes are killed, so they forget too.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import os
 import shutil

@@ -9,6 +9,7 @@ pub use memory::{Bit, MemoryDisk};
 use protocol::NodeId;
 use std::io;
 use std::task::Waker;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId(pub u64);
@@ -34,27 +35,31 @@ pub struct Witness {
     pub end: (u64, u64),
     /// Its own and the other voters', and zeros after those.
     pub rollback_counters: [(NodeId, u64); Witness::ROLLBACK_COUNTERS],
+    /// All the other voters were there when the last was heard. It comes last, since release 0.4 leaves it out.
+    pub had_every_peer: bool,
 }
 
 impl Witness {
     /// A group has one voter more while it changes, and the replica may not be among them.
     const ROLLBACK_COUNTERS: usize = protocol::REPLICAS + 2;
-    const WORDS: usize = 3 + 2 * Witness::ROLLBACK_COUNTERS;
+    const WORDS: usize = 4 + 2 * Witness::ROLLBACK_COUNTERS;
 
     fn to_words(self) -> [u64; Witness::WORDS] {
         let rollback_counters = self
             .rollback_counters
             .into_iter()
             .flat_map(|(replica, rollback_counter)| [replica.0, rollback_counter]);
-        let mut words = [self.incarnation, self.end.0, self.end.1].into_iter().chain(rollback_counters);
+        let words = [self.incarnation, self.end.0, self.end.1].into_iter().chain(rollback_counters);
+        let mut words = words.chain([self.had_every_peer.into()]);
         std::array::from_fn(|_| words.next().expect("they were counted"))
     }
 
-    fn from_words([incarnation, sequence, length, rollback_counters @ ..]: [u64; Witness::WORDS]) -> Witness {
+    fn from_words(words: [u64; Witness::WORDS]) -> Witness {
+        let [incarnation, sequence, length, rollback_counters @ .., had_every_peer] = words;
         let rollback_counters = std::array::from_fn(|place| {
             (NodeId(rollback_counters[2 * place]), rollback_counters[2 * place + 1])
         });
-        Witness { incarnation, end: (sequence, length), rollback_counters }
+        Witness { incarnation, end: (sequence, length), rollback_counters, had_every_peer: had_every_peer != 0 }
     }
 }
 
@@ -81,6 +86,9 @@ pub trait Disk: Send {
     fn take_completion(&mut self) -> io::Result<bool>;
 
     fn witness(&self) -> Option<Witness>;
+
+    /// How long ago the witness was last set, by this process or an earlier one.
+    fn witness_age(&self) -> Duration;
 
     fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()>;
 }

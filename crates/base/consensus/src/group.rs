@@ -5,6 +5,7 @@
 //! leader's sync overlaps its followers', and two followers can commit an entry while their
 //! leader's disk is slow.
 
+mod absence;
 mod doze;
 mod election;
 mod incarnation;
@@ -67,6 +68,7 @@ pub struct Group {
     /// The latest incarnation that our peers know of this replica.
     successor: Incarnation,
     rollback_counter: rollback_counter::RollbackCounter,
+    contacts: absence::Contacts,
     timers: election::Timers,
     doze: doze::Doze,
     wanted: membership::Wanted,
@@ -127,6 +129,7 @@ impl Group {
             sync_timer: Default::default(),
             successor: Incarnation::default(),
             rollback_counter: Default::default(),
+            contacts: Default::default(),
             timers: Default::default(),
             doze: Default::default(),
             wanted: Default::default(),
@@ -180,6 +183,7 @@ impl Group {
         if from.is_visitor() || from == self.config.me {
             return;
         }
+        self.watch_for_absence(Some(from), context.now);
         if !matches!(
             message.body,
             Body::Doze { .. }
@@ -204,7 +208,7 @@ impl Group {
         self.take_roll(from, message.incarnation, message.roll, context);
         let is_outdated = message.incarnation < self.incarnation_of(from);
         if !is_outdated {
-            self.take_rollback_counters(from, message.rollback_counters, &message.body);
+            self.take_rollback_counters(from, message.rollback_counters, &message.body, context.now);
         }
         match message.body {
             Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
@@ -304,11 +308,13 @@ impl Group {
             // Were it to stop now, its next process would take the lost commits for entries that never counted.
             return Ok(());
         }
+        self.watch_for_absence(None, context.now);
         let outcome = self.stop_if_superseded().and_then(|()| self.take_sync(context));
         self.advance_rollback_counter(context);
         // Whatever rests on that sync leaves only after this turn.
         let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
-        self.raft.mut_store().bear_witness(self.config.me, is_sound && !self.withholds_witness)?;
+        let had_every_peer = self.had_every_peer();
+        self.raft.mut_store().bear_witness(self.config.me, is_sound && !self.withholds_witness, had_every_peer)?;
         outcome?;
         if is_sound {
             self.raft.mut_store().dispose_of_stranded_files();
@@ -594,6 +600,7 @@ impl Group {
             ("raft_disk_bytes", self.disk_bytes()),
             ("raft_voters", self.voters().len() as u64),
             ("raft_recovering", self.recovery.is_some().into()),
+            (Report::OUT_OF_TOUCH, self.was_out_of_touch().into()),
             ("raft_forgotten", self.has_forgotten().into()),
             ("raft_awaiting_peers_seconds", self.recovery.as_ref().map_or(0, |it| it.awaited.as_secs())),
             (Report::DISK_HANGS, self.disk_hangs.into()),

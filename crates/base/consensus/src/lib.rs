@@ -32,6 +32,8 @@ pub struct Config {
     pub return_leadership_after: Option<Duration>,
     /// A group that nobody has wanted for this long sends few heartbeats, until it is [roused](Group::rouse).
     pub doze_after: Option<Duration>,
+    /// A replica that has heard no peer for this long takes no part until it has heard them all.
+    pub longest_silence: Option<Duration>,
     /// A leader always tells its followers what it has synced, so that they can see what is committed. With this
     /// they also tell each other, and need not wait for their leader's disk. It costs two more messages for each sync.
     pub followers_announce: bool,
@@ -53,6 +55,7 @@ impl Config {
             timing,
             return_leadership_after: None,
             doze_after: None,
+            longest_silence: None,
             followers_announce: false,
             segment_bytes: 8 << 20,
             cache_bytes: 4 << 20,

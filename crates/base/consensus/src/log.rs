@@ -22,6 +22,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::task::Waker;
+use std::time::Duration;
 
 pub struct Log {
     disk: Box<dyn Disk>,
@@ -136,8 +137,13 @@ impl Log {
         })
     }
 
+    /// For how long the last process has heard nobody, if it had every peer until then. Any contact changes the witness.
+    pub fn silence_since_every_peer(&self) -> Option<Duration> {
+        self.witness.filter(|witness| witness.had_every_peer).map(|_| self.disk.witness_age())
+    }
+
     /// Leaves the next process word of what is durable now, or else that it must hear from its peers.
-    pub fn bear_witness(&mut self, me: NodeId, is_sound: bool) -> Result<(), Fatal> {
+    pub fn bear_witness(&mut self, me: NodeId, is_sound: bool, had_every_peer: bool) -> Result<(), Fatal> {
         let witness = is_sound.then(|| {
             let others = self.members_at(u64::MAX).voters.iter().copied().filter(|voter| *voter != me);
             let mut rollback_counters =
@@ -147,6 +153,7 @@ impl Log {
                 incarnation: self.synced_incarnation(me).number,
                 end: self.synced_end,
                 rollback_counters,
+                had_every_peer,
             }
         });
         if std::mem::replace(&mut self.witness, witness) != witness {
@@ -287,7 +294,7 @@ impl Log {
 
     /// For a replica that is about to stop, and leaves no witness. It is to be called until it returns true.
     pub fn make_commit_durable(&mut self, me: NodeId) -> Result<bool, Fatal> {
-        self.bear_witness(me, false)?;
+        self.bear_witness(me, false, false)?;
         if std::mem::replace(&mut self.written_commit, self.index.commit) < self.commit() {
             self.write(&Record::State { ballot: self.ballot(), commit: self.commit() });
         }

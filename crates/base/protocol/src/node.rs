@@ -153,6 +153,8 @@ pub struct Report {
 }
 
 impl Report {
+    /// 1 while a replica waits for all its peers because it has been out of touch.
+    pub const OUT_OF_TOUCH: &str = "raft_out_of_touch";
     /// The metric that says how much processor time the node's process has used.
     pub const PROCESSOR_TIME: &str = "process_cpu_microseconds_total";
     /// The metric that says for how much longer the node's certificate is valid, if it has one.

@@ -28,7 +28,8 @@ pub struct Config {
     pub trim_interval: Duration,
     /// The size of one answer to a request for old cuts.
     pub cuts_bytes: u64,
-    /// Whether a start of the whole cluster waits for every node that may know a later cut. On one machine, none can be away.
+    /// Whether a start of the whole cluster waits for every node that may know a later cut, and a replica that has been
+    /// out of touch for both its peers. On one machine, none can be away or be put back by itself.
     pub calls_roll: bool,
 }
 

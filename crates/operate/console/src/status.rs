@@ -116,7 +116,8 @@ impl Monitor {
             }
         }
         let losses = losses(topology, &processes);
-        problems.splice(..0, losses.iter().cloned().chain(awaited(topology).filter(|_| losses.is_empty())));
+        let wait = out_of_touch(topology, &processes).or_else(|| awaited(topology));
+        problems.splice(..0, losses.iter().cloned().chain(wait.filter(|_| losses.is_empty())));
         for range in topology.ranges.values() {
             for node in &range.replicas {
                 processes.entry(*node).and_modify(|process| process.ranges.push(range.id.to_string()));
@@ -165,6 +166,11 @@ impl Process {
         self.metrics.get("raft_forgotten") == Some(&1)
     }
 
+    /// It is rejoining, because it had heard no peer for a while.
+    pub fn was_out_of_touch(&self) -> bool {
+        self.metrics.get(Report::OUT_OF_TOUCH) == Some(&1)
+    }
+
     /// It is rejoining, and damage has cut its log short of this term and index.
     pub fn end_before_damage(&self) -> Option<(u64, u64)> {
         let metric = |name| self.metrics.get(name).copied();
@@ -201,6 +207,23 @@ fn awaited(topology: &Topology) -> Option<String> {
          later commits. If that is gone and no disk is an old image, run `ledgerline force-rejoin --trust-disks`"
     );
     (!machines.is_empty()).then_some(problem)
+}
+
+/// Names the sequencer's missing machine, if the other two replicas could go on but for their doubt.
+fn out_of_touch(topology: &Topology, processes: &BTreeMap<NodeId, Process>) -> Option<String> {
+    let replicas = topology.sequencer.iter().filter_map(|node| processes.get(node));
+    let (present, missing): (Vec<_>, Vec<_>) = replicas.partition(|it| it.pid.is_some());
+    let [missing] = missing[..] else { return None };
+    let doubter = present.iter().find(|it| it.was_out_of_touch())?;
+    let waiting = present.iter().filter(|it| it.state == Condition::Rejoining).map(|it| it.node.to_string());
+    Some(format!(
+        "the sequencer's replica on {} has been out of touch, so nothing is served until it has heard from {}, which may \
+         have later commits. If that is gone and no machine was put back to a snapshot, run \
+         `ledgerline force-rejoin --trust-disks {}`",
+        doubter.machine,
+        missing.machine,
+        Vec::from_iter(waiting).join(" ")
+    ))
 }
 
 /// One line for processes of one role in one state.

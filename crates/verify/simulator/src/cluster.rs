@@ -47,6 +47,8 @@ pub struct Cluster {
     visitors_machines: BTreeMap<NodeId, String>,
     /// What each proxy's process shares with the threads that start while it runs.
     cuts_seen: BTreeMap<NodeId, SharedCutsSeen>,
+    /// Since when each member that is not running has been down.
+    down_since: BTreeMap<NodeId, Time>,
     visitors: u64,
 }
 
@@ -224,6 +226,7 @@ impl Cluster {
             dice,
             visitors_machines: BTreeMap::new(),
             cuts_seen: BTreeMap::new(),
+            down_since: BTreeMap::new(),
             visitors: 0,
         };
         for &id in seed.nodes.keys() {
@@ -278,6 +281,9 @@ impl Cluster {
         let seed = self.seed();
         if self.destroyed.as_ref() == Some(&seed.nodes[&id].machine) {
             return;
+        }
+        if let Some((since, log)) = self.down_since.remove(&id).zip(self.disks.get(&id).and_then(Disk::log)) {
+            log.age_witness(self.world.now() - since);
         }
         match self.open(id, seed.clone()) {
             Ok(node) => {
@@ -392,6 +398,8 @@ impl Cluster {
         self.world.kill(id, machine_lives);
         if id.is_visitor() {
             self.world.kill(feeder_of(id), machine_lives);
+        } else {
+            self.down_since.entry(id).or_insert(self.world.now());
         }
         self.planners.remove(&id).into_iter().for_each(|planner| self.world.kill(planner, machine_lives));
         match self.disks.get(&id) {

@@ -80,6 +80,8 @@ pub enum Scenario {
     LostRegion,
     /// Disks are restored from images of different moments: the cluster must stop, and show no part of a transaction
     SecondHistory,
+    /// A replica of the sequencer is away while one peer is put back with its memory and the other dies: nothing may be served
+    OutOfTouch,
     /// Garbled messages, which no node may panic at
     Nonsense,
     /// Garbled SQL, which must get rows or an SQLSTATE
@@ -130,6 +132,7 @@ pub fn simulate_like(
                 Scenario::LostSwitch => run.do_without_a_switch(),
                 Scenario::LostZone | Scenario::LostRegion => run.lose_each_zone(),
                 Scenario::SecondHistory => run.forget_commits(),
+                Scenario::OutOfTouch => run.fall_out_of_touch(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
@@ -211,6 +214,7 @@ impl Run {
                     Arc::make_mut(&mut plan.topology).cluster_version = protocol::ClusterVersion::V9;
                 }
             }
+            Scenario::OutOfTouch => plan.settings = crate::second_history::settings(),
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             // A storm's ranges fit in one page, and only a range of many pages is copied as a file.
             Scenario::Storm if seed % 8 == 7 => {

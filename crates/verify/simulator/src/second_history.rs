@@ -3,6 +3,8 @@
 //! Every transaction reads a few rows from all over the key space, and writes one new value to them all. So a reader
 //! that finds two values has seen part of a transaction, or two histories.
 
+mod out_of_touch;
+
 use crate::clock::Clock;
 use crate::cluster::metric;
 use crate::dice::Dice;

@@ -165,6 +165,11 @@ fn a_second_history_stops_the_cluster() {
 }
 
 #[test]
+fn a_replica_that_was_out_of_touch_waits_for_both_its_peers() {
+    check(Scenario::OutOfTouch, 0..40);
+}
+
+#[test]
 fn no_node_panics_at_nonsense() {
     check(Scenario::Nonsense, 0..60);
 }

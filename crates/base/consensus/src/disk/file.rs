@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 const EXTENSION: &str = ".log";
 /// A direct read's buffer, offset and length must be multiples of the device's block size, which divides this.
@@ -86,8 +87,14 @@ impl Disk for FileDisk {
 
     fn witness(&self) -> Option<Witness> {
         let mut words = [[0; 8]; Witness::WORDS];
-        self.witness.as_ref()?.read_exact_at(words.as_flattened_mut(), 0).ok()?;
-        Some(Witness::from_words(words.map(u64::from_le_bytes)))
+        let length = self.witness.as_ref()?.read_at(words.as_flattened_mut(), 0).ok()?;
+        (length / 8 + 1 >= Witness::WORDS).then(|| Witness::from_words(words.map(u64::from_le_bytes)))
+    }
+
+    /// If the clock has been set back, any time may have passed.
+    fn witness_age(&self) -> Duration {
+        let age = |memory: &File| memory.metadata().ok()?.modified().ok()?.elapsed().ok();
+        self.witness.as_ref().and_then(age).unwrap_or(Duration::MAX)
     }
 
     fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()> {

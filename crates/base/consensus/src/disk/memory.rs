@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Waker;
+use std::time::Duration;
 
 /// Much smaller than a real sector, so that small records tear too.
 const SECTOR_BYTES: usize = 32;
@@ -34,6 +35,7 @@ struct State {
     fails_next_sync: bool,
     full: bool,
     witness: Option<Witness>,
+    witness_age: Duration,
 }
 
 impl MemoryDisk {
@@ -77,6 +79,11 @@ impl MemoryDisk {
     /// The contents of the files that have been [set aside](Operation::SetAside).
     pub fn files_set_aside(&self) -> Vec<Vec<u8>> {
         self.state().set_aside.clone()
+    }
+
+    /// So much time has passed without a process.
+    pub fn age_witness(&self, by: Duration) {
+        self.state().witness_age += by;
     }
 
     /// Loses power, and with it the witness and the page cache.
@@ -221,8 +228,13 @@ impl Disk for MemoryDisk {
         self.state().witness
     }
 
+    fn witness_age(&self) -> Duration {
+        self.state().witness_age
+    }
+
     fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()> {
-        self.state().witness = witness;
+        let mut state = self.state();
+        (state.witness, state.witness_age) = (witness, Duration::ZERO);
         Ok(())
     }
 }

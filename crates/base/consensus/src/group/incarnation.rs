@@ -151,8 +151,8 @@ impl Group {
     pub(super) fn stop_if_superseded(&self) -> Result<(), Fatal> {
         match &self.recovery {
             _ if self.has_another_history() => Err(Fatal(FORKED.into())),
-            None if self.is_superseded() => Err(Fatal(SUPERSEDED.into())),
-            None if self.rollback_counter.is_put_back => Err(Fatal(PUT_BACK.into())),
+            _ if self.has_taken_part() && self.is_superseded() => Err(Fatal(SUPERSEDED.into())),
+            _ if self.rollback_counter.is_put_back => Err(Fatal(PUT_BACK.into())),
             Some(recovery) if recovery.is_replaced => Err(Fatal(REPLACED.into())),
             _ => Ok(()),
         }

@@ -37,6 +37,8 @@ const REMNANTS_TIMEOUT: u64 = 20;
 
 #[derive(Default)]
 pub struct Recovery {
+    /// The replica has forgotten nothing that it knows of, and has only [been out of touch](super::absence).
+    pub follows_absence: bool,
     /// The incarnation that this process has claimed. From then on, only the answers that grant it count.
     claim: Option<Incarnation>,
     /// For how many rounds an earlier disk has left the place to its successor.
@@ -80,6 +82,10 @@ fn status_of(log: &Log) -> Status {
 }
 
 impl Recovery {
+    pub fn after_absence() -> Recovery {
+        Recovery { follows_absence: true, ..Recovery::default() }
+    }
+
     pub fn stop_waiting(&mut self) {
         (self.overridden, self.override_lapses) = (true, self.awaited + timing::STEP_TIMEOUT);
     }

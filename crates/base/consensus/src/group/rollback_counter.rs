@@ -56,7 +56,7 @@ impl Group {
     pub(super) fn compare_rollback_counters(&mut self, from: NodeId, message: &Replication) -> bool {
         let (own, told) = (self.rollback_counter_of(self.config.me), message.rollback_counters.receiver);
         let is_current = message.incarnation >= self.incarnation_of(from);
-        if self.recovery.is_none() && is_current && first_of_incarnation(told) == first_of_incarnation(own) {
+        if self.has_taken_part() && is_current && first_of_incarnation(told) == first_of_incarnation(own) {
             // One that has yet to rejoin may have forgotten a higher rollback counter, which a third remembers.
             self.rollback_counter.is_repeated |= told == own && matches!(message.body, Body::Raft { .. });
             self.rollback_counter.is_put_back |= told > own;
@@ -69,6 +69,7 @@ impl Group {
         from: NodeId,
         rollback_counters: RollbackCounters,
         body: &Body,
+        now: Time,
     ) {
         if let Some(recovery) = &mut self.recovery {
             recovery.rollback_counter_told = recovery.rollback_counter_told.max(rollback_counters.receiver);
@@ -77,6 +78,9 @@ impl Group {
         let takes_others = self.recovery.is_some() || !matches!(body, Body::Status { .. });
         let others = rollback_counters.others.into_iter().filter(|_| takes_others);
         for (replica, rollback_counter) in others.chain([(from, rollback_counters.sender)]) {
+            if replica == from || rollback_counter > self.rollback_counter_of(replica) {
+                self.note_contact(replica, now);
+            }
             self.raft.mut_store().raise_rollback_counter(replica, rollback_counter);
         }
     }

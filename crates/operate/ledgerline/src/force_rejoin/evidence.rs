@@ -64,6 +64,14 @@ impl Evidence<'_> {
                  {ADVICE}. To give up whatever commits that part has, add --accept-damage"
             );
         }
+        if let Some(Process { node, machine, .. }) = waiting.iter().find(|it| it.was_out_of_touch()) {
+            ensure!(
+                risks.trust_disks,
+                "{node} on {machine} has been out of touch, so it cannot tell whether its peer was put back to a snapshot \
+                 meanwhile. Nothing was changed. Bring the missing machine back, or add --trust-disks if you know that no \
+                 machine was put back"
+            );
+        }
         ensure!(
             risks.trust_disks || self.processes.iter().any(Process::remembers_cuts),
             "every process that could tell whether a disk is an old image has restarted, so the missing machine may have \

@@ -143,7 +143,7 @@ impl Order {
         if let Some(difference) = &cut.topology {
             assert_eq!(
                 difference.version(),
-                self.topology.version + 1,
+                (self.topology.version + 1).max(cut.era.first_number()),
                 "forked order: {cut:?} skips a topology"
             );
             self.adopt(Arc::new(difference.apply(&self.topology).expect("forked order: ranges do not fit")));
