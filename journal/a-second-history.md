@@ -63,7 +63,7 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 - **Nobody who saw the commits survives.** That takes three faults: one machine is out of touch, a second is put back with its memory, and the third dies. They now have to [fall within 2 s](every-witness-is-heard.md#a-replica-that-has-been-out-of-touch).
   Images of *all* machines look the same if none holds a later cut than the sequencer's: the cluster then serves that earlier moment, whole.
 - **The only witness is away, and is not in the images' topology.** The others are [waited for](the-roll-call.md). Otherwise the cluster serves the earlier moment, and takes commits, until the witness is heard.
-- **A running router that missed a journal's lost entries** may [stream those that took their place](bugs/a-lagging-router-hid-a-refilled-journal.md) before the alarm comes.
+- **A running router that missed a journal's lost entries** could [stream those that took their place](bugs/a-lagging-router-hid-a-refilled-journal.md), until [cuts brought it digests](every-witness-is-heard.md#digests-in-the-cuts).
 - **A sequencer's leader that goes on in its timeline** is told apart only while [it still has the digest](bugs/a-new-router-mixed-two-histories.md).
 - A backup does not record its timeline. The runbook has a step for that.
 - **A lost topology still spreads** while the sequencer has no leader. A machine that has saved one is named at its next start, even if its data is sound.

@@ -88,3 +88,29 @@ With three, take two runs in which no message reaches C for less than its limit.
 A and C are then bit for bit the same in both. The first run has one failure and a stall, and must go on. So the second goes on too. A clock can only bound the time in which that is possible.
 It now takes a snapshot, a commit, a put-back and a death within 2 s by C's clock, and no other process that saw the commit. Or B must return, commit and die again within one silence of C.
 If *all three* are put back with their memory, none has been out of touch, and no roll is called. [The promises](../docs/promises.md#what-they-assume) state this.
+
+## Digests in the cuts
+
+A cut names a journal's entries by position. A journal that is put back with its memory fills those positions again in the same term, and [a router that lacked the first entries streamed the second](bugs/a-lagging-router-hid-a-refilled-journal.md).
+
+The sequencer already stored the digest of each journal's last covered batch. From version 10 on it sends routers the new ones with each cut, old cuts included. Every slice, pushed or fetched, has the digests of its batches and of the one before.
+
+- A router drops all unmerged entries of a journal if they would pass for a cut's and have another digest. It fetches them again, from its peer first.
+- It takes no slice that does not continue what it holds. Otherwise a true last batch from the peer would vouch for a false one before it.
+- It shows the journal's leader the disputed digest, and the leader raises the alarm as before. The router cannot, since a leader that was put back *alone* also sends it other entries, and then nothing is lost.
+
+That last case was found while designing this. It needs no forgetful majority: one machine is put back, and one router misses some messages. It gave two stores different rows too, and has a story now.
+
+| other options | why not |
+|---|---|
+| Put the digests in `Cut` | Gateways are sent it too, and every stored cut would change its encoding |
+| Chain the digests inside the batches | It would spare a fetch the reading of one more batch, for a new encoding of the log |
+| Cover a position only once its digest is known | After a lost report, routers whose credit has run out at an earlier position would wait for ever |
+| Have the sequencer take digests from the routers' reports | Those are of uncommitted entries, which may be the false ones |
+
+**The price** is no message and no wait. A cut to a router grows by about 10 bytes for each journal that it advances, and a slice by about 5. A journal hashes every batch that it serves, and reads one more for each fetch.
+
+**What is left.** The sequencer may lack the digest of a cut's last batches, if both followers' reports were lost, or its leader is new and the routers lag by over four batches. That cut's end is then merged on its position, as before.
+The next slice or cut still exposes a journal that has filled it again.
+
+Digests would hide a router that gets Raft's terms wrong, since it would fetch again and be right. So the simulator fails any seed without a second history in which a router has dropped entries for their digests.

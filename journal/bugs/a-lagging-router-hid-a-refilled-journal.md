@@ -1,6 +1,6 @@
 # A lagging router hid a refilled journal
 
-Found by a model, by reading, as what [the second fix of K3](a-refilled-journal-outlasted-its-witnesses.md) had left. **A part is still open.**
+Found by a model, by reading, as what [the second fix of K3](a-refilled-journal-outlasted-its-witnesses.md) had left. What the first fix left was closed by [digests in the cuts](../every-witness-is-heard.md#digests-in-the-cuts).
 It has been shown only in the routers' stories, since we cannot put a real process back with its memory.
 
 ## How it showed
@@ -19,11 +19,11 @@ If a tail's digest is older than what its cut covers, the journal's leader sends
 The first try did so only if the router also said that it lacked those entries. The story still raised no alarm, probably because the router had fetched them before its next tail.
 The second overflowed on a nonsensical tail, which seed 52 of `nonsense` caught.
 
-## What is left
+## What that left
 
 The alarm comes too late for the lagging router's stores. In the story they still get the second history's row. Nor does it come if that message is lost too, and a cut passes the position first. It then waits for another router's tail.
 
-To close both, a router would have to check each cut's entries against a digest before it merges them. Every message with a cut, and every answer to a fetch, would need a second form. That was not built.
+To close both, a router would have to check each cut's entries against a digest before it merges them. Every message with a cut, and every answer to a fetch, would need a second form. That was built for version 10.
 
 **We tried to do without new forms.** A router that had a cut before its entries took them only from its peer, and no longer from the journal. That mended the story as it then was, and failed in two ways:
 
@@ -39,4 +39,4 @@ For a tail of a router that lags, the leader reads and hashes one batch more, an
 
 ## Tests
 
-`a_refilled_journal_is_noticed_although_the_routers_missed_its_lost_entries`, which has a mutant. `cluster/a_lagging_router_streams_nothing_of_a_refilled_journal.py` is expected to fail.
+`a_refilled_journal_is_noticed_although_the_routers_missed_its_lost_entries`, which has a mutant. `cluster/a_lagging_router_streams_nothing_of_a_refilled_journal.py` runs the two stories.

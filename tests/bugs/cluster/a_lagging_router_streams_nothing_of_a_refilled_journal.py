@@ -3,7 +3,6 @@
 It has been shown only in the routers' stories, since no test can put a real process back with its memory.
 Cause: a cut names a journal's entries only by position. See journal/bugs/a-lagging-router-hid-a-refilled-journal.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -7,16 +7,20 @@
 //! first, every replica skips them all.
 
 use bytes::Bytes;
+use consensus::Group;
 use protocol::codec::{self, Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use protocol::message::append::Entry;
 use protocol::message::tail::BatchDigest;
 use protocol::{Changes, CutId, Epoch, Fatal, Generation, Position};
+use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Stands where a piece names the last.
 const NOT_A_PIECE: u64 = 0;
 /// Likewise, and is followed by a cut. No piece has this index, which is that of the first members. Since version 9.
 const NAMES_A_CUT: u64 = 1;
+/// Any tail or fetch may start a search for the last batch with entries. After this many without, it finds none.
+const MOST_BATCHES_SEARCHED: usize = 64;
 
 pub fn begin(cut: Option<CutId>, capacity_bytes: usize) -> Vec<u8> {
     let mut batch = Vec::with_capacity(capacity_bytes);
@@ -83,6 +87,13 @@ pub fn has_only_a_cut(batch: &(Position, Bytes)) -> bool {
 /// Every entry names its attempt, so two histories do not have the same batch by chance.
 pub fn digest((position, batch): &(Position, Bytes)) -> BatchDigest {
     BatchDigest { position: *position, digest: xxh3_64(batch) as u32 }
+}
+
+/// That of the last batch with entries among `indexes`, as far as the log has those.
+pub fn last_digest(indexes: RangeInclusive<u64>, group: &Group) -> Option<BatchDigest> {
+    let searched = indexes.rev().take(MOST_BATCHES_SEARCHED).take_while(|index| *index > group.base().index);
+    let mut batches = searched.map_while(|index| group.read(index, 0).ok()?.pop());
+    batches.find(has_entries).map(|batch| digest(&batch))
 }
 
 #[derive(Default)]

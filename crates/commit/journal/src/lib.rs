@@ -26,7 +26,7 @@ use protocol::message::append::KeepCut;
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{BatchDigest, FromJournal, Tail, ToJournal, Trim};
 use protocol::{
-    ClusterVersion, Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role,
+    Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role,
     Time, Topology, codec, limits, timing,
 };
 use report::Reporter;
@@ -163,7 +163,7 @@ impl Journal {
             self.group.allow_for(topology.distance);
         }
         self.intake.pacer.adopt(&topology, self.config.batch_spacing);
-        self.outlet.sends_digests = topology.cluster_version >= ClusterVersion::V9;
+        self.outlet.cluster_version = topology.cluster_version;
         self.topology = topology;
     }
 

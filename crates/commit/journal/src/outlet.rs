@@ -7,8 +7,8 @@ use crate::{Config, batch};
 use consensus::Group;
 use flow::{TokenBucket, credit};
 use protocol::message::append::Entry;
-use protocol::message::tail::{BatchDigest, Fetch, FromJournal, Missing, Slice, Tail};
-use protocol::{Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time, Topology};
+use protocol::message::tail::{BatchDigest, Fetch, Fetched, FromJournal, Missing, Slice, SliceDigests, Tail};
+use protocol::{ClusterVersion, Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time, Topology};
 use std::collections::BTreeMap;
 
 /// Any more in one turn are refused.
@@ -16,8 +16,8 @@ const FETCHES_PER_TURN: usize = 64;
 
 pub struct Outlet {
     config: Config,
-    /// Whether every router can read them.
-    pub sends_digests: bool,
+    /// It decides which digests every router can read.
+    pub cluster_version: ClusterVersion,
     cursors: BTreeMap<NodeId, Cursor>,
     fetches: Vec<(NodeId, Fetch)>,
     /// For reading the old log.
@@ -32,7 +32,8 @@ struct Cursor {
     tail: Tail,
     credit: credit::Sender,
     is_owed_answer: bool,
-    last_digest: u32,
+    /// That of the last batch with entries that the session has been sent.
+    last_digest: Option<BatchDigest>,
     expires: Time,
 }
 
@@ -50,8 +51,8 @@ struct Stretch {
     /// The entries up to here are known to be committed.
     committed: Position,
     unpacked: batch::Unpacked,
-    /// That of the last batch with entries.
-    digest: Option<BatchDigest>,
+    /// Those of its batches with entries.
+    digests: Vec<BatchDigest>,
 }
 
 impl Stretch {
@@ -72,8 +73,16 @@ impl Stretch {
             // A term begins with an empty entry, so the one before is of the same term.
             committed.index -= 1;
         }
-        let digest = batches.iter().rfind(|it| batch::has_entries(it)).map(batch::digest);
-        Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)?, digest })
+        let digests = batches.iter().filter(|it| batch::has_entries(it)).map(batch::digest).collect();
+        Ok(Stretch { after, through, committed, unpacked: batch::unpack(&batches, is_committed)?, digests })
+    }
+
+    /// `follows` spares a search of the log.
+    fn slice_digests(&self, follows: Option<BatchDigest>, group: &Group) -> SliceDigests {
+        // A slice of no batch is joined to nothing.
+        let search = || batch::last_digest(1..=self.after, group);
+        let follows = if self.through.index > self.after { follows.or_else(search) } else { None };
+        SliceDigests { follows, batches: self.digests.clone() }
     }
 
     fn slice(&self, journal: JournalId, range: &KeyRange, passed: Option<Epoch>) -> Slice {
@@ -103,7 +112,7 @@ impl Outlet {
     pub fn new(config: &Config) -> Outlet {
         Outlet {
             config: config.clone(),
-            sends_digests: false,
+            cluster_version: ClusterVersion::OLDEST,
             cursors: BTreeMap::new(),
             fetches: Vec::new(),
             replay_quota: TokenBucket::new(config.replay_bytes_per_second),
@@ -113,7 +122,7 @@ impl Outlet {
     }
 
     pub fn tail(&mut self, router: NodeId, mut tail: Tail, now: Time) {
-        let (mut credit, mut last_digest) = (credit::Sender::new(tail.credit), 0);
+        let (mut credit, mut last_digest) = (credit::Sender::new(tail.credit), None);
         if let Some(old) = self.cursors.remove(&router).filter(|old| old.tail.session == tail.session) {
             tail.after = old.tail.after;
             (credit, last_digest) = (old.credit, old.last_digest);
@@ -163,10 +172,10 @@ impl Outlet {
         );
         self.push(journal, finished, group, context)?;
         for (router, fetch) in std::mem::take(&mut self.fetches) {
-            let slice = self.answer(&fetch, group, context.now)?;
+            let answer = self.answer(&fetch, group, context.now)?;
             self.counters.fetches += 1;
-            self.counters.fetches_refused += u64::from(slice.is_err());
-            context.send(router, FromJournal::Fetched { id: fetch.id, slice });
+            self.counters.fetches_refused += u64::from(answer.is_err());
+            context.send(router, FromJournal::fetched(fetch.id, answer));
         }
         Ok(())
     }
@@ -199,8 +208,8 @@ impl Outlet {
                     Some(stretch) => stretch,
                     None => Stretch::read(group, after, through, self.config.batch_bytes)?,
                 };
-            let digest = stretch.digest.filter(|_| self.sends_digests);
-            let slice = shared.insert(stretch).slice(journal, &cursor.tail.range, Some(cursor.tail.passed));
+            let stretch = shared.insert(stretch);
+            let slice = stretch.slice(journal, &cursor.tail.range, Some(cursor.tail.passed));
             assert_eq!(slice.after, after, "{router} would be sent a slice that does not follow its last");
             cursor.tail.after = slice.through.index;
             cursor.credit.note_sent(slice.cost_bytes());
@@ -209,13 +218,19 @@ impl Outlet {
             }
             self.counters.slices += 1;
             let session = cursor.tail.session;
+            let digest = stretch.digests.last().copied().filter(|_| self.cluster_version >= ClusterVersion::V9);
             let message = match digest {
+                _ if self.cluster_version >= ClusterVersion::V10 => {
+                    let digests = stretch.slice_digests(cursor.last_digest, group);
+                    FromJournal::SliceWithDigests { session, slice, digests }
+                }
                 Some(digest) => {
-                    let previous_digest = std::mem::replace(&mut cursor.last_digest, digest.digest);
+                    let previous_digest = cursor.last_digest.map_or(0, |it| it.digest);
                     FromJournal::SliceWithDigest { session, slice, digest, previous_digest }
                 }
                 None => FromJournal::Slice { session, slice },
             };
+            cursor.last_digest = digest.or(cursor.last_digest);
             context.send(*router, message);
         }
         Ok(())
@@ -223,7 +238,7 @@ impl Outlet {
 
     /// Needs no leader, and no word from the peers after a restart: `through` is known to be
     /// committed, and a log that matches it there matches it everywhere before.
-    fn answer(&mut self, fetch: &Fetch, group: &Group, now: Time) -> Result<Result<Slice, Missing>, Fatal> {
+    fn answer(&mut self, fetch: &Fetch, group: &Group, now: Time) -> Result<Fetched, Fatal> {
         let Fetch { after, through, .. } = *fetch;
         if after < group.base().index {
             return Ok(Err(Missing::Trimmed));
@@ -240,7 +255,9 @@ impl Outlet {
             let bytes = group.bytes_after(after) - group.bytes_after(stretch.through.index);
             self.replay_quota.spend(bytes, now);
         }
-        Ok(Ok(Slice { committed: stretch.through, ..stretch.slice(fetch.journal, &fetch.range, None) }))
+        let slice = Slice { committed: stretch.through, ..stretch.slice(fetch.journal, &fetch.range, None) };
+        let digests = (self.cluster_version >= ClusterVersion::V10).then(|| stretch.slice_digests(None, group));
+        Ok(Ok((slice, digests)))
     }
 
     pub fn metrics(&self) -> [(&'static str, u64); 4] {

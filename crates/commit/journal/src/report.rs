@@ -16,8 +16,6 @@ use std::time::Duration;
 const REPEAT_INTERVAL: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
 /// A cut may fall short of the reported position by the batches that are in flight to the routers.
 const DIGESTS_IN_A_REPORT: usize = 4;
-/// Any tail may start a search for the last batch with entries. After this many without, no digest is shown.
-const MOST_BATCHES_SEARCHED: usize = 64;
 
 #[derive(Default)]
 pub struct Reporter {
@@ -78,7 +76,7 @@ impl Reporter {
     }
 
     /// A router has no digest of the covered batches that it has missed. So the sequencer is shown the last of them,
-    /// unless our reports have that anyway.
+    /// unless our reports have that anyway. From version 10 on, the router is sent it with the cut.
     pub fn show_last_batch(
         &self,
         journal: JournalId,
@@ -87,14 +85,10 @@ impl Reporter {
         topology: &Topology,
         context: &mut Context,
     ) {
-        if topology.cluster_version < ClusterVersion::V9 || *unproved.end() > group.applied().index {
+        if topology.cluster_version != ClusterVersion::V9 || *unproved.end() > group.applied().index {
             return;
         }
-        let missed =
-            unproved.rev().take(MOST_BATCHES_SEARCHED).take_while(|index| *index > group.base().index);
-        let mut batches = missed.map_while(|index| group.read(index, 0).ok()?.pop());
-        let last = batches.find(batch::has_entries).map(|batch| batch::digest(&batch));
-        if let Some(last) = last.filter(|last| !self.digests.contains(last)) {
+        if let Some(last) = batch::last_digest(unproved, group).filter(|last| !self.digests.contains(last)) {
             for replica in &topology.sequencer {
                 context.send(*replica, ToSequencer::Digests(journal, vec![last]));
             }

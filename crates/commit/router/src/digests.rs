@@ -1,4 +1,5 @@
-//! What a router shows a journal to prove which entries it was given.
+//! What a router shows a journal to prove which entries it was given, until it has [all their digests](crate::batches).
+//! That is after each start of its stream, and always before version 10.
 //!
 //! A group that has gone back in time may fill the same positions again, in the same term, with other entries.
 //!

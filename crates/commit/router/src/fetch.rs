@@ -4,7 +4,7 @@ use crate::Config;
 use crate::merge::Merger;
 use flow::Backoff;
 use protocol::message::cut::Cut;
-use protocol::message::tail::{Fetch, Missing, Slice, ToJournal};
+use protocol::message::tail::{Fetch, Fetched, Missing, ToJournal};
 use protocol::{Context, JournalId, NodeId, Time, timing};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ const PIECES_IN_FLIGHT: u64 = 8;
 /// must all be held at once anyway.
 enum Early {
     Asked { id: u64 },
-    Answered(Result<Slice, Missing>),
+    Answered(Fetched),
 }
 
 struct Pending {
@@ -74,21 +74,22 @@ impl Fetcher {
     pub fn receive(
         &mut self,
         id: u64,
-        answer: Result<Slice, Missing>,
+        answer: Fetched,
         merger: &mut Merger,
-    ) -> Option<Result<Slice, Missing>> {
+    ) -> Option<Fetched> {
         let Some((&journal, pending)) = self.pending.iter_mut().find(|(_, pending)| pending.id == id) else {
             let is_asked = |early: &&mut Early| matches!(early, Early::Asked { id: asked } if *asked == id);
             let Some(early) = self.early.values_mut().find(is_asked) else { return Some(answer) };
             *early = Early::Answered(answer);
             return None;
         };
-        match answer {
-            Ok(slice) => {
+        // A source with another history is passed over like one that lacks the entries.
+        let add = |(slice, digests)| merger.add_slice(slice, digests).then_some(()).ok_or(Missing::Unavailable);
+        match answer.and_then(add) {
+            Ok(()) => {
                 *self.first_sources.entry(journal).or_default() += pending.tries.saturating_sub(1);
                 self.pending.remove(&journal);
                 self.slices += 1;
-                merger.add_slice(slice);
                 self.add_early_answers(journal, merger);
             }
             Err(missing) => {
@@ -107,9 +108,9 @@ impl Fetcher {
             self.early.range((journal, 0)..=(journal, merger.committed(journal))).next()
             && (key.1 < merger.committed(journal) || matches!(early, Early::Answered(_)))
         {
-            if let Some(Early::Answered(Ok(slice))) = self.early.remove(&key) {
+            if let Some(Early::Answered(Ok((slice, digests)))) = self.early.remove(&key) {
                 self.slices += 1;
-                merger.add_slice(slice);
+                merger.add_slice(slice, digests);
             }
         }
     }
@@ -169,6 +170,7 @@ impl Fetcher {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use protocol::message::tail::Slice;
     use protocol::{Epoch, KeyRange, Message, Position};
     use std::sync::Arc;
     use std::task::Waker;
@@ -198,7 +200,7 @@ mod tests {
         let (mut fetcher, config, next) = (Fetcher::default(), Config::default(), cut(2, PIECES));
         let mut context = Context::new(NodeId(1), 0, Waker::noop().clone());
         let mut merger = Merger::after(cut(1, 0), KeyRange::all());
-        merger.add_cut(next.clone());
+        merger.add_cut(next.clone().into());
         let finishes = |_: &usize| {
             fetcher.want(&next, &merger, &mut context);
             assert!(fetcher.tick(&next, &merger, |_| vec![NodeId(2)], &config, &mut context).is_ok());
@@ -210,7 +212,7 @@ mod tests {
                 let slice =
                     Slice { journal, after, through, committed: through, entries: Vec::new(), unfinished };
                 if lost.take_if(|lost| *lost == after).is_none() {
-                    assert!(fetcher.receive(id, Ok(slice), &mut merger).is_none());
+                    assert!(fetcher.receive(id, Ok((slice, None)), &mut merger).is_none());
                 }
             }
             context.now = context.now + config.slice_timeout();

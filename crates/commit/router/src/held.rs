@@ -6,10 +6,14 @@
 //!
 //! Invariant: the entries up to `committed` are the journal's for good. Those after it are from the log
 //! of the leader of `through.term`, and count only for a cut that names that same term.
+//!
+//! A journal that has gone back in time breaks that. So no entry is kept whose [digest](crate::batches) contradicts a
+//! cut, and no slice is taken that contradicts the committed ones.
 
+use crate::batches::Batches;
 use protocol::Position;
 use protocol::message::append::Entry;
-use protocol::message::tail::{Fetch, Slice};
+use protocol::message::tail::{BatchDigest, Fetch, Slice, SliceDigests};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -32,6 +36,13 @@ pub struct Held {
     unmerged_bytes: u64,
     /// How many entries have been dropped, because another leader's took their place.
     pub replaced: u64,
+    batches: Batches,
+    /// That of the last cut which has been merged.
+    merged_through: Position,
+    /// A batch that a cut covers, in whose place we have been given another.
+    disputed: Option<BatchDigest>,
+    /// How often entries have been dropped for their digests. That takes a replica which has gone back in time.
+    pub contradictions: u64,
 }
 
 /// A position whose term is not known. It matches no cut, since terms begin at 1.
@@ -49,6 +60,8 @@ impl Held {
             through: position,
             finished: position,
             settled: position,
+            batches: Batches::after(index),
+            merged_through: position,
             ..Held::default()
         }
     }
@@ -63,17 +76,26 @@ impl Held {
             || position.term == self.through.term && position.index <= self.through.index
     }
 
-    /// Slices may overlap. Returns false for one that would leave a gap.
-    pub fn add(&mut self, slice: Slice) -> bool {
+    /// Slices may overlap. Returns false for one that would leave a gap, or is of another history.
+    pub fn add(&mut self, slice: Slice, digests: Option<SliceDigests>) -> bool {
         if slice.through.index <= self.committed {
             return true;
         }
         if slice.through.term != self.through.term {
             self.drop_uncommitted();
         }
+        let agrees = |held: &Held| digests.as_ref().is_none_or(|it| held.batches.agree_with(&slice, it, held.through.index));
+        if !agrees(self) {
+            self.contradictions += u64::from(self.through.index > self.committed);
+            self.drop_uncommitted();
+            if !agrees(self) {
+                return false;
+            }
+        }
         if slice.after > self.through.index {
             return false;
         }
+        let compared = self.committed;
         for (index, entry) in slice.entries.into_iter().filter(|(index, _)| *index > self.through.index) {
             let earliest = self.entries.back().map_or(0, |(last, _)| *last);
             assert!(
@@ -88,6 +110,7 @@ impl Held {
             self.entries.push_back((index, entry));
         }
         if slice.through.index > self.through.index {
+            self.batches.extend(digests, self.through.index, slice.through.index);
             self.through = slice.through;
             if !slice.unfinished {
                 self.finished = slice.through;
@@ -102,7 +125,29 @@ impl Held {
             self.settled = self.settled.max(committed);
         }
         self.assert_marks_are_in_order();
-        true
+        self.compare_with_cuts(compared)
+    }
+
+    /// A cut that is yet to be merged covers this batch.
+    pub fn note_covered(&mut self, digest: BatchDigest) {
+        self.batches.note_covered(digest);
+        self.compare_with_cuts(digest.position.index.saturating_sub(1));
+    }
+
+    /// Drops all that is not merged, and returns false, if a batch beyond `after` would pass for one that a cut covers.
+    fn compare_with_cuts(&mut self, after: u64) -> bool {
+        let lacking = self.batches.lacking(after, self.through.index).find(|it| self.reaches(it.position));
+        if lacking.is_some() {
+            (self.disputed, self.contradictions) = (lacking, self.contradictions + 1);
+            (self.committed, self.settled) = (self.merged_through.index, self.merged_through);
+            self.drop_uncommitted();
+        }
+        lacking.is_none()
+    }
+
+    /// A committed batch, by which a journal's leader can tell whether it has forgotten.
+    pub fn proof(&self) -> Option<BatchDigest> {
+        self.disputed.or(self.batches.last_through(self.settled.index))
     }
 
     fn assert_marks_are_in_order(&self) {
@@ -124,6 +169,7 @@ impl Held {
             self.unmerged_bytes -= entry.changes.cost_bytes();
             self.replaced += 1;
         }
+        self.batches.truncate(self.committed);
         self.schema_changed = self.schema_changed.min(self.committed);
         self.through = without_term(self.committed);
         if self.finished.index > self.committed {
@@ -154,6 +200,12 @@ impl Held {
         );
         self.committed = self.committed.max(position.index);
         self.settled = self.settled.max(position);
+        if position.index > self.merged_through.index {
+            self.merged_through = position;
+            self.disputed.take_if(|it| it.position.index <= position.index);
+            // A peer is given no entries without their digests.
+            self.after = self.after.max(self.batches.mark_merged(position.index));
+        }
         let (count, bytes) = self
             .unmerged_through(position.index)
             .fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.changes.cost_bytes()));
@@ -162,7 +214,7 @@ impl Held {
         self.unmerged_bytes -= bytes;
         while self.merged_bytes > spare_bytes {
             let (index, entry) = self.entries.pop_front().expect("merged bytes belong to entries");
-            self.after = index;
+            self.after = self.after.max(index);
             self.merged -= 1;
             self.merged_bytes -= entry.changes.cost_bytes();
         }
@@ -175,7 +227,7 @@ impl Held {
     }
 
     /// As much of what `fetch` asks for as is here, and known to be committed.
-    pub fn slice_for_peer(&self, fetch: &Fetch) -> Option<Slice> {
+    pub fn slice_for_peer(&self, fetch: &Fetch) -> Option<(Slice, Option<SliceDigests>)> {
         let Fetch { journal, after, .. } = *fetch;
         let mut through =
             if self.reaches(fetch.through) { fetch.through } else { without_term(self.committed) };
@@ -199,7 +251,8 @@ impl Held {
         }
         // A slice that stops short may end inside a large entry, where no cut may fall.
         let unfinished = through != fetch.through;
-        Some(Slice { journal, after, through, committed: through, entries, unfinished })
+        let slice = Slice { journal, after, through, committed: through, entries, unfinished };
+        Some((slice, self.batches.of_slice(after, through.index)))
     }
 }
 
@@ -222,7 +275,7 @@ mod tests {
             committed: COMMITTED,
             entries,
             unfinished: false
-        }));
+        }, None));
         held
     }
 
@@ -243,6 +296,41 @@ mod tests {
             through,
             limit_bytes: 100,
         };
-        assert_eq!(ahead().slice_for_peer(&fetch).map(|slice| slice.through.index), Some(COMMITTED.index));
+        assert_eq!(ahead().slice_for_peer(&fetch).map(|(slice, _)| slice.through.index), Some(COMMITTED.index));
+    }
+
+    fn batch(history: u32, index: u64) -> BatchDigest {
+        BatchDigest { position: Position { index, term: 1 }, digest: history }
+    }
+
+    /// The batch at `index` of one history, which has none in common with another.
+    fn give(held: &mut Held, history: u32, index: u64, is_committed: bool) -> bool {
+        let (through, journal, entries) = (batch(history, index).position, JournalId(0), Vec::new());
+        let committed = if is_committed { through } else { Position::default() };
+        let slice = Slice { journal, after: index - 1, through, committed, entries, unfinished: false };
+        let follows = (index > 1).then(|| batch(history, index - 1));
+        held.add(slice, Some(SliceDigests { follows, batches: vec![batch(history, index)] }))
+    }
+
+    #[test]
+    fn a_batch_that_matches_a_cut_vouches_for_none_of_another_history_before_it() {
+        for is_committed in [false, true] {
+            let mut held = Held::default();
+            assert!(give(&mut held, 2, 1, is_committed));
+            held.note_covered(batch(1, 2));
+            assert!(!give(&mut held, 1, 2, true));
+            assert!(!held.reaches(batch(1, 2).position));
+        }
+    }
+
+    #[test]
+    fn the_covered_batches_take_the_place_of_another_historys() {
+        let mut held = Held::default();
+        assert!(give(&mut held, 2, 1, true) && give(&mut held, 2, 2, true));
+        held.note_covered(batch(1, 2));
+        assert!(!held.reaches(batch(1, 1).position));
+        assert_eq!(held.proof(), Some(batch(1, 2)));
+        assert!(give(&mut held, 1, 1, true) && give(&mut held, 1, 2, true));
+        assert!(held.reaches(batch(1, 2).position));
     }
 }

@@ -11,6 +11,7 @@
 //! old cuts, journals' followers ──▶ replay's chunks ─┘
 //! ```
 
+mod batches;
 mod config;
 mod digests;
 mod fetch;
@@ -33,18 +34,18 @@ pub use proxy::Proxy;
 pub use proxy_bypass::{ProxyBypass, RequestCount};
 
 use live::{Live, MISSED_CUTS, TooFarBehind};
-use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::message::cut::{Cut, DigestedCut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
-use protocol::message::tail::{BatchDigest, Fetch, FromJournal, Missing, Slice, ToJournal, Trim};
+use protocol::message::tail::{BatchDigest, Fetch, Fetched, FromJournal, Missing, Slice, ToJournal, Trim};
 use protocol::{
-    Ancestry, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation, Report, Role,
+    Ancestry, ClusterVersion, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation, Report, Role,
     Scout, Time, Timeline, Topology, TopologyUpdate,
 };
 use replay::{Replay, Sources};
 use sessions::Sessions;
 use snapshots::Snapshots;
 use std::sync::Arc;
-use tails::Tails;
+use tails::{Shown, Tails};
 use uplink::Uplink;
 
 pub struct Router {
@@ -125,20 +126,25 @@ impl Router {
             FromSequencer::StartWithDigests { cut, topology, timelines, digests } => {
                 self.start(cut, topology, timelines, &digests)
             }
-            FromSequencer::Cut(cut) => {
+            FromSequencer::Cut(cut) => self.hear_sequencer(from, FromSequencer::CutWithDigests(cut.into()), context),
+            FromSequencer::CutWithDigests(cut) => {
                 self.uplink.note_cut_from(from, context.now);
                 self.add_cut(from, cut, context);
             }
             FromSequencer::ReadIndex { request, reply } => {
                 self.snapshots.hear(from, request, reply, context.now)
             }
-            FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
+            FromSequencer::Cuts { request, cuts } => {
+                let cuts = cuts.into_iter().map(DigestedCut::from).collect();
+                self.hear_sequencer(from, FromSequencer::CutsWithDigests { request, cuts }, context)
+            }
+            FromSequencer::CutsWithDigests { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
                 self.live.iter_mut().for_each(|live| live.ask_for_missed_cuts(from, &self.config, context));
             }
-            FromSequencer::Cuts { request, cuts } => {
+            FromSequencer::CutsWithDigests { request, cuts } => {
                 if let Some(live) = &self.live
-                    && cuts.iter().all(|cut| live.ancestry.relation_of(cut.id()) != Relation::Diverged)
+                    && cuts.iter().all(|it| live.ancestry.relation_of(it.cut.id()) != Relation::Diverged)
                 {
                     self.replay.receive_cuts(
                         request,
@@ -181,7 +187,8 @@ impl Router {
         }
     }
 
-    fn add_cut(&mut self, from: NodeId, cut: Arc<Cut>, context: &mut Context) {
+    fn add_cut(&mut self, from: NodeId, digested: DigestedCut, context: &mut Context) {
+        let cut = &digested.cut;
         if let Some(next) = &cut.topology
             && self.topology.contradicts(next.version(), cut.epoch, cut.generation)
             && self.live.as_ref().is_some_and(|live| cut.follows(live.merger.newest()))
@@ -196,7 +203,7 @@ impl Router {
             return context.send(from, ToRouter::GetTopology { known: self.topology.version });
         }
         let Some(live) = &mut self.live else { return };
-        if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
+        if let Err(TooFarBehind) = live.add_cut(from, digested, &self.config, context) {
             return self.restart();
         }
         self.uplink.seen = self.uplink.seen.max(live.ancestry.newest());
@@ -221,9 +228,12 @@ impl Router {
             (FromJournal::GetTopology { known }, _) => {
                 context.send(from, ToJournal::Topology(self.topology.update_from(known)))
             }
-            (FromJournal::Slice { session, slice }, _) => self.take_slice(session, slice, None, context),
+            (FromJournal::Slice { session, slice }, _) => self.take_slice(session, slice, Shown::Nothing, context),
             (FromJournal::SliceWithDigest { session, slice, digest, previous_digest }, _) => {
-                self.take_slice(session, slice, Some((previous_digest, digest)), context)
+                self.take_slice(session, slice, Shown::Last(previous_digest, digest), context)
+            }
+            (FromJournal::SliceWithDigests { session, slice, digests }, _) => {
+                self.take_slice(session, slice, Shown::All(digests), context)
             }
             (FromJournal::Leader { journal, leader: Some(leader), term }, _) => {
                 self.tails.redirect(journal, leader, term, context)
@@ -237,12 +247,19 @@ impl Router {
                 self.uplink.forgotten.insert(journal, index);
                 self.uplink.note_news();
             }
-            (FromJournal::Fetched { id, slice }, Some(live)) => {
-                if let Some(slice) = live.fetcher.receive(id, slice, &mut live.merger) {
-                    self.replay.receive_slice(id, slice);
-                }
+            (FromJournal::Fetched { id, slice }, _) => self.take_fetched(id, slice.map(|slice| (slice, None))),
+            (FromJournal::FetchedWithDigests { id, slice, digests }, _) => {
+                self.take_fetched(id, Ok((slice, Some(digests))))
             }
             _ => {}
+        }
+    }
+
+    fn take_fetched(&mut self, id: u64, answer: Fetched) {
+        if let Some(live) = &mut self.live
+            && let Some(answer) = live.fetcher.receive(id, answer, &mut live.merger)
+        {
+            self.replay.receive_slice(id, answer);
         }
     }
 
@@ -250,7 +267,7 @@ impl Router {
         &mut self,
         session: u64,
         slice: Slice,
-        digests: Option<(u32, BatchDigest)>,
+        shown: Shown,
         context: &mut Context,
     ) {
         let Some(live) = &mut self.live else { return };
@@ -259,7 +276,7 @@ impl Router {
         if is_large && !self.tails.has_session(journal, session) {
             self.tails.note_stray(journal, &self.config, context.now);
         }
-        self.tails.receive(session, slice, digests, &mut live.merger, context);
+        self.tails.receive(session, slice, shown, &mut live.merger, context);
         if live.merger.held(journal) != before {
             self.uplink.note_news();
         }
@@ -310,7 +327,9 @@ impl Router {
 
     fn answer_peer(&self, peer: NodeId, fetch: Fetch, context: &mut Context) {
         let slice = self.live.as_ref().and_then(|live| live.merger.slice_for_peer(&fetch));
-        context.send(peer, FromJournal::Fetched { id: fetch.id, slice: slice.ok_or(Missing::Unavailable) });
+        let reads_digests = self.topology.cluster_version >= ClusterVersion::V10;
+        let answer = slice.map(|(slice, digests)| (slice, digests.filter(|_| reads_digests)));
+        context.send(peer, FromJournal::fetched(fetch.id, answer.ok_or(Missing::Unavailable)));
     }
 
     fn stream(&mut self, context: &mut Context) -> Result<Time, TooFarBehind> {
@@ -418,6 +437,7 @@ impl Node for Router {
             ("router_waiting_cuts", of_live(|live| live.merger.waiting().len() as u64)),
             ("router_void_entries_total", of_live(|live| live.merger.void_entries)),
             ("router_replaced_entries_total", of_live(|live| live.merger.replaced_entries())),
+            ("router_contradictions_total", of_live(|live| live.merger.contradictions()) + self.replay.contradictions),
             ("router_repairs_total", of_live(|live| live.fetcher.slices)),
             ("router_batches_total", self.sessions.batches),
             ("router_sent_bytes_total", self.sessions.sent_bytes),

@@ -5,7 +5,7 @@ use crate::fetch::Fetcher;
 use crate::merge::Merger;
 use crate::run::Run;
 use crate::sessions::Sessions;
-use protocol::message::cut::{Cut, ToSequencer};
+use protocol::message::cut::{Cut, DigestedCut, ToSequencer};
 use protocol::{Ancestry, Context, Epoch, JournalId, KeyRange, NodeId, Time, Timeline, limits};
 use std::sync::Arc;
 
@@ -49,10 +49,11 @@ impl Live {
     pub fn add_cut(
         &mut self,
         from: NodeId,
-        cut: Arc<Cut>,
+        digested: DigestedCut,
         config: &Config,
         context: &mut Context,
     ) -> Result<(), TooFarBehind> {
+        let cut = &digested.cut;
         if cut.previous.since(self.merger.merged().epoch) > config.most_lag {
             return Err(TooFarBehind);
         }
@@ -61,7 +62,7 @@ impl Live {
             self.ask_for_missed_cuts(from, config, context);
         }
         let id = cut.id();
-        if self.merger.add_cut(cut) {
+        if self.merger.add_cut(digested) {
             self.ancestry.push(id);
         }
         Ok(())

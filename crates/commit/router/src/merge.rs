@@ -7,8 +7,8 @@ use crate::Config;
 use crate::held::Held;
 use crate::packed::Packed;
 use crate::run::Merged;
-use protocol::message::cut::Cut;
-use protocol::message::tail::{Fetch, Slice};
+use protocol::message::cut::{Cut, DigestedCut};
+use protocol::message::tail::{BatchDigest, Fetch, Slice, SliceDigests};
 use protocol::{JournalId, KeyRange, Position};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -45,17 +45,30 @@ impl Merger {
     }
 
     /// Takes only the very next cut, and says whether this was it.
-    pub fn add_cut(&mut self, cut: Arc<Cut>) -> bool {
+    pub fn add_cut(&mut self, DigestedCut { cut, digests }: DigestedCut) -> bool {
         let follows = cut.follows(self.newest()) && cut.epoch > cut.previous;
         if follows {
             self.cuts.push_back(cut);
+            for (journal, digest) in digests {
+                self.journals.entry(journal).or_default().note_covered(digest);
+            }
         }
         follows
     }
 
-    /// Slices may overlap. Returns false for one that would leave a gap.
-    pub fn add_slice(&mut self, slice: Slice) -> bool {
-        self.journals.entry(slice.journal).or_default().add(slice)
+    /// Slices may overlap. Returns false for one that would leave a gap, or is of another history.
+    pub fn add_slice(&mut self, slice: Slice, digests: Option<SliceDigests>) -> bool {
+        self.journals.entry(slice.journal).or_default().add(slice, digests)
+    }
+
+    /// See [`Held::proof`].
+    pub fn proof(&self, journal: JournalId) -> Option<BatchDigest> {
+        self.journals.get(&journal)?.proof()
+    }
+
+    /// See [`Held::contradictions`].
+    pub fn contradictions(&self) -> u64 {
+        self.journals.values().map(|held| held.contradictions).sum()
     }
 
     pub fn drop_uncommitted(&mut self, journal: JournalId) {
@@ -183,7 +196,7 @@ impl Merger {
         Some(merged)
     }
 
-    pub fn slice_for_peer(&self, fetch: &Fetch) -> Option<Slice> {
+    pub fn slice_for_peer(&self, fetch: &Fetch) -> Option<(Slice, Option<SliceDigests>)> {
         self.journals.get(&fetch.journal).filter(|_| fetch.range == self.range)?.slice_for_peer(fetch)
     }
 }

@@ -12,8 +12,8 @@ use crate::merge::Merger;
 use crate::run::Run;
 use crate::sessions::{Cursor, Sessions};
 use flow::TokenBucket;
-use protocol::message::cut::{Cut, ToSequencer};
-use protocol::message::tail::{Missing, Slice};
+use protocol::message::cut::{Cut, DigestedCut, ToSequencer};
+use protocol::message::tail::Fetched;
 use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time};
 use rand::Rng;
 
@@ -50,6 +50,7 @@ pub struct Replay {
     sequencer: usize,
     pub chunks_built: u64,
     pub replayed_bytes: u64,
+    pub contradictions: u64,
 }
 
 /// Whom a replay may ask.
@@ -69,6 +70,7 @@ impl Replay {
             sequencer: 0,
             chunks_built: 0,
             replayed_bytes: 0,
+            contradictions: 0,
         }
     }
 
@@ -89,28 +91,28 @@ impl Replay {
     pub fn receive_cuts(
         &mut self,
         answers: u64,
-        cuts: Vec<Arc<Cut>>,
+        cuts: Vec<DigestedCut>,
         sessions: &mut Sessions,
         ring: &Run,
         config: &Config,
         context: &mut Context,
     ) {
         let State::AwaitingCuts { request, after, .. } = self.state else { return };
-        let Some(base) = cuts.first().filter(|_| answers == request).cloned() else { return };
+        let Some(base) = cuts.first().filter(|_| answers == request).map(|it| it.cut.clone()) else { return };
         if base.epoch > after {
             sessions.end_before(base.epoch, ring, context);
             self.state = State::Resting;
             return;
         }
         let entries = |cut: &Cut| cut.positions.iter().map(|(_, position)| position.index).sum::<u64>();
-        let fits = |cut: &&Arc<Cut>| {
+        let fits = |DigestedCut { cut, .. }: &&DigestedCut| {
             cut.epoch <= ring.after && entries(cut) <= entries(&base) + config.chunk_entries
         };
         // A replica that has nothing after `after` is behind, and another is asked after a timeout.
         let Some(cuts) = cuts.get(1..2 + cuts.iter().skip(2).take_while(fits).count()) else { return };
         let passing = sessions
             .laggards(ring)
-            .filter(|cursor| (base.epoch..cuts[cuts.len() - 1].epoch).contains(&cursor.place.epoch));
+            .filter(|cursor| (base.epoch..cuts[cuts.len() - 1].cut.epoch).contains(&cursor.place.epoch));
         let hull = |hull: KeyRange, span: KeyRange| KeyRange {
             start: hull.start.min(span.start),
             end: hull.end.max(span.end),
@@ -121,7 +123,7 @@ impl Replay {
                 let chunk = Run::new(range.clone(), base.epoch);
                 let mut merger = Box::new(Merger::after(base, range));
                 for cut in cuts {
-                    assert!(merger.add_cut(cut.clone()), "the old cut of {} leaves a gap", cut.epoch);
+                    assert!(merger.add_cut(cut.clone()), "the old cut of {} leaves a gap", cut.cut.epoch);
                 }
                 self.fetcher.want(merger.newest(), &merger, context);
                 State::Building { merger, chunk }
@@ -129,9 +131,11 @@ impl Replay {
         };
     }
 
-    pub fn receive_slice(&mut self, id: u64, answer: Result<Slice, Missing>) {
+    pub fn receive_slice(&mut self, id: u64, answer: Fetched) {
         if let State::Building { merger, .. } = &mut self.state {
+            let before = merger.contradictions();
             self.fetcher.receive(id, answer, merger);
+            self.contradictions += merger.contradictions().saturating_sub(before);
         }
     }
 

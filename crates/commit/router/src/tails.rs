@@ -7,10 +7,18 @@ use crate::Config;
 use crate::digests::Digests;
 use crate::merge::Merger;
 use flow::credit;
-use protocol::message::tail::{BatchDigest, Slice, Tail, ToJournal};
+use protocol::message::tail::{BatchDigest, Slice, SliceDigests, Tail, ToJournal};
 use protocol::{Context, JournalId, NodeId, Time, Topology};
 use rand::Rng;
 use std::collections::BTreeMap;
+
+/// What a slice says of its history.
+pub enum Shown {
+    Nothing,
+    /// In version 9: the last digest that the journal has sent in this session, and that of this slice.
+    Last(u32, BatchDigest),
+    All(SliceDigests),
+}
 
 struct Session {
     replica: NodeId,
@@ -83,12 +91,11 @@ impl Tails {
         }
     }
 
-    /// `digests` are the last that the journal has sent in this session, and that of this slice.
     pub fn receive(
         &mut self,
         number: u64,
         slice: Slice,
-        digests: Option<(u32, BatchDigest)>,
+        shown: Shown,
         merger: &mut Merger,
         context: &mut Context,
     ) {
@@ -102,17 +109,19 @@ impl Tails {
         }
         // A lost slice keeps its credit for ever, even if the peer router has made up for its entries.
         let is_unbroken = slice.after <= session.through;
-        let mut is_same_history = true;
-        if let Some((previous, digest)) =
-            digests.filter(|_| is_unbroken && slice.through.index > session.through)
-        {
-            is_same_history = std::mem::replace(&mut session.last_digest, digest.digest) == previous;
-            if is_same_history {
-                self.digests.entry(slice.journal).or_default().add(digest);
+        let (mut is_same_history, mut digests) = (true, None);
+        match shown {
+            Shown::Last(previous, digest) if is_unbroken && slice.through.index > session.through => {
+                is_same_history = std::mem::replace(&mut session.last_digest, digest.digest) == previous;
+                if is_same_history {
+                    self.digests.entry(slice.journal).or_default().add(digest);
+                }
             }
+            Shown::All(all) => digests = Some(all),
+            Shown::Nothing | Shown::Last(..) => {}
         }
         session.through = session.through.max(slice.through.index);
-        if !is_same_history || !merger.add_slice(slice) || !is_unbroken {
+        if !is_same_history || !merger.add_slice(slice, digests) || !is_unbroken {
             *session = Session::open(session.replica, context);
             self.review();
         }
@@ -159,7 +168,7 @@ impl Tails {
                 *session = Session::open(next.copied().unwrap_or(first), context);
             }
             let digests = self.digests.entry(journal).or_default();
-            let digest = digests.settle(merger.settled(journal));
+            let digest = merger.proof(journal).or(digests.settle(merger.settled(journal)));
             if session.credit.renew_at == Time::ZERO {
                 digests.drop_unsettled();
                 // A new session may be with a new leader. Entries of the old one must not use up its credit.

@@ -4,10 +4,9 @@
 //! In a [wide](protocol::limits::FEW_GATEWAYS) cluster, a gateway that only reads is sent no cuts, and a router is sent them by
 //! the leader and by one follower.
 
-use protocol::message::cut::{Cut, FromSequencer};
-use protocol::{Context, NodeId, Role, Time, Topology, timing};
+use protocol::message::cut::{DigestedCut, FromSequencer};
+use protocol::{ClusterVersion, Context, NodeId, Role, Time, Topology, timing};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// A listener that has been silent for longer is sent no cuts, so that none pile up for it.
@@ -20,6 +19,8 @@ pub struct Audience {
     routers: BTreeMap<NodeId, Time>,
     few_gateways: usize,
     pub is_wide: bool,
+    /// Whether every router can read them.
+    pub sends_digests: bool,
     /// Each router's index among those of its shard.
     ranks: BTreeMap<NodeId, usize>,
 }
@@ -27,6 +28,7 @@ pub struct Audience {
 impl Audience {
     pub fn adopt(&mut self, topology: &Topology, few_gateways: usize) {
         self.few_gateways = few_gateways;
+        self.sends_digests = topology.cluster_version >= ClusterVersion::V10;
         self.is_wide = topology.nodes_in(Role::Gateway).count() > few_gateways;
         self.ranks = topology.shards.values().flat_map(|routers| routers.iter().copied().zip(0..)).collect();
     }
@@ -55,7 +57,7 @@ impl Audience {
     }
 
     /// `followers` are the replicas other than the leader, or none while no leader is known.
-    pub fn publish(&mut self, cut: &Arc<Cut>, followers: &[NodeId], leads: bool, context: &mut Context) {
+    pub fn publish(&mut self, cut: &DigestedCut, followers: &[NodeId], leads: bool, context: &mut Context) {
         for listeners in [&mut self.gateways, &mut self.routers] {
             listeners.retain(|_, heard| context.now - *heard <= PUSH_TIME);
         }
@@ -63,8 +65,11 @@ impl Audience {
         let is_ours = |router: &&NodeId| {
             own_rank.zip(self.ranks.get(router)).is_none_or(|(own, rank)| rank % followers.len() == own)
         };
-        for listener in self.gateways.keys().filter(|_| !leads).chain(self.routers.keys().filter(is_ours)) {
-            context.send(*listener, FromSequencer::Cut(cut.clone()));
+        let plain = || FromSequencer::Cut(cut.cut.clone());
+        self.gateways.keys().filter(|_| !leads).for_each(|gateway| context.send(*gateway, plain()));
+        for router in self.routers.keys().filter(is_ours) {
+            let has_digests = self.sends_digests && !cut.digests.is_empty();
+            context.send(*router, if has_digests { FromSequencer::CutWithDigests(cut.clone()) } else { plain() });
         }
     }
 }

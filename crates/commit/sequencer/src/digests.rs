@@ -2,16 +2,24 @@
 //!
 //! A journal that has gone back in time may fill the same positions again, in the same term. So each cut is stored with
 //! the digest of every journal's last covered batch. A router that starts is given those, and shows them in its tails.
+//! With each later cut it is sent the new ones, and merges only entries that match them.
 //!
 //! Invariant: a stored digest is that of a batch which a cut covers. So a journal that has another there has lost commits.
 
-use protocol::message::cut::Cut;
+use protocol::message::cut::{Cut, DigestedCut};
 use protocol::message::tail::BatchDigest;
 use protocol::{JournalId, Position, limits};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// By journal.
 pub type CoveredDigests = Vec<(JournalId, BatchDigest)>;
+
+/// `cut` follows `last`, and is stored with `covered`.
+pub fn for_routers(cut: Arc<Cut>, covered: &CoveredDigests, last: &Cut) -> DigestedCut {
+    let new = covered.iter().filter(|(journal, digest)| digest.position.index > last.position(*journal).index);
+    DigestedCut { cut, digests: new.copied().collect() }
+}
 
 pub struct Digests {
     /// As of the last cut that we proposed.

@@ -4,9 +4,9 @@
 //! that a cut has declared unwanted.
 
 use crate::Stored;
-use crate::digests::CoveredDigests;
+use crate::digests::{self, CoveredDigests};
 use consensus::Group;
-use protocol::message::cut::Cut;
+use protocol::message::cut::{Cut, DigestedCut};
 use protocol::{Ancestry, Epoch, Fatal, Timeline, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -98,12 +98,13 @@ impl History {
     }
 
     /// [`Self::at`], and about `limit_bytes` of the cuts that follow it.
-    pub fn since(&self, epoch: Epoch, limit_bytes: u64, group: &Group) -> Result<Vec<Arc<Cut>>, Fatal> {
-        let mut cuts = vec![self.at(epoch, group)?];
+    pub fn since(&self, epoch: Epoch, limit_bytes: u64, group: &Group) -> Result<Vec<DigestedCut>, Fatal> {
+        let mut cuts = vec![DigestedCut::from(self.at(epoch, group)?)];
         if let Some(&(_, next)) = self.indexes.get(self.count_through(epoch)) {
             for (_, data) in group.read_through(next, group.applied().index, limit_bytes)? {
                 if !data.is_empty() {
-                    cuts.push(decode(&data)?);
+                    let (cut, covered) = Cut::from_stored_with_digests(&data)?;
+                    cuts.push(digests::for_routers(Arc::new(cut), &covered, &cuts[cuts.len() - 1].cut));
                 }
             }
         }

@@ -293,7 +293,8 @@ impl Sequencer {
         if index + MOST_CUTS_IN_FLIGHT >= self.group.committed() {
             let follows = |voter: &NodeId| self.group.leader().is_some_and(|leader| leader != *voter);
             let followers = Vec::from_iter(self.group.voters().iter().copied().filter(follows));
-            self.audience.publish(&cut, &followers, self.leader.is_some(), context);
+            let digested = digests::for_routers(cut.clone(), &digests, &history.newest.cut);
+            self.audience.publish(&digested, &followers, self.leader.is_some(), context);
             self.committed_at = [context.now, self.committed_at[0]];
         }
         if let Some(leader) = &mut self.leader {
@@ -421,10 +422,14 @@ impl Node for Sequencer {
         if let Some((router, request, after)) = self.questions.pop_front() {
             let cuts = match after {
                 // Only `force-rejoin` asks this. A replica that has restarted cannot tell whether its last cuts count.
-                Epoch(u64::MAX) => vec![history.synced(&self.group)?],
+                Epoch(u64::MAX) => vec![history.synced(&self.group)?.into()],
                 _ => history.since(after, self.config.cuts_bytes, &self.group)?,
             };
-            context.send(router, FromSequencer::Cuts { request, cuts });
+            let answer = match self.audience.sends_digests && !router.is_visitor() {
+                true => FromSequencer::CutsWithDigests { request, cuts },
+                false => FromSequencer::Cuts { request, cuts: cuts.into_iter().map(|it| it.cut).collect() },
+            };
+            context.send(router, answer);
             wake = context.now;
         }
         if context.now >= self.trim_at {

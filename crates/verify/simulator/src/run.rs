@@ -137,7 +137,14 @@ pub fn simulate_like(
                 Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
             }
-            ManuallyDrop::into_inner(run).summary()
+            let summary = ManuallyDrop::into_inner(run).summary();
+            // Routers mend by digests what they get wrong by terms, and that would hide it.
+            assert!(
+                matches!(scenario, Scenario::SecondHistory | Scenario::OutOfTouch | Scenario::Nonsense)
+                    || summary.counters.get("router_contradictions_total").is_none_or(|count| *count == 0),
+                "wrong entries: a router has held some that were not the journal's"
+            );
+            summary
         }));
         result.map_err(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

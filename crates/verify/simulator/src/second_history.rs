@@ -15,7 +15,7 @@ use crate::run::Run;
 use crate::world::{KeptCuts, Wiretap};
 use futures_util::FutureExt;
 use protocol::message::admin::Admin;
-use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::message::cut::{Cut, DigestedCut, FromSequencer, ToSequencer};
 use protocol::row::{self, Columns};
 use protocol::{
     ClusterVersion, JournalId, JournalSpec, Key, Message, NodeId, Report, Role, TableId, Time, Timeline,
@@ -60,7 +60,7 @@ struct Record {
 fn watch_cuts(record: Rc<Record>, clock: Clock, old: Timeline) -> Wiretap {
     let mut last: Option<Arc<Cut>> = None;
     Box::new(move |_, _, message| {
-        if let Message::FromSequencer(FromSequencer::Cut(cut)) = message
+        if let Message::FromSequencer(FromSequencer::Cut(cut) | FromSequencer::CutWithDigests(DigestedCut { cut, .. })) = message
             && cut.link.timeline != old
             && last.as_ref().is_none_or(|last| last.epoch < cut.epoch)
         {

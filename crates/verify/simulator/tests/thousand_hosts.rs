@@ -41,7 +41,7 @@ fn weigh_topologies(cluster: &mut Cluster, database: &Database) -> Rc<RefCell<BT
         oracle(from, to, message);
         if let Message::FromRouter(FromRouter::Topology(_))
         | Message::ToJournal(ToJournal::Topology(_))
-        | Message::FromSequencer(FromSequencer::Cut(_))
+        | Message::FromSequencer(FromSequencer::Cut(_) | FromSequencer::CutWithDigests(_))
         | Message::Admin(Admin::Topology(_) | Admin::Update(_)) = message
         {
             let mut record = record.borrow_mut();

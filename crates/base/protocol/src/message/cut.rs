@@ -223,4 +223,25 @@ pub enum FromSequencer {
         timelines: Vec<Timeline>,
         digests: Vec<(JournalId, BatchDigest)>,
     },
+    /// A `Cut` for a router. Since version 10.
+    CutWithDigests(DigestedCut),
+    /// `Cuts` for a router. Since version 10.
+    CutsWithDigests {
+        request: u64,
+        cuts: Vec<DigestedCut>,
+    },
+}
+
+/// A cut, which names entries only by their positions, and what tells those from a second history's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DigestedCut {
+    pub cut: Arc<Cut>,
+    /// Of each journal, the last batch that this cut is the first to cover, if the sequencer has heard its digest.
+    pub digests: Vec<(JournalId, BatchDigest)>,
+}
+
+impl From<Arc<Cut>> for DigestedCut {
+    fn from(cut: Arc<Cut>) -> DigestedCut {
+        DigestedCut { cut, digests: Vec::new() }
+    }
 }

@@ -44,6 +44,16 @@ pub struct BatchDigest {
     pub digest: u32,
 }
 
+/// Tells the history that a [`Slice`] is from. A batch counts whichever keys its entries have, and has no digest if it
+/// has no entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceDigests {
+    /// That of the last batch before the slice, if the sender knows it.
+    pub follows: Option<BatchDigest>,
+    /// Those of all its batches, by rising index.
+    pub batches: Vec<BatchDigest>,
+}
+
 /// Opens a tail, or renews it (about once a second, and whenever credit runs low).
 ///
 /// A leader keeps one cursor for each router. If `session` is not that cursor's, it starts a new one
@@ -145,6 +155,30 @@ pub enum FromJournal {
         /// The last that was sent in this session, or 0. A router that has another opens a new session, and shows its own.
         previous_digest: u32,
     },
+    /// A `Slice` that can be compared with the cuts, and with what the router holds. Since version 10.
+    SliceWithDigests {
+        session: u64,
+        slice: Slice,
+        digests: SliceDigests,
+    },
+    /// Likewise, a `Fetched` that has succeeded. Since version 10.
+    FetchedWithDigests {
+        id: u64,
+        slice: Slice,
+        digests: SliceDigests,
+    },
+}
+
+/// What a [`Fetch`] brings. Before version 10 it has no digests.
+pub type Fetched = Result<(Slice, Option<SliceDigests>), Missing>;
+
+impl FromJournal {
+    pub fn fetched(id: u64, answer: Fetched) -> FromJournal {
+        match answer {
+            Ok((slice, Some(digests))) => FromJournal::FetchedWithDigests { id, slice, digests },
+            answer => FromJournal::Fetched { id, slice: answer.map(|(slice, _)| slice) },
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -94,8 +94,8 @@ impl Cluster {
         Cluster::of(topology(), router_config)
     }
 
-    pub fn upgraded() -> Cluster {
-        Cluster::of(Topology { cluster_version: ClusterVersion::NEWEST, ..topology() }, Default::default())
+    pub fn at(cluster_version: ClusterVersion) -> Cluster {
+        Cluster::of(Topology { cluster_version, ..topology() }, Default::default())
     }
 
     fn of(seed: Topology, router_config: router::Config) -> Cluster {

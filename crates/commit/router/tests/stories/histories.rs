@@ -1,10 +1,18 @@
 //! Machines that are put back with their memory. Two clusters that are treated alike stay alike, so one is an image of the other.
 
 use crate::cluster::*;
+use protocol::ClusterVersion;
+
+/// Those whose slices have digests, which differ.
+const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::V9, ClusterVersion::NEWEST];
 
 fn with_image() -> [Cluster; 2] {
+    with_image_at(ClusterVersion::NEWEST)
+}
+
+fn with_image_at(version: ClusterVersion) -> [Cluster; 2] {
     [(); 2].map(|()| {
-        let mut cluster = Cluster::upgraded();
+        let mut cluster = Cluster::at(version);
         cluster.sell_for(200);
         cluster.run_for(10);
         cluster
@@ -90,7 +98,11 @@ fn a_refilled_journal_is_noticed_after_all_routers_restart() {
 
 /// Journal 0 loses a commit, and takes others for `millis` while no router listens.
 fn refilled_for(millis: u64, is_heard_by_sequencer: bool) -> Cluster {
-    let [mut cluster, image] = with_image();
+    refilled_at(ClusterVersion::NEWEST, millis, is_heard_by_sequencer)
+}
+
+fn refilled_at(version: ClusterVersion, millis: u64, is_heard_by_sequencer: bool) -> Cluster {
+    let [mut cluster, image] = with_image_at(version);
     cluster.write(0, &[b"lost"]);
     cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
     cluster.frozen.extend(SHARDS.as_flattened());
@@ -121,19 +133,21 @@ fn the_sequencer_notices_a_refilled_journal_without_any_router() {
 /// By the time that the sequencer hears of the journal again, the reports have passed the lost position.
 #[test]
 fn a_refilled_journal_is_noticed_by_a_tail_alone() {
-    let mut cluster = refilled_for(200, false);
+    for version in VERSIONS {
+    let mut cluster = refilled_at(version, 200, false);
     cluster.severed.clear();
     cluster.run_for(200);
     assert!(!has_alarm(&cluster), "the sequencer has noticed without a tail");
     cluster.frozen.clear();
     cluster.run_for(3000);
-    assert!(has_alarm(&cluster));
+    assert!(has_alarm(&cluster), "at version {version}");
+    }
 }
 
 /// The routers that had the lost commit are frozen. The others never got its entry. They have its cut, unless that
 /// is to come after the new entry, in the usual order.
-fn refilled_behind_lagging_routers(is_cut_last: bool) -> Cluster {
-    let [mut cluster, image] = with_image();
+fn refilled_behind_lagging_routers(version: ClusterVersion, is_cut_last: bool) -> Cluster {
+    let [mut cluster, image] = with_image_at(version);
     let (witnesses, laggards) = (SHARDS.map(|shard| shard[0]), SHARDS.map(|shard| shard[1]));
     let sources = JOURNALS[0].iter().chain(&witnesses).chain(SEQUENCERS.iter().filter(|_| is_cut_last));
     cluster.severed.extend(sources.flat_map(|from| laggards.map(|to| (*from, to))));
@@ -159,14 +173,16 @@ fn refilled_behind_lagging_routers(is_cut_last: bool) -> Cluster {
 
 #[test]
 fn a_refilled_journal_is_noticed_although_the_routers_missed_its_lost_entries() {
-    assert!(has_alarm(&refilled_behind_lagging_routers(false)));
+    for version in VERSIONS {
+        assert!(has_alarm(&refilled_behind_lagging_routers(version, false)), "at version {version}");
+    }
+    assert!(has_alarm(&refilled_behind_lagging_routers(ClusterVersion::NEWEST, true)));
 }
 
 #[test]
-#[ignore = "an open bug, which tests/bugs/cluster runs"]
 fn a_lagging_router_streams_nothing_of_a_refilled_journal() {
     let differences = [false, true].map(|is_cut_last| {
-        let mut cluster = refilled_behind_lagging_routers(is_cut_last);
+        let mut cluster = refilled_behind_lagging_routers(ClusterVersion::NEWEST, is_cut_last);
         let [first, second] = [0, 1].map(|store| cluster.listener(STORAGE[store]).keys.clone());
         first.into_iter().zip(second).find(|(first, second)| first != second)
     });
@@ -202,4 +218,46 @@ fn a_sound_journal_raises_no_alarm_with_new_routers_under_a_new_leader() {
     cluster.write(0, &[b"later"]);
     cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
     assert!(!has_alarm(&cluster));
+}
+
+/// All routers start afresh, so a store that has missed the lost commit can only be replayed it.
+#[test]
+fn nothing_of_a_refilled_journal_is_replayed() {
+    let [mut cluster, image] = with_image();
+    cluster.severed.extend(SHARDS.as_flattened().iter().map(|router| (*router, STORAGE[1])));
+    cluster.write(0, &[b"lost"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+    cluster.frozen.extend(SHARDS.as_flattened());
+    cluster.transplant(&JOURNALS[0], image);
+    for _ in 0..10 {
+        cluster.write(0, &[b"other"]);
+        cluster.run_for(4);
+    }
+    SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
+    (cluster.frozen, cluster.severed) = Default::default();
+    cluster.run_for(3000);
+    assert!(!cluster.listener(STORAGE[1]).has(b"other"), "two stores were streamed different rows");
+    assert!(has_alarm(&cluster));
+}
+
+/// Its followers take nothing more from it, so the journal has lost nothing. But a router is sent what it appends.
+#[test]
+fn a_lagging_router_streams_nothing_of_a_leader_that_is_put_back_alone() {
+    let [mut cluster, image] = with_image();
+    let (leader, laggard) = (cluster.leader(&JOURNALS[0]), SHARDS[0][1]);
+    let others = JOURNALS[0].iter().chain(&SEQUENCERS).chain(&SHARDS[0]).filter(|it| **it != leader);
+    cluster.severed.extend(others.chain([&leader]).map(|from| (*from, laggard)));
+    cluster.severed.insert((SHARDS[0][0], STORAGE[1]));
+    cluster.write(0, &[b"true"]);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"true"));
+    cluster.transplant(&[leader], image);
+    cluster.severed.extend(JOURNALS[0].iter().flat_map(|it| [(*it, leader), (leader, *it)]));
+    cluster.severed.extend([(leader, SHARDS[0][0]), (SHARDS[0][0], leader)]);
+    cluster.severed.remove(&(leader, laggard));
+    cluster.write(0, &[b"other"]);
+    cluster.run_for(5);
+    cluster.severed.retain(|(_, to)| *to != laggard);
+    cluster.run_until(|cluster| cluster.listener(STORAGE[1]).has(b"true"));
+    assert!(!cluster.listener(STORAGE[1]).has(b"other") && !has_alarm(&cluster));
+    assert!(cluster.metric(laggard, "router_contradictions_total") > 0, "it was never sent the other entry");
 }

@@ -4,7 +4,7 @@
 use crate::trace::Trace;
 use bytes::Bytes;
 use protocol::message::append::Entry;
-use protocol::message::cut::{Cut, FromSequencer};
+use protocol::message::cut::{Cut, DigestedCut, FromSequencer};
 use protocol::message::replication::{Body, Content, Raft, Replication, Transfer};
 use protocol::{Changes, Epoch, HashMap, JournalId, NodeId, Position, Topology};
 use sequencer::Stored;
@@ -101,9 +101,11 @@ impl Order {
     pub fn hear_sequencer(&mut self, message: &FromSequencer) -> Option<Position> {
         match message {
             FromSequencer::Cut(cut)
+            | FromSequencer::CutWithDigests(DigestedCut { cut, .. })
             | FromSequencer::Start { cut, .. }
             | FromSequencer::StartWithDigests { cut, .. } => self.publish(cut),
             FromSequencer::Cuts { cuts, .. } => cuts.iter().filter_map(|cut| self.publish(cut)).max(),
+            FromSequencer::CutsWithDigests { cuts, .. } => cuts.iter().filter_map(|it| self.publish(&it.cut)).max(),
             _ => None,
         }
     }
