@@ -128,14 +128,16 @@ pub fn recruit_for(stranded: Stranded, topology: &mut Topology, survey: &Survey,
 pub fn spread_over_zones(draft: &mut Draft) {
     for index in 0..draft.pieces.len() {
         let piece = &draft.pieces[index];
-        if !piece.is_steady() || piece.spec.replicas.len() > REPLICAS {
+        if !piece.is_steady() {
             continue;
         }
+        // A hot range may have more replicas than there are zones, and moves only into a zone that it lacks.
+        let is_wide = piece.spec.replicas.len() > REPLICAS;
         let crowded = piece.spec.replicas.iter().map(|node| (draft.crowding_at(index, *node), *node)).max();
         if let Some((crowding @ 1.., leaver)) = crowded
             && let Some(join) =
                 best_join(draft, index, leaver).map(|node| Join { node, replaces: Some(leaver) })
-            && draft.crowding(index, join) < Some(crowding)
+            && draft.crowding(index, join) < Some(if is_wide { 1 } else { crowding })
         {
             draft.start_copy(index, join, "moves_for_zones");
         }
