@@ -59,7 +59,12 @@ impl Witness {
         let rollback_counters = std::array::from_fn(|place| {
             (NodeId(rollback_counters[2 * place]), rollback_counters[2 * place + 1])
         });
-        Witness { incarnation, end: (sequence, length), rollback_counters, had_every_peer: had_every_peer != 0 }
+        Witness {
+            incarnation,
+            end: (sequence, length),
+            rollback_counters,
+            had_every_peer: had_every_peer != 0,
+        }
     }
 }
 

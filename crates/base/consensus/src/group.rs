@@ -314,7 +314,11 @@ impl Group {
         // Whatever rests on that sync leaves only after this turn.
         let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
         let had_every_peer = self.had_every_peer();
-        self.raft.mut_store().bear_witness(self.config.me, is_sound && !self.withholds_witness, had_every_peer)?;
+        self.raft.mut_store().bear_witness(
+            self.config.me,
+            is_sound && !self.withholds_witness,
+            had_every_peer,
+        )?;
         outcome?;
         if is_sound {
             self.raft.mut_store().dispose_of_stranded_files();

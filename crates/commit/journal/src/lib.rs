@@ -26,8 +26,8 @@ use protocol::message::append::KeepCut;
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{BatchDigest, FromJournal, Tail, ToJournal, Trim};
 use protocol::{
-    Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role,
-    Time, Topology, codec, limits, timing,
+    Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology,
+    codec, limits, timing,
 };
 use report::Reporter;
 use std::sync::Arc;

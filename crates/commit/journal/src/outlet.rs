@@ -8,7 +8,9 @@ use consensus::Group;
 use flow::{TokenBucket, credit};
 use protocol::message::append::Entry;
 use protocol::message::tail::{BatchDigest, Fetch, Fetched, FromJournal, Missing, Slice, SliceDigests, Tail};
-use protocol::{ClusterVersion, Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time, Topology};
+use protocol::{
+    ClusterVersion, Context, Epoch, Fatal, JournalId, KeyRange, NodeId, Position, Time, Topology,
+};
 use std::collections::BTreeMap;
 
 /// Any more in one turn are refused.
@@ -218,7 +220,8 @@ impl Outlet {
             }
             self.counters.slices += 1;
             let session = cursor.tail.session;
-            let digest = stretch.digests.last().copied().filter(|_| self.cluster_version >= ClusterVersion::V9);
+            let digest =
+                stretch.digests.last().copied().filter(|_| self.cluster_version >= ClusterVersion::V9);
             let message = match digest {
                 _ if self.cluster_version >= ClusterVersion::V10 => {
                     let digests = stretch.slice_digests(cursor.last_digest, group);
@@ -256,7 +259,8 @@ impl Outlet {
             self.replay_quota.spend(bytes, now);
         }
         let slice = Slice { committed: stretch.through, ..stretch.slice(fetch.journal, &fetch.range, None) };
-        let digests = (self.cluster_version >= ClusterVersion::V10).then(|| stretch.slice_digests(None, group));
+        let digests =
+            (self.cluster_version >= ClusterVersion::V10).then(|| stretch.slice_digests(None, group));
         Ok(Ok((slice, digests)))
     }
 

@@ -4,8 +4,8 @@
 //! with entries differs, since each entry names its attempt. So one digest that matches vouches for all before it that
 //! came from the same log, and each slice shows that it continues the log which the last one came from.
 
-use protocol::message::tail::{BatchDigest, Slice, SliceDigests};
 use protocol::limits;
+use protocol::message::tail::{BatchDigest, Slice, SliceDigests};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -37,13 +37,17 @@ impl Batches {
         let shown_after = digests.follows.map_or(slice.after, |it| it.position.index.saturating_sub(1));
         let (after, through) = (shown_after.max(self.known_after), end.min(slice.through.index));
         let shown = digests.follows.iter().chain(&digests.batches);
-        shown.filter(|it| after < it.position.index && it.position.index <= through).eq(self.between(after, through))
+        shown
+            .filter(|it| after < it.position.index && it.position.index <= through)
+            .eq(self.between(after, through))
     }
 
     /// What was held up to `end` now goes up to `through`.
     pub fn extend(&mut self, digests: Option<SliceDigests>, end: u64, through: u64) {
         match digests {
-            Some(digests) => self.held.extend(digests.batches.into_iter().filter(|it| it.position.index > end)),
+            Some(digests) => {
+                self.held.extend(digests.batches.into_iter().filter(|it| it.position.index > end))
+            }
             None => self.known_after = through,
         }
     }
@@ -67,7 +71,8 @@ impl Batches {
     /// Everything up to `index` has been merged. Returns the index up to which digests have been dropped for room.
     pub fn mark_merged(&mut self, index: u64) -> u64 {
         while self.covered.pop_front_if(|it| it.position.index <= index).is_some() {}
-        let surplus = self.held.partition_point(|it| it.position.index <= index).saturating_sub(limits::BACKLOG);
+        let surplus =
+            self.held.partition_point(|it| it.position.index <= index).saturating_sub(limits::BACKLOG);
         let dropped = self.held.drain(..surplus).next_back().map_or(0, |it| it.position.index);
         self.known_after = self.known_after.max(dropped);
         dropped

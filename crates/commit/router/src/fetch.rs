@@ -71,12 +71,7 @@ impl Fetcher {
     }
 
     /// Hands the answer back if it is not for us.
-    pub fn receive(
-        &mut self,
-        id: u64,
-        answer: Fetched,
-        merger: &mut Merger,
-    ) -> Option<Fetched> {
+    pub fn receive(&mut self, id: u64, answer: Fetched, merger: &mut Merger) -> Option<Fetched> {
         let Some((&journal, pending)) = self.pending.iter_mut().find(|(_, pending)| pending.id == id) else {
             let is_asked = |early: &&mut Early| matches!(early, Early::Asked { id: asked } if *asked == id);
             let Some(early) = self.early.values_mut().find(is_asked) else { return Some(answer) };
@@ -84,7 +79,8 @@ impl Fetcher {
             return None;
         };
         // A source with another history is passed over like one that lacks the entries.
-        let add = |(slice, digests)| merger.add_slice(slice, digests).then_some(()).ok_or(Missing::Unavailable);
+        let add =
+            |(slice, digests)| merger.add_slice(slice, digests).then_some(()).ok_or(Missing::Unavailable);
         match answer.and_then(add) {
             Ok(()) => {
                 *self.first_sources.entry(journal).or_default() += pending.tries.saturating_sub(1);

@@ -84,7 +84,9 @@ impl Held {
         if slice.through.term != self.through.term {
             self.drop_uncommitted();
         }
-        let agrees = |held: &Held| digests.as_ref().is_none_or(|it| held.batches.agree_with(&slice, it, held.through.index));
+        let agrees = |held: &Held| {
+            digests.as_ref().is_none_or(|it| held.batches.agree_with(&slice, it, held.through.index))
+        };
         if !agrees(self) {
             self.contradictions += u64::from(self.through.index > self.committed);
             self.drop_uncommitted();
@@ -268,14 +270,10 @@ mod tests {
         let mut held = Held::default();
         let through = Position { index: 6, term: 1 };
         let (journal, entries) = (JournalId(0), Vec::new());
-        assert!(held.add(Slice {
-            journal,
-            after: 0,
-            through,
-            committed: COMMITTED,
-            entries,
-            unfinished: false
-        }, None));
+        assert!(held.add(
+            Slice { journal, after: 0, through, committed: COMMITTED, entries, unfinished: false },
+            None
+        ));
         held
     }
 
@@ -296,7 +294,10 @@ mod tests {
             through,
             limit_bytes: 100,
         };
-        assert_eq!(ahead().slice_for_peer(&fetch).map(|(slice, _)| slice.through.index), Some(COMMITTED.index));
+        assert_eq!(
+            ahead().slice_for_peer(&fetch).map(|(slice, _)| slice.through.index),
+            Some(COMMITTED.index)
+        );
     }
 
     fn batch(history: u32, index: u64) -> BatchDigest {

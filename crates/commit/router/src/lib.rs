@@ -38,8 +38,8 @@ use protocol::message::cut::{Cut, DigestedCut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{BatchDigest, Fetch, Fetched, FromJournal, Missing, Slice, ToJournal, Trim};
 use protocol::{
-    Ancestry, ClusterVersion, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation, Report, Role,
-    Scout, Time, Timeline, Topology, TopologyUpdate,
+    Ancestry, ClusterVersion, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation,
+    Report, Role, Scout, Time, Timeline, Topology, TopologyUpdate,
 };
 use replay::{Replay, Sources};
 use sessions::Sessions;
@@ -126,7 +126,9 @@ impl Router {
             FromSequencer::StartWithDigests { cut, topology, timelines, digests } => {
                 self.start(cut, topology, timelines, &digests)
             }
-            FromSequencer::Cut(cut) => self.hear_sequencer(from, FromSequencer::CutWithDigests(cut.into()), context),
+            FromSequencer::Cut(cut) => {
+                self.hear_sequencer(from, FromSequencer::CutWithDigests(cut.into()), context)
+            }
             FromSequencer::CutWithDigests(cut) => {
                 self.uplink.note_cut_from(from, context.now);
                 self.add_cut(from, cut, context);
@@ -228,7 +230,9 @@ impl Router {
             (FromJournal::GetTopology { known }, _) => {
                 context.send(from, ToJournal::Topology(self.topology.update_from(known)))
             }
-            (FromJournal::Slice { session, slice }, _) => self.take_slice(session, slice, Shown::Nothing, context),
+            (FromJournal::Slice { session, slice }, _) => {
+                self.take_slice(session, slice, Shown::Nothing, context)
+            }
             (FromJournal::SliceWithDigest { session, slice, digest, previous_digest }, _) => {
                 self.take_slice(session, slice, Shown::Last(previous_digest, digest), context)
             }
@@ -247,7 +251,9 @@ impl Router {
                 self.uplink.forgotten.insert(journal, index);
                 self.uplink.note_news();
             }
-            (FromJournal::Fetched { id, slice }, _) => self.take_fetched(id, slice.map(|slice| (slice, None))),
+            (FromJournal::Fetched { id, slice }, _) => {
+                self.take_fetched(id, slice.map(|slice| (slice, None)))
+            }
             (FromJournal::FetchedWithDigests { id, slice, digests }, _) => {
                 self.take_fetched(id, Ok((slice, Some(digests))))
             }
@@ -263,13 +269,7 @@ impl Router {
         }
     }
 
-    fn take_slice(
-        &mut self,
-        session: u64,
-        slice: Slice,
-        shown: Shown,
-        context: &mut Context,
-    ) {
+    fn take_slice(&mut self, session: u64, slice: Slice, shown: Shown, context: &mut Context) {
         let Some(live) = &mut self.live else { return };
         let (journal, before) = (slice.journal, live.merger.held(slice.journal));
         let is_large = slice.cost_bytes() >= protocol::limits::FULL_BUFFER_BYTES as u64;
@@ -437,7 +437,10 @@ impl Node for Router {
             ("router_waiting_cuts", of_live(|live| live.merger.waiting().len() as u64)),
             ("router_void_entries_total", of_live(|live| live.merger.void_entries)),
             ("router_replaced_entries_total", of_live(|live| live.merger.replaced_entries())),
-            ("router_contradictions_total", of_live(|live| live.merger.contradictions()) + self.replay.contradictions),
+            (
+                "router_contradictions_total",
+                of_live(|live| live.merger.contradictions()) + self.replay.contradictions,
+            ),
             ("router_repairs_total", of_live(|live| live.fetcher.slices)),
             ("router_batches_total", self.sessions.batches),
             ("router_sent_bytes_total", self.sessions.sent_bytes),

@@ -69,7 +69,10 @@ impl Audience {
         self.gateways.keys().filter(|_| !leads).for_each(|gateway| context.send(*gateway, plain()));
         for router in self.routers.keys().filter(is_ours) {
             let has_digests = self.sends_digests && !cut.digests.is_empty();
-            context.send(*router, if has_digests { FromSequencer::CutWithDigests(cut.clone()) } else { plain() });
+            context.send(
+                *router,
+                if has_digests { FromSequencer::CutWithDigests(cut.clone()) } else { plain() },
+            );
         }
     }
 }

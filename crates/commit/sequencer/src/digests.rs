@@ -17,7 +17,8 @@ pub type CoveredDigests = Vec<(JournalId, BatchDigest)>;
 
 /// `cut` follows `last`, and is stored with `covered`.
 pub fn for_routers(cut: Arc<Cut>, covered: &CoveredDigests, last: &Cut) -> DigestedCut {
-    let new = covered.iter().filter(|(journal, digest)| digest.position.index > last.position(*journal).index);
+    let new =
+        covered.iter().filter(|(journal, digest)| digest.position.index > last.position(*journal).index);
     DigestedCut { cut, digests: new.copied().collect() }
 }
 

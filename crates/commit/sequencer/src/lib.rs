@@ -115,8 +115,12 @@ impl Sequencer {
         let defaults = consensus::Config::new(seed.cluster, me, config.timing);
         // A journal needs no such rule, since a cut shows what it has forgotten.
         let longest_silence = config.calls_roll.then_some(protocol::timing::MAX_DELAY);
-        let own =
-            consensus::Config { segment_bytes: config.segment_bytes, followers_announce: true, longest_silence, ..defaults };
+        let own = consensus::Config {
+            segment_bytes: config.segment_bytes,
+            followers_announce: true,
+            longest_silence,
+            ..defaults
+        };
         let mut group = Group::open(own, disk)?;
         group.want(seed.version, &seed.sequencer);
         let (questions, mut audience) = (VecDeque::new(), Audience::default());

@@ -226,6 +226,8 @@ impl Run {
         let (operator, grace) = (self.cluster.visitor_id(), self.dice.millis(1..=50));
         victims.iter().for_each(|id| self.cluster.world.inject(operator, *id, &Admin::Stop.into()));
         self.pass(grace);
+        // A real process ends once it is told to stop. The next one here would go on, and refuse to lead for ever.
+        self.cluster.world.hang_up(operator);
         self.kill(victims, true, until);
     }
 

@@ -60,7 +60,9 @@ struct Record {
 fn watch_cuts(record: Rc<Record>, clock: Clock, old: Timeline) -> Wiretap {
     let mut last: Option<Arc<Cut>> = None;
     Box::new(move |_, _, message| {
-        if let Message::FromSequencer(FromSequencer::Cut(cut) | FromSequencer::CutWithDigests(DigestedCut { cut, .. })) = message
+        if let Message::FromSequencer(
+            FromSequencer::Cut(cut) | FromSequencer::CutWithDigests(DigestedCut { cut, .. }),
+        ) = message
             && cut.link.timeline != old
             && last.as_ref().is_none_or(|last| last.epoch < cut.epoch)
         {

@@ -259,6 +259,12 @@ impl World {
         self.transmit(from, to, Arrival::Write(write));
     }
 
+    /// Drops what is still on its way from `caller`, as the end of its connections would.
+    pub fn hang_up(&mut self, caller: NodeId) {
+        self.agenda
+            .retain(|Reverse((_, _, event))| !matches!(event, Event::Arrive { from, .. } if *from == caller));
+    }
+
     /// Runs the next event, unless it comes after `limit`. Then time moves to `limit` instead.
     pub fn step(&mut self, limit: Time) {
         let woken = std::mem::take(&mut *self.woken.lock().expect("there is one thread"));

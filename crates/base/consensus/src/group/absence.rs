@@ -33,7 +33,13 @@ impl Group {
             self.contacts.leaders_lapse = now + limit;
         }
         if self.contacts.lapses.insert(peer, now + limit).is_none() {
-            let voters = self.raft.store().members_at(u64::MAX).voters.iter().chain(&self.raft.store().members().voters);
+            let voters = self
+                .raft
+                .store()
+                .members_at(u64::MAX)
+                .voters
+                .iter()
+                .chain(&self.raft.store().members().voters);
             self.contacts.lapses.retain(|it, _| *it == peer || voters.clone().any(|voter| voter == it));
         }
     }
@@ -43,7 +49,10 @@ impl Group {
         let (me, mut span) = (self.config.me, None);
         for peer in self.voters().iter().filter(|voter| **voter != me) {
             let lapse = *self.contacts.lapses.get(peer)?;
-            span = Some(span.map_or((lapse, lapse), |(first, last): (Time, Time)| (first.min(lapse), last.max(lapse))));
+            span =
+                Some(span.map_or((lapse, lapse), |(first, last): (Time, Time)| {
+                    (first.min(lapse), last.max(lapse))
+                }));
         }
         span.filter(|_| self.voters().contains(&me))
     }

@@ -134,13 +134,13 @@ fn the_sequencer_notices_a_refilled_journal_without_any_router() {
 #[test]
 fn a_refilled_journal_is_noticed_by_a_tail_alone() {
     for version in VERSIONS {
-    let mut cluster = refilled_at(version, 200, false);
-    cluster.severed.clear();
-    cluster.run_for(200);
-    assert!(!has_alarm(&cluster), "the sequencer has noticed without a tail");
-    cluster.frozen.clear();
-    cluster.run_for(3000);
-    assert!(has_alarm(&cluster), "at version {version}");
+        let mut cluster = refilled_at(version, 200, false);
+        cluster.severed.clear();
+        cluster.run_for(200);
+        assert!(!has_alarm(&cluster), "the sequencer has noticed without a tail");
+        cluster.frozen.clear();
+        cluster.run_for(3000);
+        assert!(has_alarm(&cluster), "at version {version}");
     }
 }
 

@@ -105,7 +105,9 @@ impl Order {
             | FromSequencer::Start { cut, .. }
             | FromSequencer::StartWithDigests { cut, .. } => self.publish(cut),
             FromSequencer::Cuts { cuts, .. } => cuts.iter().filter_map(|cut| self.publish(cut)).max(),
-            FromSequencer::CutsWithDigests { cuts, .. } => cuts.iter().filter_map(|it| self.publish(&it.cut)).max(),
+            FromSequencer::CutsWithDigests { cuts, .. } => {
+                cuts.iter().filter_map(|it| self.publish(&it.cut)).max()
+            }
             _ => None,
         }
     }

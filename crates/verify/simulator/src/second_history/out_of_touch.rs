@@ -66,11 +66,14 @@ impl Run {
                 self.pass(DRAIN_TIME);
                 let (images, witness) = (self.take_images(), self.cluster.disks[&stayer].witness());
                 let timeline = self.cluster.oracle.borrow().newest_timeline();
-                let mut others = Vec::from_iter(self.cluster.topology().nodes.keys().copied().chain(gateways));
+                let mut others =
+                    Vec::from_iter(self.cluster.topology().nodes.keys().copied().chain(gateways));
                 self.await_commits(&record);
                 self.pass(long);
 
-                self.note(format_args!("FAULT {laggard} is {absence:?}, {victim} dies, and all others go back"));
+                self.note(format_args!(
+                    "FAULT {laggard} is {absence:?}, {victim} dies, and all others go back"
+                ));
                 self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), timeline);
                 self.cluster.crash(victim, false);
                 self.cluster.crash(stayer, false);
