@@ -43,6 +43,9 @@ Three details each cost a wrong first guess:
 - **The table's id comes last in the key.** A forecast makes a key of parameters and a constant ending. With the id first, no checkout with a foreign key would have been checked early.
 - **A checker forgets a mark differently.** It keeps one hash for each forgotten change, and a popular parent is marked all the time. So a slow child would have failed for its siblings. Marks of sharers now leave another hash, which counts only against exclusive access.
 
+A child whose early check has been granted counts as holding the lock, and fails if `FOR UPDATE` gets in after all. We first counted a check that was still unanswered too.
+Beside one client that kept locking the parent, 191 of 1,167 children then got 40001 in four seconds, and none of 1,025 once that was mended. One run of each, on a busy machine.
+
 A staged load leaves no marks, since a million of them would push everything else out of the checkers' history. It changes its table's storage, so a transaction that has locked a parent validates the definitions of all the tables that it has read.
 
 ## What it costs
@@ -57,4 +60,6 @@ A staged load leaves no marks, since a million of them would push everything els
 - `FOR KEY SHARE` still locks the whole row, so it holds up updates that PostgreSQL lets pass.
 - A parent's `DELETE` does not wait for an open child. One of them fails with 40001, as before.
 - PostgreSQL locks a row `FOR UPDATE` if an upsert only names a unique column in its `SET`, or if a `BEFORE DELETE` trigger keeps the row. Here children pass both, since the key stays as it was.
+- Without an index on the foreign key, a parent's `DELETE` conflicts with any write of the children's table. Under PostgreSQL's READ COMMITTED only matching rows count now.
+  At the default level that scan is all that tells of a child which has come and gone, so narrowing it would trade a 40001 for a missed commit.
 - A check of a foreign key still counts after `ROLLBACK TO`, so a parent's removal can fail a transaction that has taken its child back.

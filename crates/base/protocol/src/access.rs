@@ -43,6 +43,8 @@ pub enum Reading {
     Columns(Columns),
     /// The same, and the commit fails at any isolation level if they change: for a foreign key.
     Required(Columns),
+    /// As `Required`, but only of the rows that pass the read's filters.
+    RequiredMatches(Columns),
     /// Candidates for `SKIP LOCKED`, which may miss a row that it finds. A refresh must bring it no new one.
     Candidates(Columns),
     /// Nothing, since the caller checks the result in another way.

@@ -61,6 +61,8 @@ pub struct Record {
     /// The last epoch before `changed` in which it changed too.
     changed_before: Epoch,
     overwritten: Epoch,
+    /// The last change that was more than the mark of a lock.
+    stored: Epoch,
     deleted: Epoch,
     /// Where in the stream the last change is.
     offset: u64,
@@ -204,6 +206,9 @@ impl History {
             self.changes.push_back((epoch, slot.clone()));
             slot.table.changed.set(epoch);
         }
+        if operation.is_stored() {
+            record.stored = epoch;
+        }
         match operation {
             Operation::Add(delta) => {
                 delta.amounts().for_each(|(column, amount)| record.tally(column).add(epoch, amount))
@@ -326,6 +331,10 @@ impl History {
     /// Whether a key within the range may make `read` go otherwise at `epoch` than at `snapshot`.
     fn disturbs_range(&self, record: &Record, read: &RangeRead, snapshot: Epoch, epoch: Epoch) -> bool {
         if !record.disturbs(Access::reading(read.columns), snapshot) {
+            return false;
+        }
+        // A row that was only locked matches as it did, and the reader lists those that matched.
+        if record.stored <= snapshot && !read.filters.is_empty() {
             return false;
         }
         // Only a key's last row is at hand, and a refresh may ask about an earlier one.

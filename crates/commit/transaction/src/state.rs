@@ -198,7 +198,7 @@ impl State {
 
     fn note_as_asked(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
         let (columns, required) = match reading {
-            Reading::Required(columns) => (columns, true),
+            Reading::Required(columns) | Reading::RequiredMatches(columns) => (columns, true),
             Reading::Schema | Reading::Earlier(_) => return,
             _ if self.isolation == Isolation::ReadCommitted => {
                 if let Some(snapshot) = self.snapshot().filter(|_| !self.tracking_stopped) {

@@ -179,13 +179,14 @@ impl Grants {
         if self.are_complete() { Progress::AllGranted } else { Progress::Nothing }
     }
 
-    /// Whether an early check has asked about `key`, and has not been refused.
-    pub fn may_cover(&self, key: &Key) -> bool {
+    /// Whether an early check that asks about `key` has been granted. `None` if there is none, or if it has been refused.
+    pub fn is_granted_early(&self, key: &Key) -> Option<bool> {
         let has_asked = |part: &&Part| part.expected.as_ref().is_some_and(|it| it.access(key).is_some());
-        self.parts
-            .iter()
-            .find(has_asked)
-            .is_some_and(|part| matches!(part.answer, Answer::Granted(_) | Answer::Awaited))
+        match self.parts.iter().find(has_asked)?.answer {
+            Answer::Granted(_) => Some(true),
+            Answer::Awaited => Some(false),
+            _ => None,
+        }
     }
 
     /// Whether `key` is the same at epoch `to` as at `from`. No generation after `generation` has begun by `to`.

@@ -25,8 +25,8 @@ impl State {
         keys
     }
 
-    /// Whether the transaction's lock on `key` dates only from its commit. Earlier holders then need not have been seen
-    /// by any particular statement, so the snapshot may pass them.
+    /// The parent locks that the transaction holds only from its commit on. Every exclusive holder so far has come before
+    /// it, so the snapshot may pass them.
     pub(crate) fn parent_locks_due_at_commit(&self) -> protocol::HashSet<&Key> {
         let shared_so = |sharing| {
             self.reads

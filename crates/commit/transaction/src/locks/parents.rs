@@ -65,7 +65,7 @@ impl Transaction {
         }
         let is_wanted = |key: &&Key| {
             let has_entry = self.state().queue_entries.checker_of(key).is_some();
-            !has_entry && !self.is_checked_ahead(key)
+            !has_entry && self.is_granted_early(key).is_none()
         };
         let wanted: SmallVec<[&Key; 2]> = keys.iter().filter(is_wanted).collect();
         let mut rest = &wanted[..];
@@ -104,7 +104,7 @@ impl Transaction {
             let is_granted =
                 self.state().queue_entries.lease_id_of(&key).is_some_and(|it| it != LockLeaseId::default());
             let sharing =
-                if is_granted || self.is_checked_ahead(&key) { Sharing::FromNow } else { Sharing::AtCommit };
+                if is_granted || self.is_granted_early(&key) == Some(true) { Sharing::FromNow } else { Sharing::AtCommit };
             let read = Read::new(Target::Key(key), Columns::NONE, true);
             self.state().reads.push(Read { is_of_lock: true, sharing: Some(sharing), ..read });
         }
@@ -131,11 +131,10 @@ impl Transaction {
         }
     }
 
-    /// Whether an early check has asked for `key` and has not been refused. Its intent holds `FOR UPDATE` up as a hint would.
-    fn is_checked_ahead(&self, key: &Key) -> bool {
-        let attempt = self.state().early_attempt;
-        attempt.is_some_and(|id| {
-            self.database.attempts(|it| it.early(id).is_some_and(|grants| grants.may_cover(key)))
-        })
+    /// See [`Grants::is_granted_early`](crate::commit::grants::Grants::is_granted_early). The intent of such a check holds
+    /// `FOR UPDATE` up as a hint would.
+    fn is_granted_early(&self, key: &Key) -> Option<bool> {
+        let attempt = self.state().early_attempt?;
+        self.database.attempts(|it| it.early(attempt)?.is_granted_early(key))
     }
 }

@@ -68,7 +68,7 @@ impl Read {
 }
 
 impl State {
-    /// As [`Self::note`], for a read that used `filters`. A required read is never narrowed.
+    /// As [`Self::note`], for a read that used `filters`. A required read is narrowed only if it asks for that.
     pub fn note_filtered(
         &mut self,
         reading: Reading,
@@ -77,10 +77,11 @@ impl State {
         target: impl FnOnce() -> Target,
     ) {
         let (mark, searches) = (self.reads.mark(), self.searches.reads().len());
+        let may_narrow = matches!(reading, Reading::RequiredMatches(_)) && self.redefined.is_empty();
         self.note(reading, target);
         if let Some(read) = self.reads.added_since(mark).or_else(|| self.searches.added_since(searches)) {
             read.columns = read.columns.union(Filter::columns(filters));
-            read.selection = selection.filter(|_| !read.required);
+            read.selection = selection.filter(|_| !read.required || may_narrow);
         }
     }
 }

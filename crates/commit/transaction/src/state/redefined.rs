@@ -43,7 +43,7 @@ impl State {
         let is_redefined = |&storage: &TableId| self.is_of_redefined_table(storage);
         let Some(storage) = target.start().table().filter(is_redefined) else { return Some(target) };
         let columns = match reading {
-            Reading::Columns(columns) => columns,
+            Reading::Columns(columns) | Reading::RequiredMatches(columns) => columns,
             Reading::Untracked | Reading::Candidates(_) => Columns::ALL,
             Reading::Required(_) | Reading::Schema | Reading::Earlier(_) => return Some(target),
         };

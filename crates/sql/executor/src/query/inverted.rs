@@ -173,7 +173,7 @@ impl Execution<'_> {
 pub(crate) fn in_full(reading: Reading) -> Reading {
     match reading {
         Reading::Columns(_) => Reading::Columns(Columns::ALL),
-        Reading::Required(_) => Reading::Required(Columns::ALL),
+        Reading::Required(_) | Reading::RequiredMatches(_) => Reading::Required(Columns::ALL),
         Reading::Candidates(_) => Reading::Candidates(Columns::ALL),
         reading => reading,
     }

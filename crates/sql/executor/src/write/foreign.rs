@@ -28,7 +28,7 @@ use planner::bind::Binder;
 use planner::expression::{Comparison, Expr, Op};
 use planner::optimize;
 use planner::plan::short_write::ParentIndex;
-use planner::plan::{Layout, Node, Plan, Program};
+use planner::plan::{Layout, Node, Plan, Program, Pushed};
 use protocol::row::Columns;
 use protocol::{Key, TableId};
 use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key};
@@ -840,10 +840,39 @@ async fn children(
     let mut program = Program::internal(plan, (0..layout.width()).map(column).collect(), layout.width());
     optimize::program(&mut program);
     let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };
-    scan.reading = Reading::Required(key.columns.iter().map(|&place| place as u16).collect());
+    let columns = key.columns.iter().map(|&place| place as u16).collect();
+    scan.reading = Reading::Required(columns);
+    // Elsewhere this read is all that tells of a child which has come and gone, whose transaction the statement must see.
+    if context.locks_keys() && scan.access.index == 0 && scan.rivals.is_none() {
+        scan.pushed.extend(bounds_of(child, key, keys));
+        scan.reading = Reading::RequiredMatches(columns);
+    }
     let mut rows = Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?;
     rows.retain(|row| keys.contains(&key_of(&key.columns, row)));
     Ok((layout, rows))
+}
+
+/// Conditions that storage can test, and that each row of `child` with one of these `keys` passes.
+fn bounds_of(child: &Table, key: &ForeignKey, keys: &Keys) -> Vec<(u16, Pushed)> {
+    let mut bounds = Vec::new();
+    for (part, &place) in key.columns.iter().enumerate() {
+        let (values, ty) = (keys.iter().map(|values| &values[part]), child.columns[place].ty);
+        let mut bound = |comparison, value: &Value| {
+            bounds.push((place as u16, Pushed::Compare(comparison, Expr::constant(value.clone(), ty))));
+        };
+        match values.clone().min().zip(values.clone().max()) {
+            _ if values.clone().any(Value::is_null) => {}
+            Some((least @ Value::Int(_), most @ Value::Int(_))) => {
+                bound(Comparison::GreaterOrEqual, least);
+                bound(Comparison::LessOrEqual, most);
+            }
+            Some((only @ Value::Text(_), _)) if keys.len() == 1 && [Type::TEXT, Type::VARCHAR].contains(&ty) => {
+                bound(Comparison::Equal, only)
+            }
+            _ => {}
+        }
+    }
+    bounds
 }
 
 fn violation(

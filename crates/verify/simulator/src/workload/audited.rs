@@ -438,7 +438,7 @@ impl<'a> Audited<'a> {
         let (columns, required) = match reading {
             Reading::Columns(_) if conduct.read_committed => return,
             Reading::Columns(columns) => (columns, false),
-            Reading::Required(columns) => (columns, true),
+            Reading::Required(columns) | Reading::RequiredMatches(columns) => (columns, true),
             Reading::Untracked | Reading::Candidates(_) if conduct.serializable => (Columns::ALL, false),
             Reading::Untracked | Reading::Candidates(_) | Reading::Schema | Reading::Earlier(_) => return,
         };
