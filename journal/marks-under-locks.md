@@ -59,7 +59,7 @@ A staged load leaves no marks, since a million of them would push everything els
 
 - `FOR KEY SHARE` still locks the whole row, so it holds up updates that PostgreSQL lets pass.
 - A parent's `DELETE` does not wait for an open child. One of them fails with 40001, as before.
-- PostgreSQL locks a row `FOR UPDATE` if an upsert only names a unique column in its `SET`, or if a `BEFORE DELETE` trigger keeps the row. Here children pass both, since the key stays as it was.
+- PostgreSQL locks a row `FOR UPDATE` before it fires a `BEFORE DELETE` trigger, or a `BEFORE UPDATE` trigger of a statement that names a unique column. If the key then stays as it was, children pass here.
 - Without an index on the foreign key, a parent's `DELETE` conflicts with any write of the children's table. Under PostgreSQL's READ COMMITTED only matching rows count now.
   At the default level that scan is all that tells of a child which has come and gone, so narrowing it would trade a 40001 for a missed commit.
 - A check of a foreign key still counts after `ROLLBACK TO`, so a parent's removal can fail a transaction that has taken its child back.

@@ -69,6 +69,7 @@ BASIC = [
     Way("UPDATE plain SET code = -code WHERE id = {n}", UPDATE),
     Way("UPDATE plain SET id = -id WHERE id = {n}", UPDATE, child=NO_KEY_UPDATE, removes=True),
     Way(UPSERT + "note = 'new'", NO_KEY_UPDATE),
+    Way(UPSERT + "id = excluded.id", UPDATE),
     Way(UPSERT + "stock = plain.stock + 1", NO_KEY_UPDATE, is_delta=True),
     Way(UPSERT + "stock = plain.stock + 1 WHERE plain.stock < 0", NO_KEY_UPDATE),
     Way(MERGE + "THEN UPDATE SET note = 'new'", NO_KEY_UPDATE),

@@ -10,7 +10,7 @@ use protocol::{Key, KeyRange, NodeId, RangeId, RangeMap, RangeSpec, Role};
 use session::{BulkSizes, Stride};
 use transaction::{Database, Reading};
 
-const SIZES: BulkSizes = BulkSizes {
+pub const SIZES: BulkSizes = BulkSizes {
     stride: Stride { batch_bytes: 4 << 10, batches_in_flight: 3 },
     gentle_stride: Stride { batch_bytes: 1 << 10, batches_in_flight: 1 },
     buffer_bytes: 8 << 10,

@@ -228,9 +228,9 @@ fn of_two_holders_that_commit_one_has_seen_the_other_while_checkers_change() {
 }
 
 #[test]
-fn a_staged_load_of_children_is_not_missed_and_does_not_fail() {
+fn a_staged_load_of_children_is_not_missed_by_for_update() {
     let mut world = World::new();
-    world.bulk_sizes.buffer_bytes = 8 << 10;
+    world.bulk_sizes = crate::loads::SIZES;
     let (mut loader, mut cashier) = (world.set_up(ORDERS), world.connect());
     world.ask(&mut cashier, "BEGIN; SELECT FROM work");
     let load = "INSERT INTO lines SELECT generate_series(2, 2000), 1";

@@ -103,8 +103,11 @@ impl Transaction {
             self.state().queue_entries.raise(&key, Standing::Hint, SHARED);
             let is_granted =
                 self.state().queue_entries.lease_id_of(&key).is_some_and(|it| it != LockLeaseId::default());
-            let sharing =
-                if is_granted || self.is_granted_early(&key) == Some(true) { Sharing::FromNow } else { Sharing::AtCommit };
+            let sharing = if is_granted || self.is_granted_early(&key) == Some(true) {
+                Sharing::FromNow
+            } else {
+                Sharing::AtCommit
+            };
             let read = Read::new(Target::Key(key), Columns::NONE, true);
             self.state().reads.push(Read { is_of_lock: true, sharing: Some(sharing), ..read });
         }

@@ -36,9 +36,13 @@ impl Transaction {
             return Ok(untouched());
         }
         let covered = covered(scan, &page);
-        for bucket in
-            0..=if state.tracking_stopped && !matches!(reading, Reading::Required(_) | Reading::RequiredMatches(_)) { 0 } else { u8::MAX }
+        for bucket in 0..=if state.tracking_stopped
+            && !matches!(reading, Reading::Required(_) | Reading::RequiredMatches(_))
         {
+            0
+        } else {
+            u8::MAX
+        } {
             let own = page.rows.iter().filter(|(key, _)| !scan.filters.is_empty() && key.bucket() == bucket);
             let selection = Selection::of(&scan.filters, &Vec::from_iter(own.cloned()));
             state.note_filtered(reading, &scan.filters, selection, || {

@@ -363,7 +363,8 @@ impl<'a> Writer<'a> {
             probes.extend(entry.filter(|entry| entry.unique).map(|entry| (index, entry.key)));
         }
         context.services.scratch.set(scratch);
-        let found = find_conflicts(context, self.transaction, clause, &Vec::from_iter(&probes)).await?;
+        let found =
+            find_conflicts(context, self.transaction, layout, clause, &Vec::from_iter(&probes)).await?;
         let Some((key, stored)) = found.into_iter().flatten().next() else {
             self.frame.values[clause.xmax] = Value::Int(0);
             self.emit_new(write, &row)?;

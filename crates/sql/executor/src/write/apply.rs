@@ -289,7 +289,7 @@ pub(crate) fn write_in_place(
 }
 
 /// As in PostgreSQL, to change a row's key in such an index is to lock the row `FOR UPDATE`.
-fn could_be_referenced(index: &catalog::Index) -> bool {
+pub(super) fn could_be_referenced(index: &catalog::Index) -> bool {
     index.is_unique() && index.predicate.is_none() && index.columns().is_some()
 }
 

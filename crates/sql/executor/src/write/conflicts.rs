@@ -10,13 +10,22 @@ use protocol::Key;
 use protocol::row::Columns;
 use transaction::{LockMode, Transaction, existence_key};
 
+use super::apply::could_be_referenced;
 use crate::locking::{catch_up_if_stale, lock_rows, uncharged_if_many};
+
+/// PostgreSQL then locks the row `FOR UPDATE`, whatever value the key gets.
+fn assigns_key(layout: &Layout, clause: &OnConflict) -> bool {
+    let keys = layout.table.indexes.iter().filter(|index| could_be_referenced(index));
+    let columns = Vec::from_iter(keys.filter_map(catalog::Index::columns).flatten());
+    clause.update.iter().flat_map(|update| &update.assignments).any(|(place, _)| columns.contains(place))
+}
 
 /// For each key in an index, the key and contents of the row that has it. Waits its turn for
 /// what will be written, so that a rival's insert is seen rather than collided with.
 pub(crate) async fn find_conflicts(
     context: &Context,
     transaction: &Transaction,
+    layout: &Layout,
     clause: &OnConflict,
     probes: &[&(usize, Key)],
 ) -> Outcome<Vec<Option<(Key, bytes::Bytes)>>> {
@@ -50,6 +59,10 @@ pub(crate) async fn find_conflicts(
         let present: Vec<Key> = found.iter().flatten().map(|row| existence_key(&row.0)).collect();
         let wait = context.lock_wait();
         uncharged_if_many(&present, pin!(transaction.acquire_grant(&present, LockMode::Share, wait))).await?;
+    }
+    if locks_rows && layout.is_referenced && !context.locks_keys() && assigns_key(layout, clause) {
+        let rows = Vec::from_iter(found.iter().flatten().map(|row| row.0.clone()));
+        lock_rows(transaction, &rows, LockMode::UpdateParent, context.lock_wait()).await?;
     }
     if !to_lock.is_empty() {
         let wait = context.lock_wait();

@@ -866,7 +866,9 @@ fn bounds_of(child: &Table, key: &ForeignKey, keys: &Keys) -> Vec<(u16, Pushed)>
                 bound(Comparison::GreaterOrEqual, least);
                 bound(Comparison::LessOrEqual, most);
             }
-            Some((only @ Value::Text(_), _)) if keys.len() == 1 && [Type::TEXT, Type::VARCHAR].contains(&ty) => {
+            Some((only @ Value::Text(_), _))
+                if keys.len() == 1 && [Type::TEXT, Type::VARCHAR].contains(&ty) =>
+            {
                 bound(Comparison::Equal, only)
             }
             _ => {}
