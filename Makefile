@@ -2,7 +2,7 @@
 
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 
-.PHONY: build dist train demo test stories test-sql test-slow-bugs check-promises lint audit simulate mutants
+.PHONY: build dist package train demo test stories test-sql test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -11,6 +11,11 @@ build:
 
 # The same binary is in target/dist.
 dist: build
+
+# Leaves a .deb and a .tar.gz in target/package.
+package: build
+	@scripts/install-packages package
+	scripts/package
 
 # Records anew the profile that guides scripts/build.
 train:

@@ -340,6 +340,15 @@ impl Store<'_> {
         Ok(files)
     }
 
+    /// The names of the folders at the top, in order.
+    pub(crate) async fn folders(&self) -> Result<Vec<String>> {
+        let top =
+            self.objects.list_with_delimiter(None).await.map_err(|error| self.failure("list", "", error))?;
+        let mut names = Vec::from_iter(top.common_prefixes.into_iter().map(String::from));
+        names.sort();
+        Ok(names)
+    }
+
     /// Deletes every file below `folder`.
     pub async fn clear(&self, folder: &str) -> Result<()> {
         let files = self.objects.list(Some(&Path::from(folder))).map_ok(|file| file.location);

@@ -7,7 +7,7 @@
 //! `take` makes the full backup and `follow` adds the stream, in the `format` that an `archive` holds. A `snapshot`
 //! merges the two into the rows at one moment, and `restore` loads those into a new cluster. A `standby` goes on
 //! to apply each new segment, until a `switch` hands over to it, for which it makes a `claim`.
-//! `legacy` reads the backups of releases 0.1 and 0.2.
+//! A `series` keeps the newest of scheduled backups. `legacy` reads the backups of releases 0.1 and 0.2.
 
 mod archive;
 mod claim;
@@ -17,6 +17,7 @@ mod format;
 mod legacy;
 mod lookout;
 mod restore;
+mod series;
 mod share;
 mod snapshot;
 mod standby;
@@ -31,6 +32,7 @@ pub use format::{Beginning, Manifest, Mark, Rows};
 pub use legacy::{LegacyBackup, Release};
 pub use lookout::Lookout;
 pub use restore::{Batch, HoldsData, restore};
+pub use series::Series;
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};
 pub use standby::{Promotion, promote, stand_by};

@@ -7,7 +7,7 @@ use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
 use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, LegacyBackup, Share, Snapshot, Until};
+use backup::{Archive, Cluster, LegacyBackup, Series, Share, Snapshot, Until};
 use protocol::Node;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -42,6 +42,9 @@ pub struct Backup {
     /// End an earlier --follow for good, so that the cluster keeps no more changes for it
     #[arg(long, conflicts_with_all = ["follow", "part"])]
     stop: bool,
+    /// Put the backup in a new folder of PATH, named by the time, and then delete all but the newest N there
+    #[arg(long, value_name = "N", conflicts_with_all = ["follow", "part", "stop"])]
+    keep: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -179,12 +182,14 @@ impl Target {
     }
 }
 
-pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Result<()> {
+pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup) -> Result<()> {
     let (started, cluster, archive) = (Instant::now(), target.reach()?, Archive::at(&to));
     if stop {
         ensure!(backup::stop_following(&cluster, &archive)?, "the cluster keeps no changes for {archive}");
         return crate::say(format_args!("The cluster keeps no more changes for {archive}."));
     }
+    let series = keep.map(|keep| (Series { cluster: &cluster, folder: archive.clone() }, keep));
+    let archive = series.as_ref().map_or(Ok(archive), |(series, _)| series.next())?;
     let beginning = backup::begin(&cluster, &archive, part, follow)?;
     let take = {
         let (cluster, archive, beginning) = (cluster.clone(), archive.clone(), beginning.clone());
@@ -198,7 +203,9 @@ pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Re
         }
     };
     if !(follow && part.is_first()) {
-        return take();
+        take()?;
+        let deleted = series.map_or(Ok(Vec::new()), |(series, keep)| series.trim(&archive, keep))?;
+        return deleted.iter().try_for_each(|old| crate::say(format_args!("Deleted {old}.")));
     }
     // The stream is stored while the full backup is taken, which may last longer than the cluster keeps changes.
     let interval = Duration::from_secs(interval.into());
