@@ -103,6 +103,7 @@ def outcomes(s, cases, waits):
 
     def lane(sessions, some):
         sessions[0].must(*SCHEMA)
+        sessions[1].must("SELECT set_config(name, 'on', false) FROM pg_settings WHERE name = 'ledgerline.verify_rechecks'")
         return {name: run(sessions, statement, rival) for name, statement, rival in some}
 
     lanes = [meanwhile(lane, read_committed(s, 3), cases[first::LANES]) for first in range(LANES)]

@@ -5,7 +5,6 @@ Cause: `as_found` decodes the old row, but computes again only what was computed
 Possible fix: compute all projections of the left input again.
 Seen in every run. The binary before 83c19a49 and 0.4.0 have it too. It holds with ON_POSTGRES=1. The view of bare columns is the control.
 """
-# Expected to fail until its bug is fixed.
 from _scenes import blocked, read_committed
 from rig import expect_all, server
 

@@ -4,7 +4,6 @@ Promises: D116, D240. The outcome is mostly that of running after the rival. Wit
 Cause: the conditions that name the changed row are out of the join's reach. See journal/bugs/a-lateral-subquery-gives-a-new-partner.md.
 Shows every time. It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

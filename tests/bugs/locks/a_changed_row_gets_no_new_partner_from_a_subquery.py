@@ -1,9 +1,8 @@
 """S2: At PostgreSQL's READ COMMITTED, a write or a locking query that has waited gives a changed row a new partner in a join with a subquery, a view or a function.
 
 Promises: D116, D240. Cause: a loop join tested its pairs as they were found only if its right input was a bare table.
-0.4.0 has it too. It holds with ON_POSTGRES=1, and the change of `tries` is the control.
+0.4.0 has it too. It holds with ON_POSTGRES=1 but for the case of `unnest`, and the change of `tries` is the control.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 
@@ -17,7 +16,8 @@ CASES = [
     ("SELECT w.n FROM jobs j, LATERAL (SELECT id + 1 n FROM workers WHERE team = j.team) w FOR UPDATE OF j", [(11,)], []),
     ("SELECT w.n FROM jobs j, LATERAL (SELECT max(id) n FROM workers WHERE team = j.team) w FOR UPDATE OF j", [(10,)], [(10,)]),
     ("SELECT w.n FROM jobs j JOIN LATERAL (SELECT DISTINCT id n FROM workers WHERE team = j.team) w ON w.n > 20 * j.tries FOR UPDATE OF j", [], [(10,)]),
-    ("SELECT n FROM jobs j, unnest(ARRAY[j.team]) n FOR UPDATE OF j", [(1,)], [(1,)]),
+    # PostgreSQL keeps the 1, which it has computed from the old row. Whoever stored that would lose the rival's update.
+    ("SELECT n FROM jobs j, unnest(ARRAY[j.team]) n FOR UPDATE OF j", [(1,)], [(2,)]),
     ("SELECT j.id FROM jobs j WHERE EXISTS (SELECT FROM workers v JOIN workers w USING (id) WHERE w.team = j.team) FOR UPDATE", [(1,)], []),
 ]
 

@@ -4,7 +4,6 @@ Promises: D116, D240. PostgreSQL merges both into the query, and drops the pairs
 Cause: the conditions that name the changed row are out of the join's reach. See journal/bugs/a-lateral-subquery-gives-a-new-partner.md.
 Shows every time. 0.4.0 has it too. It holds with ON_POSTGRES=1, and the change of `tries` is the control.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

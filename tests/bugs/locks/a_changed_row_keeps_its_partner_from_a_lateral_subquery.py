@@ -4,7 +4,6 @@ Promises: D116, D240: "A changed row gets no new partner in a join." PostgreSQL 
 Cause: the subquery runs again for the changed row, and `is_new_pair` knows no inner side that is a limit or a lock. The outcome is that of running after the rival.
 Shows every time. ledgerline-before and 0.4.0 have it too. It holds with ON_POSTGRES=1, and the change of `tries` is the control.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

@@ -3,7 +3,6 @@
 Promises: D116, D240. PostgreSQL keeps the rows of one that it cannot merge into the query, and tests the others again.
 It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

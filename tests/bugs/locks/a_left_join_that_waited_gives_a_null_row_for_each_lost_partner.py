@@ -5,7 +5,6 @@ Cause: PostgreSQL tests each pair again, and gives a row of nulls for each that 
 The outcome of these cases is that of running after the rival.
 Shows every time. ledgerline-before and 0.4.0 have it too. It holds with ON_POSTGRES=1, and the first case is the control.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

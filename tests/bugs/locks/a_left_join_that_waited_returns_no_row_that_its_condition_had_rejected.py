@@ -3,7 +3,6 @@
 That fits neither order. Promises: D116, D240. Cause: the condition's look at the row as it was found saw nulls in place of the lost partner.
 0.4.0 has it too. It holds with ON_POSTGRES=1. The small limit of memory has the join on an expression sort its inputs.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

@@ -3,7 +3,6 @@
 Seen on eaac8eb4 too. The answer is the same, and PostgreSQL's manual promises no more than is locked here.
 No fix has been tried: a lock below the join could take a whole queue of jobs where PostgreSQL's plan takes one, and a cursor would lock all of its rows at once.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

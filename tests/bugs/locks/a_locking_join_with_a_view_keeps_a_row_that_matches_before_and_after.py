@@ -5,7 +5,6 @@ Cause, by reading: `as_found` computes the view's column again. But a batched lo
 Possible fix: keep the inputs of such a `Project` live, or put back each scan's row even if it has not changed.
 Seen in every run. No regression: 0.4.0 has it too. It holds with ON_POSTGRES=1. The query without the comparison is the control.
 """
-# Expected to fail until its bug is fixed.
 from _scenes import blocked, read_committed
 from rig import expect_all, server
 

@@ -2,7 +2,6 @@
 
 Promises: D116, D240. 0.4.0 has it too. See journal/bugs/a-merge-acted-on-rows-that-had-no-action.md. It holds with ON_POSTGRES=1.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

@@ -5,7 +5,6 @@ ledgerline-before brings the row back too, but it also updated row 3, so its out
 Since 5eecae45, row 3 is judged as before the rival and row 2 as after it. That is neither PostgreSQL's outcome nor that of either order.
 Shows every time. It holds with ON_POSTGRES=1, and the first case is the control.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

@@ -4,7 +4,6 @@ Promise: D116. A function is volatile unless it says otherwise. The outcome is t
 Cause: `merge_found` takes no look as at first if a condition is volatile, for the sake of a_merge_that_waited_updates_a_row_whose_volatile_condition_always_held.py.
 Shows every time. ledgerline-before and 0.4.0 have it too, even with a plain condition. It holds with ON_POSTGRES=1, and the first case is the control.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed
 

@@ -3,7 +3,6 @@
 Promises: D116, D240. It runs the matrix of waits. PostgreSQL's outcome counts only where that loses no update, so it FAILS with ON_POSTGRES=1.
 Cause: a row that is locked through a view that sorts, is a barrier or has a `WITH` loses its partner if the rival changes its join column.
 """
-# Expected to fail until its bug is fixed.
 from _waits import matrix
 from rig import expect_all
 

@@ -107,6 +107,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("ledgerline.lowering", "on", Kind::Boolean),
     ("ledgerline.patient_reads", "off", Kind::Boolean),
     ("ledgerline.trace", "off", Kind::Boolean),
+    ("ledgerline.verify_rechecks", "off", Kind::Boolean),
     (READ_COMMITTED, "snapshot", Kind::Text),
     ("lock_timeout", "0", Kind::Text),
     ("log_min_duration_statement", "-1", Kind::Text),
@@ -228,6 +229,9 @@ pub struct Settings {
     pub traces: bool,
     /// Short statements run as [lowered](planner::plan::lowered) plans. It changes no answer.
     pub lowers: bool,
+    /// For tests: every locked row is rechecked as if it had changed, and must come out the same. That changes no answer,
+    /// and costs a read and a copy of the plan for each row. See journal/one-recheck-at-the-lock.md.
+    pub verifies_rechecks: bool,
     /// Queries wait for a stalled storage node as long as writes do.
     pub has_patient_reads: bool,
     pub idle_timeout: Option<Duration>,
@@ -261,6 +265,7 @@ impl Settings {
             statement_time_limit: None,
             traces: false,
             lowers: true,
+            verifies_rechecks: false,
             has_patient_reads: false,
             lock_timeout: None,
             slow_statement_time: None,
@@ -483,6 +488,7 @@ impl Settings {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
+            "ledgerline.verify_rechecks" => self.verifies_rechecks = value == "on",
             "ledgerline.patient_reads" => self.has_patient_reads = value == "on",
             "ledgerline.lowering" => self.lowers = value == "on" && self.logged < Logged::Writes,
             "log_statement" => {

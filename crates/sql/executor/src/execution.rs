@@ -24,7 +24,7 @@ use protocol::{HashMap, HashSet, Key, Seldom};
 use transaction::{Past, Transaction};
 use types::Value;
 
-use crate::locking::{candidates, first_run, row_in_turn};
+use crate::locking::{candidates, first_run};
 use crate::query::rescan;
 use crate::routine::{self, nesting, trigger};
 use crate::write::apply::{Changes, apply};
@@ -72,21 +72,10 @@ pub struct Execution<'a> {
     pub(crate) lock_steps: RefCell<Seldom<BTreeMap<*const Plan, usize>>>,
     /// A routine's loop fetches its rows.
     pub(crate) is_looped_over: bool,
-    /// Present if it is a loop's query that looks again by itself after a wait.
-    pub(crate) loop_may_end_early: Option<bool>,
-    /// Present if it is one that tests a changed row again instead: how many rows are made before the first round.
+    /// Present if it is a loop's query that locks under READ COMMITTED: how many rows are made before the first round.
     pub(crate) loop_first_batch: Option<usize>,
-    pub(crate) retested: RefCell<Vec<row_in_turn::Retested>>,
-    /// Meanwhile, what that row has [carried](planner::plan::Lock::carried).
-    pub(crate) carried: RefCell<HashMap<Slot, Value>>,
     /// The WITH queries that are locked as far as their readers have got.
     pub(crate) partly_locked: OnDemand<HashMap<usize, candidates::Progress>>,
-    /// It has begun to read some table.
-    pub(crate) has_read: Cell<bool>,
-    /// Once a write has had to find its rows again: the first slot of its own table, and the snapshot for all others.
-    pub(crate) second_look: Cell<Option<(Slot, protocol::Epoch)>>,
-    /// Keeps that snapshot readable until the statement ends.
-    pub(crate) first_look: Cell<Option<transaction::FirstRun>>,
     pub(crate) runs: first_run::Runs,
     /// The rows that it reads now may never be locked, so their locks are not to be requested ahead.
     pub(crate) makes_candidates: Cell<bool>,
@@ -178,14 +167,8 @@ impl<'a> Execution<'a> {
             changed: OnDemand::default(),
             lock_steps: RefCell::default(),
             is_looped_over: false,
-            loop_may_end_early: None,
             loop_first_batch: None,
-            retested: RefCell::default(),
-            carried: RefCell::default(),
             partly_locked: OnDemand::default(),
-            has_read: Cell::new(false),
-            second_look: Cell::new(None),
-            first_look: Cell::new(None),
             runs: Default::default(),
             makes_candidates: Cell::new(false),
             lookout: None,
@@ -235,6 +218,7 @@ impl<'a> Execution<'a> {
         }
         let changes = self.changes.take();
         if self.context.locks_keys() {
+            self.require_no_old_values(&changes)?;
             self.note_inserted_keys(&changes)?;
         }
         if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
@@ -286,9 +270,6 @@ impl<'a> Execution<'a> {
             }
             Node::Scan(scan) => pinned(|| self.scan(scan, None)),
             Node::System { table, first } => Box::pin(self.system(table, *first)),
-            Node::Functions { .. } | Node::Project(_) if self.has_carried_from(&plan.node) => {
-                Box::pin(self.give_carried(plan))
-            }
             Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
             Node::With { cte, generation, reads, .. } => {
                 Box::pin(self.with(*cte, *generation, reads, input()))
@@ -319,9 +300,7 @@ impl<'a> Execution<'a> {
                 Box::pin(self.aggregate(keys, calls, *is_sorted, input()))
             }
             Node::Window(windows) => Box::pin(self.window(windows, input())),
-            Node::Sort { keys, keep, is_presorted: true } if self.repeated_statement().is_none() => {
-                Box::pin(self.sort_in_runs(keys, keep, input()))
-            }
+            Node::Sort { keys, keep, is_presorted: true } => Box::pin(self.sort_in_runs(keys, keep, input())),
             Node::Sort { keys, keep, .. } => Box::pin(self.sort(keys, keep, input())),
             Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
             Node::Limit(limit) => Box::pin(self.limit(limit, input())),

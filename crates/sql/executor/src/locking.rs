@@ -1,24 +1,28 @@
 //! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
 
-pub(crate) mod as_found;
 pub(crate) mod candidates;
 pub(crate) mod first_run;
 pub(crate) mod found_rows;
-mod migrants;
-pub(crate) mod row_in_turn;
+pub(crate) mod recheck;
+pub(crate) mod waiting;
 
+use std::borrow::Cow;
+use std::cell::Cell;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::{Pin, pin};
 
 use context::failure::Outcome;
 use planner::plan::{Lock, LockScope, LockWait, Node, Plan, Program};
-use protocol::{HashMap, Key, TableId};
+use protocol::{Key, TableId};
 use transaction::{Isolation, LockMode, RowVersion, Transaction, Wait, existence_key};
 use types::{Error, Value, code};
 
 use self::candidates::LockingQuery;
-use self::found_rows::Finder;
+use self::recheck::Target;
+use self::waiting::{Found, Locked};
 use crate::Execution;
+use crate::query::memory::Spool;
 use crate::write::apply::{Change, Changes};
 
 /// A lock on a further new row is taken for one on an old row, which costs a run of the statement.
@@ -30,12 +34,12 @@ pub(super) const MOST_LOCKS: usize = 1 << 21;
 /// Fewer locks than this are not worth leaving out of a statement's account.
 const FEWEST_UNCHARGED: usize = 1024;
 
-/// Each wait for a changed row has a loop's query read again, or all of the client's statement run again. After so many,
-/// a loop that is sure to want all of its rows takes them at once. On a busy table it might otherwise never end.
-pub(super) const MOST_WAITS_OF_A_LOOP: u32 = 8;
+/// A wait for a changed row may have all of the client's statement run again. After so many, a loop that is sure to want
+/// all of its rows takes them at once. On a busy table it might otherwise never end.
+const MOST_WAITS_OF_A_LOOP: u32 = 8;
 
-/// The keys of the rows that a loop has had or passed over, and how often. A join may give the same again.
-type Behind = HashMap<Vec<Key>, usize>;
+/// Under READ COMMITTED, the most rows that are read ahead of their locks. Each wait has them all followed to their keys.
+const MOST_CANDIDATES: usize = 256;
 
 /// The locking clause of the query itself, as opposed to one in a part of it.
 fn own_lock(mut plan: &Plan) -> Option<&Lock> {
@@ -45,11 +49,11 @@ fn own_lock(mut plan: &Plan) -> Option<&Lock> {
     if let Node::Lock(lock) = &plan.node { Some(lock) } else { None }
 }
 
-/// Whether any part of `plan` has `SKIP LOCKED`, other than where a changed row [`is_tested_again`](self::row_in_turn).
-fn skips_changed_rows(plan: &Plan, is_tested_again: bool) -> bool {
+/// Whether `test` holds for any operator of `plan` that locks.
+fn has_lock(plan: &Plan, test: &impl Fn(&Plan, &Lock) -> bool) -> bool {
     governor::work(1);
-    matches!(&plan.node, Node::Lock(lock) if lock.wait == LockWait::Skip && !(is_tested_again && lock.may_test_again))
-        || plan.inputs.iter().any(|input| skips_changed_rows(input, is_tested_again))
+    matches!(&plan.node, Node::Lock(lock) if test(plan, lock))
+        || plan.inputs.iter().any(|input| has_lock(input, test))
 }
 
 /// As [`Transaction::lock`], for any number of rows.
@@ -126,172 +130,173 @@ impl Execution<'_> {
         plan.inputs.iter().for_each(|input| self.expect_at_most(input, rows));
     }
 
+    /// Whether `plan` locks its rows only as they are [asked for](Self::expect_at_most), so that nobody should read ahead.
+    #[inline]
+    pub(crate) fn locks_as_asked(&self, plan: &Plan) -> bool {
+        let steps = self.lock_steps.borrow();
+        !steps.is_empty() && has_lock(plan, &|plan, _| steps.contains_key(&std::ptr::from_ref(plan)))
+    }
+
     /// For the query of a routine's loop: has it lock its rows one by one, or two such loops could each hold a row of
     /// the other's batch.
     pub(super) fn lock_for_loop(&mut self, may_end_early: bool, first_batch: usize) {
-        let Program { plan, ctes, nesting, row_uses, .. } = self.program;
+        let Program { plan, ctes, nesting, .. } = self.program;
         let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
-        // `SKIP LOCKED` waits for nobody, and would pass over each free row that has changed during the earlier rounds.
+        // `SKIP LOCKED` would pass over each free row that has changed during the earlier rounds, unless it has turns.
+        let skips = |plan| has_lock(plan, &|_, lock| lock.wait == LockWait::Skip);
         let misses_in = |cte: usize| {
             let body = &ctes[cte];
             let is_in_parts = body.references > 1 && LockingQuery::of(&body.plan, &body.outputs).is_some();
-            skips_changed_rows(
-                &body.plan,
-                is_read_committed && (is_in_parts || self.leads_to(plan, cte, true)),
-            )
+            skips(&body.plan) && !(is_read_committed && (is_in_parts || self.leads_to(plan, cte, true)))
         };
-        let misses_rows = skips_changed_rows(plan, is_read_committed) || (0..ctes.len()).any(misses_in);
-        if misses_rows && !may_end_early {
-            return;
-        }
-        let is_repeatable = |lock: &Lock| {
-            let has_effects = nesting.calls_volatile || nesting.has_effects;
-            let is_better_tested = lock.wait == LockWait::Skip || lock.draws_numbers;
-            lock.tables.len() == row_uses.len()
-                && (lock.has_calm_input || !has_effects)
-                && !(is_better_tested && lock.may_test_again)
-        };
-        if is_read_committed && own_lock(plan).is_some_and(is_repeatable) {
-            self.runs.may_repeat_alone = true;
-            self.loop_may_end_early = Some(may_end_early);
-        } else if may_end_early || self.transaction.reruns() < MOST_WAITS_OF_A_LOOP {
+        let misses_rows = skips(plan) && !is_read_committed || (0..ctes.len()).any(misses_in);
+        let may_start_afresh =
+            |_: &Plan, lock: &Lock| lock.recheck.as_ref().is_none_or(|it| it.may_start_afresh());
+        let mut plans = ctes.iter().map(|cte| &cte.plan).chain([plan]);
+        let goes_on = is_read_committed && !plans.any(|plan| has_lock(plan, &may_start_afresh));
+        if may_end_early || !misses_rows && (goes_on || self.transaction.reruns() < MOST_WAITS_OF_A_LOOP) {
             self.loop_first_batch = (is_read_committed && !nesting.targets.is_empty()).then_some(first_batch);
             self.expect_at_most(plan, 1);
         }
     }
 
     pub(super) async fn lock(&self, lock: &Lock, plan: &Plan) -> Outcome<()> {
-        let input = &plan.inputs[0];
+        let (input, skips) = (&plan.inputs[0], lock.wait == LockWait::Skip);
         let mut wanted = self.rows_wanted(&lock.limit).await?;
-        let step = self.lock_steps.borrow().get(&std::ptr::from_ref(plan)).copied().unwrap_or(usize::MAX);
-        if let Some(may_end_early) = self.loop_may_end_early {
-            return Box::pin(self.lock_between_rounds(lock, input, wanted, step, may_end_early)).await;
+        let mut step = self.lock_steps.borrow().get(&std::ptr::from_ref(plan)).copied().unwrap_or(usize::MAX);
+        let is_own = || own_lock(&self.program.plan).is_some_and(|own| std::ptr::eq(own, lock));
+        // Nothing has had time to change if all of a loop's rows are made before its first round.
+        if step == 1 && skips && self.loop_first_batch.is_some_and(|batch| wanted <= batch && is_own()) {
+            step = usize::MAX;
         }
-        if let Some(first_batch) = self.loop_first_batch.filter(|_| step == 1 && lock.may_test_again) {
-            let is_own = own_lock(&self.program.plan).is_some_and(|own| std::ptr::eq(own, lock));
-            // Nothing has had time to change if all its rows are made before the first round.
-            return match is_own && lock.wait == LockWait::Skip && wanted <= first_batch {
-                true => self.lock_in_steps(lock, input, &mut wanted, usize::MAX, None).await,
-                false => Box::pin(self.lock_each_in_turn(lock, input, wanted)).await,
-            };
-        }
-        if wanted.min(step) == usize::MAX && self.may_look_again(Finder::Lock(lock)) {
-            return Box::pin(self.lock_all(lock, input)).await;
-        }
-        self.lock_in_steps(lock, input, &mut wanted, step, None).await
-    }
-
-    /// After a wait it reads `input` again [as at first](self::first_run), while the loop's earlier rounds stand.
-    async fn lock_between_rounds(
-        &self,
-        lock: &Lock,
-        input: &Plan,
-        mut wanted: usize,
-        step: usize,
-        may_end_early: bool,
-    ) -> Outcome<()> {
-        let (mut behind, mut first_run, mut waits) = (Behind::default(), None, 0);
-        loop {
-            let step = if may_end_early || waits < MOST_WAITS_OF_A_LOOP { 1 } else { step };
-            let done = self.lock_in_steps(lock, input, &mut wanted, step, Some(&mut behind)).await;
-            let Some(snapshot) = self.runs.must_repeat.take() else { return done };
-            self.keep_to(first_run.get_or_insert_with(|| self.transaction.first_run_at(snapshot))).await?;
-            if !behind.is_empty() {
-                // Otherwise the newer rows could show the other half of a transaction that has changed those.
-                self.transaction.confirm_locks_so_far().await?;
-            }
-            self.rescans.take();
-            waits += 1;
-        }
-    }
-
-    /// Locks and emits as many rows as are still `wanted`. It leaves out those that are `behind` it, and adds to them.
-    async fn lock_in_steps(
-        &self,
-        lock: &Lock,
-        input: &Plan,
-        wanted: &mut usize,
-        step: usize,
-        mut behind: Option<&mut Behind>,
-    ) -> Outcome<()> {
-        let mut to_pass = behind.as_deref().cloned();
+        let has_turns = step == 1 && self.loop_first_batch.is_some();
         let (queues, table) =
             (&self.context.services.queues, lock.tables.first().map_or(0, |it| it.0.table.oid));
-        let (skips, mut skipped) = (lock.wait == LockWait::Skip, 0);
-        let mut batch =
-            if skips { queues.candidates_for(table, step.min(*wanted)) } else { step.min(*wanted) };
+        let (mut batch, mut skipped) = (step.min(wanted), 0);
+        if skips && !has_turns {
+            batch = queues.candidates_for(table, batch);
+        }
+        let (target, found_at) = (Target::of_lock(lock, input), self.snapshot_of_found_rows().await?);
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
-        while *wanted > 0 {
+        while wanted > 0 {
             let mut keys = Vec::new();
             while rows.len() < batch && cursor.next().await? {
-                let own = self.in_scope(self.locked_keys(lock), lock.scope);
-                if let Some(count @ 1..) = to_pass.as_mut().and_then(|it| it.get_mut(&own)) {
-                    *count -= 1;
-                    continue;
-                }
+                keys.push((rows.len(), self.locked_keys(lock)));
                 rows.push()?;
-                keys.push(own);
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
-            let mut next = 0;
-            while next <= last && *wanted > 0 {
-                let taken =
-                    self.keeping_to_its_rows(self.lock_first(lock, &keys[next..], step.min(*wanted))).await?;
-                let reached =
-                    taken.last().filter(|_| taken.len() == step.min(*wanted)).map_or(last, |it| next + it);
-                if let Some(behind) = &mut behind {
-                    keys[next..=reached].iter().for_each(|row| *behind.entry(row.clone()).or_default() += 1);
-                }
+            let mut found = Found::new(found_at, keys);
+            while let Some(mut next) = found.next_place().filter(|_| wanted > 0) {
+                let row_at = |place| rows.row(place);
+                let locked =
+                    self.lock_next(lock, &target, &mut found, step.min(wanted), has_turns, row_at).await?;
+                let end = found.next_place().unwrap_or(last + 1);
                 if skips {
-                    skipped += reached + 1 - next - taken.len();
+                    skipped += end - next - locked.len();
                     queues.note_skipped(table, skipped);
                 }
-                for place in taken {
+                let draws_in_vain = lock.draws_numbers && found_at.is_some() && (has_turns || !skips);
+                for Locked { place, keys, renewed } in locked {
                     // As in PostgreSQL, a row that the transaction has changed meanwhile is passed over.
-                    if keys[next + place].iter().any(|key| self.is_overtaken_at(key)) {
+                    if keys.iter().any(|key| self.is_overtaken_at(key)) {
                         continue;
                     }
-                    *wanted -= 1;
+                    if draws_in_vain {
+                        let places = next..place + usize::from(renewed.is_some());
+                        Box::pin(self.draw_numbers_in_vain(lock, &rows, places)).await?;
+                    }
+                    next = place + 1;
+                    wanted -= 1;
                     // A row that is never fetched would be kept from the rivals that it is meant for.
                     if skips {
                         self.context.check_effect()?;
                     }
-                    self.emit_locked(lock, input, rows.row(next + place)).await?;
+                    self.emit_row(&input.live, renewed.as_deref().unwrap_or(rows.row(place))).await;
                 }
-                next = reached + 1;
+                if draws_in_vain {
+                    Box::pin(self.draw_numbers_in_vain(lock, &rows, next..end)).await?;
+                }
             }
             rows.restore(last);
             rows.clear();
-            batch = batch.saturating_mul(4);
+            batch = match found_at.is_some() && (has_turns || !skips) {
+                false => batch.saturating_mul(4),
+                true if lock.has_calm_input => batch.max(batch.saturating_mul(4).min(MOST_CANDIDATES)),
+                true => step.min(wanted),
+            };
         }
-        if *wanted > 0 && skips {
+        if wanted > 0 && skips {
             self.transaction.check_none_is_missed()?;
         }
         Ok(())
     }
 
-    async fn lock_all(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
-        let mut rows = self.spool(&input.live);
-        self.find_and_lock(Finder::Lock(lock), input, &mut rows).await?;
-        for place in 0..rows.len() {
-            self.emit_locked(lock, input, rows.row(place)).await?;
-        }
-        Ok(())
+    /// Locks up to `wanted` of the `found` rows. A loop's query `has_turns`: time has passed since it found them.
+    async fn lock_next<'r>(
+        &self,
+        lock: &Lock,
+        target: &Target<'_>,
+        found: &mut Found<Vec<Key>>,
+        wanted: usize,
+        has_turns: bool,
+        row_at: impl Fn(usize) -> &'r [Value],
+    ) -> Outcome<Vec<Locked<Vec<Key>>>> {
+        let (skips, is_fresh) = (lock.wait == LockWait::Skip, Cell::new(false));
+        let wanted = if has_turns { 1 } else { wanted };
+        let lock_some = async |rows: &[Vec<Key>], _: &[usize]| {
+            let mut rows = Cow::Borrowed(if skips { rows } else { &rows[..rows.len().min(wanted)] });
+            if lock.scope != LockScope::Contents && self.context.locks_keys() {
+                rows = rows.iter().map(|row| self.in_scope(row.clone(), lock.scope)).collect();
+            }
+            match skips && has_turns {
+                true => Box::pin(self.lock_first_free(lock, &rows, &is_fresh)).await,
+                false => self.lock_first(lock, &rows, wanted).await,
+            }
+        };
+        self.lock_and_recheck(target, found, wanted, row_at, lock_some).await
     }
 
-    async fn emit_locked(&self, lock: &Lock, input: &Plan, row: &[Value]) -> Outcome<()> {
-        if lock.draws_numbers && self.has_renewed_rows() {
-            self.restore(&input.live, row);
-            if self.has_changed(std::slice::from_ref(input)) {
-                Box::pin(self.draw_numbers_in_vain(lock)).await?;
+    /// `SKIP LOCKED` for a loop. It passes over a row only at a snapshot that `is_fresh`, since at an older one a free
+    /// row that has changed cannot be had.
+    async fn lock_first_free(
+        &self,
+        lock: &Lock,
+        rows: &[Vec<Key>],
+        is_fresh: &Cell<bool>,
+    ) -> Outcome<Vec<usize>> {
+        if !is_fresh.replace(true) {
+            if !self.lock_first(lock, &rows[..1], 1).await?.is_empty() {
+                return Ok(vec![0]);
+            }
+            self.transaction.take_snapshot_for_statement().await?;
+            return Err(transaction::Error::Rerun.into());
+        }
+        let mut first = None;
+        // In a race for one row, a checker may give another in its stead, and leave out free ones between the two.
+        while let before @ [_, ..] = &rows[..first.unwrap_or(rows.len())] {
+            let Some(&place) = self.lock_first(lock, before, 1).await?.first() else { break };
+            first = Some(place);
+        }
+        Ok(Vec::from_iter(first))
+    }
+
+    /// PostgreSQL computes a row before it locks it, so one that is left out or made again leaves a gap in a sequence.
+    async fn draw_numbers_in_vain(&self, lock: &Lock, rows: &Spool<'_>, places: Range<usize>) -> Outcome<()> {
+        let mut plan = &self.program.plan;
+        while let Node::Limit(_) | Node::With { .. } = plan.node {
+            plan = &plan.inputs[0];
+        }
+        for place in places.filter(|_| matches!(&plan.node, Node::Lock(own) if std::ptr::eq(own, lock))) {
+            rows.restore(place);
+            for output in self.program.outputs.iter().filter(|output| output.only_draws_numbers()) {
+                self.evaluate(output).await?;
             }
         }
-        self.emit_row(&input.live, row).await;
         Ok(())
     }
 
     /// See [`lock_first`].
-    pub(super) fn lock_first<'b>(
+    fn lock_first<'b>(
         &'b self,
         lock: &'b Lock,
         rows: &'b [Vec<Key>],

@@ -30,7 +30,7 @@ use context::pace;
 use context::report::without_hidden_values;
 use futures_util::future::LocalBoxFuture;
 use governor::pinned;
-use planner::expression::{Comparison, Expr, Op};
+use planner::expression::{Comparison, Expr, Op, Slot};
 use planner::plan::{Action, Layout, Node, Plan, Update, Write};
 use protocol::Key;
 use transaction::Isolation;
@@ -39,7 +39,7 @@ use types::{Value, Volatility};
 use self::apply::{Change, Changes, complete_row};
 use self::update::Updating;
 use crate::Execution;
-use crate::locking::found_rows::Finder;
+use crate::locking::found_rows::RowsToWrite;
 use crate::query::memory::Spool;
 use crate::routine::trigger::{Operation, Step};
 
@@ -203,8 +203,8 @@ impl Execution<'_> {
             return Box::pin(self.change_row_by_row(write, operation.as_ref(), update, input)).await;
         }
         let mut rows = self.spool(&input.live);
-        let keys = self.find_and_lock(Finder::Write(write), input, &mut rows).await?;
-        self.change_found(write, operation.as_ref(), update, input, &rows, keys).await
+        let locked = self.find_and_lock(write, input, &mut rows).await?;
+        self.change_found(write, operation.as_ref(), update, &rows, locked).await
     }
 
     async fn change_row_by_row(
@@ -215,43 +215,41 @@ impl Execution<'_> {
         input: &Plan,
     ) -> Outcome<()> {
         let (layout, mut scratch, mut memory) = (&write.layout, Vec::new(), self.reservation());
+        let found_at = self.snapshot_of_found_rows().await?;
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
         while cursor.next().await? {
-            let found = self.frame.borrow()[layout.slots(write.first)].to_vec();
-            let keys = vec![layout.row_key(&found, &mut scratch)];
-            memory.add_row(&found)?;
-            if self.is_first_change(input, &keys[0]) {
-                rows.push()?;
-                self.keeping_to_its_rows(self.lock_found(Finder::Write(write), &keys)).await?;
-                self.change_found(write, operation, update, input, &rows, keys).await?;
-                rows.clear();
-                // A join goes on from the row as it was found.
-                self.set_row(write.first, &found);
-            }
+            let key = layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
+            memory.add_row(&self.frame.borrow()[layout.slots(write.first)])?;
+            rows.push()?;
+            let found = rows.row(0).to_vec();
+            let locked = self.lock_one(write, input, &mut rows, key, found_at).await?;
+            self.change_found(write, operation, update, &rows, locked).await?;
+            rows.clear();
+            // A join goes on from the row as it was found.
+            self.restore(&input.live, &found);
         }
         Ok(())
     }
 
-    /// Changes `rows` of `input`, which have these `keys` and have been locked.
+    /// Changes `rows`, which have been locked.
     async fn change_found(
         &self,
         write: &Write,
         operation: Watched<'_>,
         update: Option<&Update>,
-        input: &Plan,
         rows: &Spool<'_>,
-        keys: Vec<Key>,
+        RowsToWrite { keys, as_found, .. }: RowsToWrite,
     ) -> Outcome<()> {
         let (mut new_rows, count) = (self.reservation(), keys.len());
         for (place, key) in keys.into_iter().enumerate() {
             pace(1);
+            if let Some((update, row)) = update.zip(as_found.get(&place)) {
+                Box::pin(self.assign_in_vain(update, rows.slots, row)).await?;
+            }
             rows.restore(place);
             let old = self.frame.borrow()[write.layout.slots(write.first)].to_vec();
             if update.is_none_or(|update| update.counters.is_empty()) {
                 self.look_at_whole_row(&write.layout, || key.clone());
-            }
-            if let Some(update) = update.filter(|_| self.has_renewed_rows()) {
-                Box::pin(self.assign_in_vain(update, input)).await?;
             }
             let change = match update {
                 Some(update) => (self.updated(write, operation, update, key, old).await)
@@ -271,6 +269,15 @@ impl Execution<'_> {
                 self.record(write, operation, change);
                 self.emit().await;
             }
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL computes the new values of a `row` before it locks it, and again if it has changed by then.
+    async fn assign_in_vain(&self, update: &Update, slots: &[Slot], row: &[Value]) -> Outcome<()> {
+        self.restore(slots, row);
+        for (_, value) in update.assignments.iter().filter(|assignment| assignment.1.is_volatile()) {
+            self.evaluate(value).await?;
         }
         Ok(())
     }

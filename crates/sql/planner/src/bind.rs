@@ -453,10 +453,7 @@ impl<'a> Binder<'a> {
         let is_watched = self.changes_rows && self.may_reach_volatile();
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
-            may_find_rows_again: false,
-            is_calm_merge: false,
             targets: Vec::new(),
-            shared_keys: Vec::new(),
             locks_pass_over_changes: false,
             calls_volatile,
             calls_stable: self.calls_stable,
@@ -504,6 +501,9 @@ impl<'a> Binder<'a> {
             short_write: None,
         };
         self.asked_rights.require_cover_of(&mut program)?;
+        if self.writes && self.context.locks_keys() {
+            optimize::add_rechecks(&mut program);
+        }
         if program.nesting.tables.iter().any(|layout| layout.router.is_some()) {
             optimize::expand_partitions(&mut program);
         }

@@ -18,6 +18,7 @@ mod own_changes;
 mod partition;
 mod postpone;
 mod read_in_part;
+mod recheck;
 mod rivals;
 mod row_by_row;
 mod semi_join;
@@ -29,8 +30,10 @@ use types::Value;
 
 pub use liveness::looked_at;
 pub(crate) use partition::expand_partitions;
+pub(crate) use recheck::add_rechecks;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
+use crate::plan::recheck::Step;
 use crate::plan::{
     Assumption, Cte, Join, JoinKind, JoinMethod, Layout, Limit, Node, Path, Plan, Program, Scan, Slots,
     SortKey, Statistics,
@@ -204,10 +207,8 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
             *plan = body.then(Node::Project(slots.iter().copied().zip(outputs).collect()));
         }
         Node::Filter(conjuncts) => conjuncts.retain(|conjunct| {
-            let Some((kind, mut right, id)) = as_semi_join(conjunct) else { return true };
-            let judges_once = kind == JoinKind::Anti && is_plainly_correlated(&mut right);
-            let join =
-                Join { judges_once, subquery: Some(id), ..Join::new(kind, Vec::new(), JoinMethod::Loop) };
+            let Some((kind, right, id)) = as_semi_join(conjunct) else { return true };
+            let join = Join { subquery: Some(id), ..Join::new(kind, Vec::new(), JoinMethod::Loop) };
             let left = before_volatile_inputs(&mut plan.inputs[0], conjunct);
             *left = Plan::new(Node::Join(join), vec![std::mem::take(left), right]);
             false
@@ -256,24 +257,6 @@ fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan, usize)> {
         plan = &plan.inputs[0];
     }
     Some((kind, plan.clone(), subquery.id))
-}
-
-/// Whether a subquery names the outer row only in its WHERE, and has nothing above that.
-fn is_plainly_correlated(plan: &mut Plan) -> bool {
-    matches!(plan.node, Node::Filter(_))
-        && !matches!(plan.inputs[0].node, Node::Aggregate { .. })
-        && plan.inputs[0].free(&[]).is_subset(&generations(&mut plan.inputs[0]))
-}
-
-/// The slots by which `plan` reads WITH queries.
-fn generations(plan: &mut Plan) -> Slots {
-    let mut slots = Slots::new();
-    plan.walk(&mut |plan| {
-        if let Node::CteScan { generation, .. } = plan.node {
-            slots.insert(generation);
-        }
-    });
-    slots
 }
 
 /// The best plan that it finds for the rows of `plan` that satisfy `conjuncts`.
@@ -413,7 +396,10 @@ fn push_towards_lock(node: &mut Node, conjunct: &Expr) -> Option<Expr> {
                 values.iter().find(|value| value.0 == slot).map(|value| &value.1)
             });
         }
-        Node::Lock(lock) => lock.has_calm_input &= !conjunct.is_volatile(),
+        Node::Lock(lock) => {
+            lock.has_calm_input &= !conjunct.is_volatile();
+            lock.recheck.iter_mut().for_each(|recheck| recheck.steps.push(Step::Test(conjunct.clone())));
+        }
         _ => {}
     }
     Some(conjunct.clone())

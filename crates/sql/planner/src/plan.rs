@@ -14,6 +14,7 @@ pub mod lowered;
 mod opened;
 mod parts;
 mod pinned;
+pub mod recheck;
 mod rivals;
 mod router;
 mod routine;
@@ -34,6 +35,7 @@ pub use self::family::{Branch, Family, Fork, KeyTest, Leaf, Partitions};
 pub use self::inverted::Search;
 pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
 pub use self::pinned::{Calendar, Pinned, PinnedSettings};
+use self::recheck::Recheck;
 pub use self::rivals::{Path, Rivals};
 pub use self::router::{Membership, Router};
 pub use self::routine::{Callee, Nesting};
@@ -192,6 +194,8 @@ pub struct Plan {
     pub inputs: Vec<Plan>,
     /// The slots of this plan that something reads, for operators that set rows aside.
     pub live: Vec<Slot>,
+    /// Until it is optimized: it is all of a subquery that PostgreSQL does not merge into the query around it.
+    pub is_unmerged: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -417,24 +421,13 @@ pub struct Join {
     pub kind: JoinKind,
     pub condition: Vec<Expr>,
     pub method: JoinMethod,
-    /// It is an anti-join, or an outer join of which a condition above keeps only the rows that have no partner.
-    pub seeks_lone_rows: bool,
-    /// It is an anti-join that PostgreSQL makes too. There a changed row keeps the verdict that it had when it was found.
-    pub judges_once: bool,
     /// The id of the EXISTS from which it was made.
     pub subquery: Option<usize>,
 }
 
 impl Join {
     pub(crate) fn new(kind: JoinKind, condition: Vec<Expr>, method: JoinMethod) -> Join {
-        Join {
-            kind,
-            condition,
-            method,
-            seeks_lone_rows: kind == JoinKind::Anti,
-            judges_once: false,
-            subquery: None,
-        }
+        Join { kind, condition, method, subquery: None }
     }
 }
 
@@ -554,12 +547,8 @@ pub struct Lock {
     pub wait: LockWait,
     /// To make its rows a second time, or more of them than are locked, has no effect.
     pub has_calm_input: bool,
-    /// Its input can be run for one of the locked rows alone, with no effect but those of that row's conditions.
-    pub may_test_again: bool,
-    /// The values of volatile functions in FROM. Each row brings them along, so that a second test calls none again.
-    pub carried: Vec<Slot>,
-    /// If there are such: what tells the rows of its other sources apart, since those values belong to one of them.
-    pub partners: Vec<Slot>,
+    /// Present in a database with PostgreSQL's READ COMMITTED. Without it, a changed row has the statement start afresh.
+    pub recheck: Option<Box<Recheck>>,
     /// Some output of its own query [draws numbers](Expr::only_draws_numbers).
     pub draws_numbers: bool,
     /// The client has asked for its rows in some order.
@@ -585,7 +574,7 @@ impl Lock {
 }
 
 /// What of a row is locked, in a database that tells a row's key from the rest of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockScope {
     /// `FOR KEY SHARE`.
     Key,
@@ -595,11 +584,12 @@ pub enum LockScope {
     Both,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Of two clauses for one table, the later of these counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockWait {
     Wait,
-    Fail,
     Skip,
+    Fail,
 }
 
 /// Produces each row that it wrote, in the slots from `first`.
@@ -610,6 +600,8 @@ pub struct Write {
     pub action: Action,
     /// Present if row security or a view's check option limits its new rows, or if they have to find their partitions.
     pub checks: Option<Box<RowChecks>>,
+    /// As [`Lock::recheck`].
+    pub recheck: Option<Box<Recheck>>,
 }
 
 /// Conditions on a new row, which is then in the write's own slots. Each is true, or fails with its own error.
@@ -771,7 +763,7 @@ impl Program {
 
 impl Plan {
     pub fn new(node: Node, inputs: Vec<Plan>) -> Plan {
-        Plan { node, inputs, live: Vec::new() }
+        Plan { node, inputs, live: Vec::new(), is_unmerged: false }
     }
 
     pub(crate) fn leaf(node: Node) -> Plan {
@@ -873,7 +865,7 @@ impl Scan {
 
 impl Write {
     pub fn new(layout: Rc<Layout>, first: Slot, action: Action) -> Write {
-        Write { layout, first, action, checks: None }
+        Write { layout, first, action, checks: None, recheck: None }
     }
     /// Itself, or for a MERGE the writes of its clauses.
     fn simple_writes(&self) -> Vec<&Write> {

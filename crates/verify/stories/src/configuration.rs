@@ -30,6 +30,10 @@ pub enum Word {
 
 use Word::*;
 
+/// What the sessions of a [`General`] configuration start with.
+pub(crate) const GENERAL_SETTINGS: [(&str, &str); 2] =
+    [("ledgerline.lowering", "off"), ("ledgerline.verify_rechecks", "on")];
+
 /// The first word of each is the plain choice.
 const CHOICES: [[Word; 2]; 6] = [
     [Simple, Prepared],

@@ -11,7 +11,7 @@ use postgres_protocol::message::frontend;
 use tokio::runtime::Runtime;
 use types::Type;
 
-use crate::configuration::{Configuration, Target, Word};
+use crate::configuration::{Configuration, GENERAL_SETTINGS, Target, Word};
 use crate::reply::{self, Event, Refusal, Reply};
 use crate::server::{Link, Request, Server};
 use crate::story::{Parameter, Statement};
@@ -84,7 +84,7 @@ impl Server for Remote<'_> {
         url = user.into_iter().fold(url, Url::with_role);
         url = database.into_iter().fold(url, Url::with_database);
         if self.configuration.has(Word::General) {
-            url = url.with_setting("ledgerline.lowering", "off");
+            url = GENERAL_SETTINGS.into_iter().fold(url, |url, (name, value)| url.with_setting(name, value));
         }
         Box::pin(async move { Ok(Box::new(Connection::open(&url).await?.into_wire()) as _) })
     }

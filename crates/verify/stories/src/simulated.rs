@@ -15,7 +15,7 @@ use simulator::{Cluster, Gateways};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use types::{Environment, Error, Value};
 
-use crate::configuration::{Configuration, Word};
+use crate::configuration::{Configuration, GENERAL_SETTINGS, Word};
 use crate::reply::{Event, Refusal, Reply, type_name};
 use crate::server::{Link, Request, Server};
 use crate::story::Statement;
@@ -68,7 +68,7 @@ impl Server for Simulated {
         });
         let mut startup =
             vec![("user", user.unwrap_or(FIRST_NAME)), ("database", database.unwrap_or(FIRST_NAME))];
-        startup.extend(self.configuration.has(Word::General).then_some(("ledgerline.lowering", "off")));
+        startup.extend(GENERAL_SETTINGS.into_iter().filter(|_| self.configuration.has(Word::General)));
         let startup = Vec::from_iter(startup.into_iter().map(|(name, value)| (name.into(), value.into())));
         self.sessions_opened += 1;
         let session = Session::new(engine.clone(), self.sessions_opened, &startup);

@@ -1,18 +1,14 @@
-//! Which rows a write or a locking query is about, when it has had to wait and looks again at a newer snapshot.
+//! What a statement remembers of its earlier runs, when it has had to wait and is run again at a newer snapshot.
 //!
-//! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. A row that was deleted and inserted
-//! again is not one of them. One that was given another key is [followed](super::following).
-//!
-//! At the other levels the whole transaction moves to the newer snapshot, so the statement takes every row that is there.
-//!
-//! Invariant: under READ COMMITTED, a statement never takes a row that its first look did not find.
+//! Under READ COMMITTED it keeps to the snapshot of its first run, as in PostgreSQL. At the other levels the whole
+//! transaction moves to the newer snapshot, so the statement takes every row that is there.
 
 use super::buffer::{SHARED, Write};
 use crate::read::holds::InUse;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
 use protocol::message::check::Access;
 use protocol::{Epoch, Key};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 /// A statement that has found new rows in more looks than this is up against a stream of them, and fails.
@@ -20,16 +16,9 @@ const MOST_GROWTHS: u32 = 32;
 /// A statement that has started afresh this often fails. A routine may do so once for each row of a loop.
 const MOST_FRESH_STARTS: u32 = 128;
 
-/// The rows of a statement's last look.
+/// The rows of a statement's last look, at another level than READ COMMITTED.
 pub struct FoundRows {
     keys: BTreeSet<Key>,
-    /// That at which they had those keys.
-    snapshot: Epoch,
-    /// That of its first look.
-    first_snapshot: Epoch,
-    _in_use: InUse,
-    /// The present keys, if any, of those that had left theirs by `snapshot`.
-    moved: BTreeMap<Key, Option<Key>>,
     /// The present look has taken other rows too.
     has_newcomers: bool,
     /// How many looks have.
@@ -44,16 +33,18 @@ pub struct FirstRun {
 }
 
 impl FoundRows {
-    pub fn first_snapshot(&self) -> Epoch {
-        self.first_snapshot
+    /// For a statement that has found these `keys`, and has to look again.
+    pub fn new(keys: Vec<Key>, earlier: Option<FoundRows>) -> FoundRows {
+        let growths = earlier.map_or(0, |it| it.growths);
+        FoundRows { keys: keys.into_iter().collect(), has_newcomers: false, growths }
     }
 
-    /// The key that a row of the last look has in the present one, unless it has been deleted.
-    pub fn key_now(&self, key: &Key) -> Option<&Key> {
-        match self.moved.get(key) {
-            Some(now) => now.as_ref(),
-            None => self.keys.get(key),
+    /// For each row that the statement meets on looking again. Fails if it keeps meeting new ones.
+    pub fn note(&mut self, key: &Key) -> Result<()> {
+        if !self.has_newcomers && !self.keys.contains(key) {
+            (self.has_newcomers, self.growths) = (true, self.growths + 1);
         }
+        if self.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(()) }
     }
 }
 
@@ -65,7 +56,7 @@ impl Transaction {
     }
 
     /// Under READ COMMITTED: where `locking` would have the statement run again, only the snapshot moves. After
-    /// [`Error::Rerun`] the caller must then find its own rows again, and nothing else.
+    /// [`Error::Rerun`] the caller must then follow its own rows to the newer snapshot, and nothing else.
     pub async fn lock_apart<T>(&self, locking: impl Future<Output = T>) -> T {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
         let start = {
@@ -74,58 +65,27 @@ impl Transaction {
                 state.statement_reads,
                 state.statement_writes,
                 state.queue_entries.reliances_before_statement,
+                state.left_behind.before_statement,
             );
             (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
             state.queue_entries.keep_reliances();
+            state.left_behind.begin_statement();
             start
         };
         let locked = locking.await;
         let state = &mut *self.state();
-        (state.statement_reads, state.statement_writes, state.queue_entries.reliances_before_statement) =
-            start;
+        (
+            state.statement_reads,
+            state.statement_writes,
+            state.queue_entries.reliances_before_statement,
+            state.left_behind.before_statement,
+        ) = start;
         locked
-    }
-
-    /// For a statement that has found these `keys` at `snapshot`, and has to look again.
-    pub fn found_rows(&self, keys: Vec<Key>, snapshot: Epoch, earlier: Option<FoundRows>) -> FoundRows {
-        let (first_snapshot, growths) = earlier.map_or((snapshot, 0), |it| (it.first_snapshot, it.growths));
-        FoundRows {
-            keys: keys.into_iter().collect(),
-            snapshot,
-            first_snapshot,
-            _in_use: self.database.use_snapshot(first_snapshot),
-            moved: BTreeMap::new(),
-            has_newcomers: false,
-            growths,
-        }
     }
 
     /// Keeps `found` for the next run of the statement, and returns what its last run has left.
     pub fn swap_found_rows(&self, found: Option<FoundRows>) -> Option<FoundRows> {
         std::mem::replace(&mut self.state().statements.found, found.map(Box::new)).map(|found| *found)
-    }
-
-    /// Whether the statement is to change a row that it meets on looking again.
-    pub async fn is_about(&self, found: &mut FoundRows, key: &Key) -> Result<bool> {
-        if self.isolation() != Isolation::ReadCommitted {
-            if !found.has_newcomers && !found.keys.contains(key) {
-                (found.has_newcomers, found.growths) = (true, found.growths + 1);
-            }
-            return if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(true) };
-        }
-        // The statement may be run again after it has locked its rows, and may have had to give them back meanwhile.
-        if found.snapshot != self.snapshot().await? {
-            self.sift(found).await?;
-        }
-        Ok(found.keys.contains(key))
-    }
-
-    async fn sift(&self, found: &mut FoundRows) -> Result<()> {
-        let (rows, now) = (Vec::from_iter(found.keys.iter().cloned()), self.snapshot().await?);
-        let keys = self.follow_rows(&rows, found.snapshot).await?;
-        (found.keys, found.snapshot) = (keys.iter().flatten().cloned().collect(), now);
-        found.moved = rows.into_iter().zip(keys).filter(|(row, now)| Some(row) != now.as_ref()).collect();
-        Ok(())
     }
 
     pub fn first_run_at(&self, snapshot: Epoch) -> FirstRun {

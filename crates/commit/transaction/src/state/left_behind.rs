@@ -21,7 +21,7 @@ const MOST_EXACT_READS: usize = 4 * limits::KEYS_PER_TURN;
 #[derive(Default)]
 pub(super) struct LeftBehind {
     reads: Vec<(Epoch, Target)>,
-    before_statement: usize,
+    pub(super) before_statement: usize,
     /// For each storage that has further reads, the oldest of their snapshots.
     whole: Seldom<BTreeMap<TableId, Epoch>>,
     /// For each table that is no longer guarded, a snapshot at which it was defined as when it was first used.

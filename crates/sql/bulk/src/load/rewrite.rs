@@ -55,6 +55,8 @@ pub async fn rewrite_table(
     }
     // It may have found out only while it wrote its rows.
     transaction.restart_statement();
+    // The copy rechecks no row, so it must read them all as they are.
+    transaction.set_first_run(None);
     if context.locks_keys() {
         table_locks::lock(context, transaction, table, Mode::ExclusiveLock, context.lock_wait()).await?;
     }

@@ -1,14 +1,16 @@
 //! A locking query whose rows are made at once, and locked only as they are asked for.
 //!
-//! Invariant: nobody is given a candidate before it has been locked, and found unchanged.
+//! Invariant: nobody is given a candidate before it has been locked, and found unchanged or been rechecked.
 
 use context::failure::Outcome;
 use planner::expression::{Expr, Slot};
 use planner::plan::{Cte, Lock, LockWait, Node, Plan};
-use protocol::{HashMap, Key};
+use protocol::{Epoch, HashMap, Key};
 use types::Value;
 
-use super::row_in_turn::{MOST_CANDIDATES, Turns};
+use super::MOST_CANDIDATES;
+use super::recheck::Target;
+use super::waiting::{Found, Locked};
 use crate::Execution;
 
 /// A query of which nothing but its `LIMIT` and its outputs depends on which rows have been locked.
@@ -17,7 +19,7 @@ pub struct LockingQuery<'a> {
     plan: &'a Plan,
     outputs: &'a [Expr],
     pub lock: &'a Lock,
-    /// Its candidates then hold what the outputs are [made of](Execution::finish_candidate).
+    /// They are then [computed](Execution::finish_candidate) only after the lock.
     has_volatile_outputs: bool,
 }
 
@@ -30,13 +32,18 @@ pub struct Candidates {
     /// How many of those that get locked are not returned, and how many get locked at most.
     pub bounds: (usize, usize),
     pub bytes: usize,
+    /// Under READ COMMITTED: the snapshot at which they were read.
+    pub found_at: Option<Epoch>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Candidate {
     /// Those of the rows that it is made of.
     pub keys: Vec<Key>,
+    /// Its outputs, unless they are volatile.
     pub row: Vec<Value>,
+    /// What the outputs are made of, if they are volatile or may have to be computed again.
+    pub sources: Vec<Value>,
 }
 
 /// How far the readers of a WITH query that locks have got.
@@ -47,9 +54,8 @@ pub(crate) struct Progress {
     tried: usize,
     /// The places of those that were locked.
     taken: Vec<usize>,
-    /// In a loop's query: the outputs of those that had changed by their turn.
+    /// The outputs of those that had changed by their turn.
     changed: HashMap<usize, Vec<Value>>,
-    turns: Turns,
 }
 
 impl<'a> LockingQuery<'a> {
@@ -104,33 +110,34 @@ impl Execution<'_> {
         let (mut missing, mut left) = (HashMap::<&[Key], usize>::default(), found.len());
         found.iter().for_each(|row| *missing.entry(&row.keys).or_default() += 1);
         let (input, above) = query.parts();
-        for node in &above {
-            if let Node::With { cte, generation, reads, .. } = node {
-                self.begin_with(*cte, *generation, reads);
-            }
-        }
-        let bounds = match &query.lock.limit {
-            Some(limit) => self.bounds(limit).await?,
-            None => (0, usize::MAX),
+        self.begin_with_queries(&above);
+        let bounds = match above.last() {
+            Some(Node::Limit(limit)) => self.bounds(limit).await?,
+            _ => (0, usize::MAX),
         };
+        let found_at = self.snapshot_of_found_rows().await?;
         let (mut cursor, mut rows, mut memory) = (self.open(input), Vec::new(), self.reservation());
         let (most, was_making) = (bounds.1.saturating_add(spare), self.makes_candidates.replace(true));
         while (rows.len() < most || left > 0) && cursor.next().await? {
-            let mut candidate = Candidate { keys: self.locked_keys(query.lock), row: Vec::new() };
+            let mut candidate =
+                Candidate { keys: self.locked_keys(query.lock), row: Vec::new(), sources: Vec::new() };
             match missing.get_mut(&candidate.keys[..]) {
                 Some(count @ 1..) => (*count, left) = (*count - 1, left - 1),
                 _ if rows.len() >= most => continue,
                 _ => {}
             }
-            candidate.row = match query.has_volatile_outputs {
-                true => input.live.iter().map(|&slot| self.frame.borrow()[slot].clone()).collect(),
-                false => self.outputs_of(query, &above).await?,
-            };
-            memory.add_row(&candidate.row)?;
+            if query.has_volatile_outputs || found_at.is_some() {
+                self.save(&input.live, &mut candidate.sources);
+                memory.add_row(&candidate.sources)?;
+            }
+            if !query.has_volatile_outputs {
+                candidate.row = self.outputs_of(query, &above).await?;
+                memory.add_row(&candidate.row)?;
+            }
             rows.push(candidate);
         }
         self.makes_candidates.set(was_making);
-        Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
+        Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes(), found_at })
     }
 
     /// What `query` returns for a candidate that has been locked.
@@ -143,7 +150,7 @@ impl Execution<'_> {
             return Ok(candidate.row.clone());
         }
         let (input, above) = query.parts();
-        self.restore(&input.live, &candidate.row);
+        self.restore(&input.live, &candidate.sources);
         self.outputs_of(query, &above).await
     }
 
@@ -159,13 +166,16 @@ impl Execution<'_> {
         Ok(row)
     }
 
+    fn begin_with_queries(&self, above: &[&Node]) {
+        for node in above {
+            if let Node::With { cte, generation, reads, .. } = node {
+                self.begin_with(*cte, *generation, reads);
+            }
+        }
+    }
+
     /// Locks all of `rows`, which were made at `snapshot`. Asks for a second run if one has changed since.
-    pub async fn lock_candidates(
-        &self,
-        lock: &Lock,
-        rows: &[&Candidate],
-        snapshot: protocol::Epoch,
-    ) -> Outcome<()> {
+    pub async fn lock_candidates(&self, lock: &Lock, rows: &[&Candidate], snapshot: Epoch) -> Outcome<()> {
         let keys = Vec::from_iter(rows.iter().map(|row| self.in_scope(row.keys.clone(), lock.scope)));
         self.lock_first(lock, &keys, keys.len()).await?;
         if self
@@ -176,6 +186,39 @@ impl Execution<'_> {
             return Err(self.transaction.restart_statement().into());
         }
         Ok(())
+    }
+
+    /// The same under READ COMMITTED, for a cursor that `has_locked` earlier rows or has not. Returns those that still
+    /// meet the conditions, as they are now, and whether any had changed.
+    pub async fn lock_and_recheck_candidates(
+        &self,
+        query: LockingQuery<'_>,
+        rows: &[&Candidate],
+        found_at: Epoch,
+        has_locked: bool,
+    ) -> Outcome<(Vec<Candidate>, bool)> {
+        let (input, above) = query.parts();
+        self.begin_with_queries(&above);
+        self.runs.locks_known_at.update(|known_at| known_at.or(has_locked.then_some(found_at)));
+        let mut found = Found::new(Some(found_at), rows.iter().map(|row| row.keys.clone()).enumerate());
+        let (target, row_at) = (Target::of_lock(query.lock, input), |place: usize| &rows[place].sources[..]);
+        let locked = self.lock_next(query.lock, &target, &mut found, usize::MAX, false, row_at).await?;
+        let (has_changed, mut kept) =
+            (found.has_left_out || locked.iter().any(|row| row.renewed.is_some()), Vec::new());
+        for Locked { place, keys, renewed } in locked {
+            match renewed {
+                _ if keys.iter().any(|key| self.is_overtaken_at(key)) => {}
+                None => kept.push(rows[place].clone()),
+                Some(sources) if query.has_volatile_outputs => {
+                    kept.push(Candidate { keys, row: Vec::new(), sources })
+                }
+                Some(sources) => {
+                    self.restore(&input.live, &sources);
+                    kept.push(Candidate { keys, row: self.outputs_of(query, &above).await?, sources });
+                }
+            }
+        }
+        Ok((kept, has_changed))
     }
 
     /// The WITH query as one that is locked in parts, if `reader` or an earlier one may not want all of it.
@@ -220,58 +263,40 @@ impl Execution<'_> {
         progress: &mut Progress,
         goal: usize,
     ) -> Outcome<bool> {
-        let Progress { candidates, tried, taken, .. } = progress;
+        let Progress { candidates, tried, taken, changed } = progress;
         let (lock, wanted) = (query.lock, goal.min(candidates.bounds.1) - taken.len());
         if wanted > 0 && *tried == candidates.rows.len() && !candidates.are_all {
             *candidates = self.candidates(query, 4 * *tried).await?;
         }
-        let has_all_tables = |row: &Candidate| row.keys.len() == lock.tables.len();
-        let next = &candidates.rows[(*tried).min(candidates.rows.len())..];
-        let next = &next[..next.len().min(*tried + 1 - taken.len()).min(MOST_CANDIDATES)];
-        let is_in_loop = self.loop_first_batch.is_some() && lock.may_test_again;
-        if is_in_loop && wanted > 0 && !next.is_empty() && next.iter().all(has_all_tables) {
-            let keys = Vec::from_iter(next.iter().map(|row| row.keys.clone()));
-            return Box::pin(self.lock_in_turn(query, &keys, progress)).await.map(|()| true);
-        }
-        let batch = if lock.wait == LockWait::Skip { wanted.saturating_add(*tried) } else { wanted };
-        let rows = candidates.rows.iter().skip(*tried).take(batch);
-        let keys = Vec::from_iter(rows.map(|row| self.in_scope(row.keys.clone(), lock.scope)));
-        if wanted == 0 || keys.is_empty() {
+        let has_turns = self.loop_first_batch.is_some();
+        let batch = match lock.wait {
+            LockWait::Skip if has_turns => (*tried + 1 - taken.len()).min(MOST_CANDIDATES),
+            LockWait::Skip => wanted.saturating_add(*tried),
+            _ => wanted,
+        };
+        let end = tried.saturating_add(batch).min(candidates.rows.len());
+        if wanted == 0 || *tried >= end {
             if wanted > 0 && lock.wait == LockWait::Skip {
                 self.transaction.check_none_is_missed()?;
             }
             return Ok(false);
         }
-        let locked = self.keeping_to_its_rows(self.lock_first(lock, &keys, wanted)).await?;
-        let reached = locked.last().filter(|_| locked.len() == wanted).map_or(keys.len(), |last| last + 1);
-        let is_overtaken = |place: &usize| keys[*place].iter().any(|key| self.is_overtaken_at(key));
-        taken.extend(locked.into_iter().filter(|place| !is_overtaken(place)).map(|place| *tried + place));
-        *tried += reached;
+        let (rows, (input, above)) = (&candidates.rows, query.parts());
+        let mut found =
+            Found::new(candidates.found_at, (*tried..end).map(|place| (place, rows[place].keys.clone())));
+        let (target, row_at) = (Target::of_lock(lock, input), |place: usize| &rows[place].sources[..]);
+        for Locked { place, keys, renewed } in
+            self.lock_next(lock, &target, &mut found, wanted, has_turns, row_at).await?
+        {
+            if keys.iter().any(|key| self.is_overtaken_at(key)) {
+                continue;
+            } else if let Some(sources) = renewed {
+                self.restore(&input.live, &sources);
+                changed.insert(place, self.outputs_of(query, &above).await?);
+            }
+            taken.push(place);
+        }
+        *tried = found.next_place().unwrap_or(end);
         Ok(true)
-    }
-
-    /// For a loop: locks one of the next candidates, which have these `keys`, and [tests it again](super::row_in_turn) if it has changed.
-    async fn lock_in_turn(
-        &self,
-        query: LockingQuery<'_>,
-        keys: &[Vec<Key>],
-        progress: &mut Progress,
-    ) -> Outcome<()> {
-        let Some(turn) = self.next_turn(query.lock, keys, &progress.turns).await? else {
-            progress.tried += keys.len();
-            return Ok(());
-        };
-        let (own, place, (input, above)) = (&keys[turn.place], progress.tried + turn.place, query.parts());
-        progress.tried = place + 1;
-        if own.iter().any(|key| self.is_overtaken_at(turn.present_key(key))) {
-            return Ok(());
-        }
-        if let Some(made) = self.remake(query.lock, input, own, turn, &mut progress.turns).await? {
-            let Some(row) = made.pop_front() else { return Ok(()) };
-            self.restore(&input.live, &row);
-            progress.changed.insert(place, self.outputs_of(query, &above).await?);
-        }
-        progress.taken.push(place);
-        Ok(())
     }
 }

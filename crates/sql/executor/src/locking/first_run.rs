@@ -1,67 +1,41 @@
-//! Under READ COMMITTED, a statement that has waited for a row, and cannot [look again](super::found_rows) by itself.
+//! Under READ COMMITTED, a statement that has waited goes on reading at the snapshot with which it began.
 //!
-//! It is run again whole, but reads at the snapshot of its first run. Only the rows that it is to lock or change are
-//! then brought up to date. Conditions see them both so and [as they were found](super::as_found).
+//! After a wait for a row it simply goes on. After one for a key or a parent it is run again whole, and reads at the
+//! snapshot of its first run. Either way, its rows are brought up to date only [at their locks](super::waiting).
 //!
-//! Invariant: as in PostgreSQL, such a statement meets no row that was inserted while it waited.
+//! Invariant: as in PostgreSQL, such a statement meets no row that was inserted while it waited, unless it starts afresh.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use context::failure::{Failure, Outcome};
-use planner::expression::Slot;
-use planner::plan::{Partitions, Scan};
-use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
-use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
+use protocol::{Epoch, Key, TableId};
+use transaction::{FirstRun, Isolation, Reading};
 
-use super::as_found::FirstSearch;
-use super::migrants::{Migrant, Migrants};
 use crate::Execution;
 use crate::query::reader::Reader;
 
-/// How rows that were found at an earlier snapshot are read again.
-#[derive(Clone)]
-pub struct Renewal {
-    found_at: Epoch,
-    reading: Reading,
-    changed: Changed,
-    /// Only their keys are to be locked, so a row stays as it was unless somebody has locked its key too.
-    shares_keys: bool,
-    /// Present if the rows are read by way of a partitioned table.
-    migrants: Option<Migrants>,
-}
-
-/// The rows that have been found to differ by now, as they were at first, by their present keys.
-type Changed = Rc<RefCell<HashMap<Key, Bytes>>>;
+/// Is set once a statement reads at another snapshot than its transaction's. The readers that it has opened share it.
+pub(crate) type FirstSnapshot = Rc<OnceCell<FirstRun>>;
 
 /// What one run of a statement knows of the others.
 #[derive(Default)]
 pub(crate) struct Runs {
-    /// The snapshot of the first, if this one is to keep to that.
-    first: OnceCell<Option<Epoch>>,
+    first: OnceCell<FirstSnapshot>,
     /// It is a routine's statement, and can be run again while the client's stands.
     pub may_repeat_alone: bool,
     /// Its snapshot, if that has become necessary.
     pub must_repeat: Cell<Option<Epoch>>,
-    /// Present if it can also start afresh by itself: whether that has become necessary.
-    pub starts_afresh: Option<Cell<bool>>,
-    changed: OnceCell<Changed>,
-    pub(super) migrants: OnceCell<Migrants>,
-    /// The stored row that a scan of renewed rows gave last.
-    pub last_row: RefCell<Bytes>,
-    /// For now, no row is brought up to date.
-    pub leaves_rows_as_found: Cell<bool>,
-    /// For the scans of partitions that are about to look for a changed row's partners, by their addresses.
-    pub first_searches: RefCell<Vec<(usize, FirstSearch)>>,
-}
-
-impl Runs {
-    /// Whether its routine can undo all that it has done, and not only its locks.
-    pub fn can_be_undone_alone(&self) -> bool {
-        self.starts_afresh.is_some()
-    }
+    /// All that it has done can then be undone, and not only its locks.
+    pub can_be_undone_alone: bool,
+    /// It has to be run again by itself, and keep to nothing that it has found.
+    pub must_start_afresh: Cell<bool>,
+    /// The last snapshot at which it is known to have held all the rows that it had locked.
+    pub(super) locks_known_at: Cell<Option<Epoch>>,
+    /// The locked rows for which its loops were given values from before a rival's change.
+    pub(super) rows_with_old_values: RefCell<BTreeSet<Key>>,
 }
 
 impl Execution<'_> {
@@ -74,7 +48,7 @@ impl Execution<'_> {
         if transaction.isolation() != Isolation::ReadCommitted || self.caller.is_some() && !is_alone {
             return locking.await;
         }
-        let snapshot = transaction.working_snapshot().await?;
+        let snapshot = self.snapshot_kept_to().unwrap_or(transaction.working_snapshot().await?);
         let locked = if is_alone { transaction.lock_apart(locking).await } else { locking.await };
         let is_rerun = locked.as_ref().is_err_and(Failure::is_rerun);
         if is_rerun && is_alone {
@@ -112,7 +86,7 @@ impl Execution<'_> {
     }
 
     /// From now on it reads as `first_run` did. If it cannot, the client's statement starts afresh.
-    pub(super) async fn keep_to(&self, first_run: &FirstRun) -> Outcome<()> {
+    async fn keep_to(&self, first_run: &FirstRun) -> Outcome<()> {
         let is_kept = self.try_to_keep_to(first_run).await?;
         if is_kept { Ok(()) } else { Err(self.transaction.restart_statement().into()) }
     }
@@ -121,19 +95,43 @@ impl Execution<'_> {
     pub async fn try_to_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
         let is_kept = Box::pin(self.had_same_tables_at(first_run.snapshot)).await?;
         if is_kept {
-            let first = self.runs.first.get_or_init(|| Some(first_run.snapshot));
-            assert_eq!(*first, Some(first_run.snapshot), "a statement has one first run");
+            let first = self.runs.first.get_or_init(Rc::default).get_or_init(|| first_run.clone());
+            assert_eq!(first.snapshot, first_run.snapshot, "a statement has one first run");
         }
         Ok(is_kept)
     }
 
+    /// Must follow any move of the snapshot in the middle of a statement that has found rows at `found_at`.
+    pub(super) async fn go_on_reading_at(&self, found_at: Epoch) -> Outcome<()> {
+        let first_run = self.transaction.first_run_at(self.snapshot_kept_to().unwrap_or(found_at));
+        // A table may have been redefined during any of its waits.
+        self.keep_to(&first_run).await?;
+        if self.caller.is_none() {
+            self.transaction.set_first_run(Some(first_run));
+        }
+        Ok(())
+    }
+
+    /// Returns what has the statement run again at the present snapshot, where it finds its rows anew. It still holds
+    /// those that it has locked, so they do not change again.
+    pub(crate) fn start_afresh(&self) -> Failure {
+        if self.runs.may_repeat_alone {
+            self.runs.must_start_afresh.set(true);
+            return transaction::Error::Rerun.into();
+        } else if self.caller.is_none() {
+            self.transaction.set_first_run(None);
+        }
+        self.transaction.restart_statement().into()
+    }
+
     /// The snapshot of the first run, if this one reads as that did.
-    pub(super) fn snapshot_kept_to(&self) -> Option<Epoch> {
-        self.runs.first.get().copied().flatten()
+    #[inline]
+    fn snapshot_kept_to(&self) -> Option<Epoch> {
+        Some(self.runs.first.get()?.get()?.snapshot)
     }
 
     /// Whether each table that it may read was there at `first`, as it is now. Any other would seem to lack rows.
-    pub(super) async fn had_same_tables_at(&self, first: Epoch) -> Outcome<bool> {
+    async fn had_same_tables_at(&self, first: Epoch) -> Outcome<bool> {
         // It still has the catalog of that run, and to use a table that has changed since will fail the transaction.
         if self.transaction.schema_version().await? <= first {
             return Ok(true);
@@ -153,11 +151,11 @@ impl Execution<'_> {
         Ok(named.chain(others.map(|table| TableId(table.oid))).all(is_same))
     }
 
-    /// The statement whose view of the rows this one has, if that has been run before.
+    /// The statement whose view of the rows this one has, if that has waited.
     #[inline]
     pub(crate) fn repeated_statement(&self) -> Option<&Execution<'_>> {
         match self.caller {
-            _ if self.runs.first.get().is_some() => Some(self),
+            _ if self.snapshot_kept_to().is_some() => Some(self),
             Some(caller) if caller.is_volatile => None,
             Some(caller) => caller.execution.repeated_statement(),
             None if self.program.nesting.targets.is_empty() && !self.program.changes_rows => None,
@@ -165,125 +163,47 @@ impl Execution<'_> {
         }
     }
 
-    /// Has `reader` find what the first run of `statement` would have.
-    pub(crate) async fn read_as_at_first(
-        &self,
-        statement: &Execution<'_>,
-        scan: &Scan,
-        reader: &mut Reader,
-    ) -> Outcome<()> {
-        if let Some(first_run) = self.transaction.first_run().filter(|_| statement.runs.first.get().is_none())
+    /// The snapshot at which it reads, if that is not the transaction's.
+    async fn first_snapshot(&self) -> Outcome<Option<Epoch>> {
+        let Some(statement) = self.repeated_statement() else { return Ok(None) };
+        if statement.snapshot_kept_to().is_none()
+            && let Some(first_run) = self.transaction.first_run()
+            && !statement.try_to_keep_to(&first_run).await?
         {
-            let is_kept = Box::pin(statement.had_same_tables_at(first_run.snapshot)).await?;
-            _ = statement.runs.first.set(is_kept.then_some(first_run.snapshot));
-            self.transaction.set_first_run(is_kept.then_some(first_run));
+            self.transaction.set_first_run(None);
         }
-        if let Some(&Some(found_at)) = statement.runs.first.get() {
-            let is_target = self.is_target(scan.first) && !self.runs.leaves_rows_as_found.get();
-            reader.reading = Reading::Earlier(found_at);
-            reader.renewal = is_target.then(|| {
-                let changed = self.runs.changed.get_or_init(Changed::default).clone();
-                let shares_keys = self.program.nesting.shared_keys.contains(&scan.first);
-                let is_leaf = !self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first));
-                let migrants = is_leaf.then(|| self.runs.migrants.get_or_init(Migrants::default).clone());
-                Renewal { found_at, reading: scan.reading, changed, shares_keys, migrants }
-            });
-            if is_target {
-                reader.bounds = reader.keys_to_read();
-            }
-        }
-        Ok(())
+        Ok(statement.snapshot_kept_to())
     }
 
-    /// Whether the scan's index would lead to the row as it is now. Its filter leaves out what the index ensures.
-    pub(crate) fn is_within(&self, bounds: &[KeyRange], scan: &Scan, stored: &[u8]) -> Outcome<bool> {
-        let row = scan.layout.decode_all(stored)?;
-        let entry = scan.layout.entry(scan.access.index, &row, self.context, &mut Vec::new())?;
-        Ok(entry.is_some_and(|entry| {
-            let range = bounds.get(bounds.partition_point(|range| range.end <= entry.key));
-            range.is_some_and(|range| range.contains(&entry.key))
-        }))
+    /// The same, as far as it is known without asking.
+    pub(crate) fn snapshot_before_waits(&self) -> Option<Epoch> {
+        let of_clients_statement = || self.transaction.first_run().map(|run| run.snapshot);
+        self.repeated_statement()?.snapshot_kept_to().or_else(of_clients_statement)
     }
 
-    /// Whether any row may differ from [what was found](Self::row_as_found).
+    /// Under READ COMMITTED: the snapshot at which an operator that begins now is going to find its rows.
     #[inline]
-    pub(crate) fn has_renewed_rows(&self) -> bool {
-        self.runs.changed.get().is_some()
-    }
-
-    /// The row of `scan` that is in the frame, if a rival has changed it since.
-    pub(super) fn row_as_found(&self, scan: &Scan) -> Option<Bytes> {
-        let changed = self.runs.changed.get().filter(|_| self.is_target(scan.first))?.borrow();
-        let row = &self.frame.borrow()[scan.first..];
-        let is_present = !changed.is_empty() && !row[scan.layout.key[0]].is_null();
-        changed.get(&is_present.then(|| scan.layout.row_key(row, &mut Vec::new()))?).cloned()
-    }
-
-    /// The same for a row of a partitioned table, which is stored as its leaf has it.
-    pub(super) fn row_as_found_in_leaf(&self, node: &Partitions) -> Option<Bytes> {
-        let changed = self.runs.changed.get().filter(|_| self.is_target(node.first))?.borrow();
-        let row = &self.frame.borrow()[node.first..];
-        let is_present = !changed.is_empty() && !row[node.family.oid_place].is_null();
-        changed.get(&is_present.then(|| node.layout.row_key(row, &mut Vec::new()))?).cloned()
-    }
-
-    /// Has [`Self::row_as_found`] know these rows, and returns those that it knew.
-    pub(super) fn swap_rows_as_found(&self, rows: HashMap<Key, Bytes>) -> HashMap<Key, Bytes> {
-        self.runs.changed.get_or_init(Changed::default).replace(rows)
-    }
-
-    pub(super) fn is_target(&self, first: Slot) -> bool {
-        // The leaves of a partitioned table have its slots.
-        self.program.nesting.targets.iter().any(|target| target.1 == first)
-    }
-}
-
-impl Renewal {
-    /// Brings rows up to date, and leaves out those that have gone. So has one that was deleted and inserted again.
-    pub(crate) async fn renew(
-        &self,
-        transaction: &Transaction,
-        past: Option<&Past>,
-        batches: Vec<&mut Vec<(Key, Bytes)>>,
-    ) -> Outcome<()> {
-        let found = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
-        let keys = transaction.follow_rows(&found, self.found_at).await?;
-
-        let lasting = Vec::from_iter(keys.iter().flatten().cloned());
-        let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?;
-        if self.shares_keys {
-            let now = transaction.snapshot().await?;
-            let found = batches.iter().flat_map(|batch| batch.iter()).zip(&keys).filter(|it| it.1.is_some());
-            for (((key, as_found), present), row) in found.zip(&mut rows) {
-                if present.as_ref() == Some(key)
-                    && row.as_ref().is_some_and(|row| row != as_found)
-                    && !transaction.may_have_changed(&[existence_key(key)], self.found_at, now).await?
-                {
-                    *row = Some(as_found.clone());
-                }
-            }
+    pub(crate) async fn snapshot_of_found_rows(&self) -> Outcome<Option<Epoch>> {
+        if self.transaction.isolation() != Isolation::ReadCommitted {
+            return Ok(None);
         }
-        let (mut keys, mut rows, mut changed) =
-            (keys.into_iter(), rows.into_iter(), self.changed.borrow_mut());
-        for batch in batches {
-            batch.retain_mut(|(key, row)| {
-                let Some(present) = keys.next().flatten() else { return false };
-                let Some(now) = rows.next().flatten() else { return false };
-                if present.table() != key.table() {
-                    let Some(migrants) = &self.migrants else { return false };
-                    migrants
-                        .borrow_mut()
-                        .insert(key.clone(), Migrant { as_found: row.clone(), key: present, now });
-                    return true;
-                }
-                *key = present;
-                if now == *row {
-                    changed.remove(key);
-                } else {
-                    changed.insert(key.clone(), std::mem::replace(row, now));
-                }
-                true
-            });
+        Box::pin(async {
+            Ok(Some(self.first_snapshot().await?.unwrap_or(self.transaction.snapshot().await?)))
+        })
+        .await
+    }
+
+    /// Keeps `reader` to the statement's first snapshot, even if that waits only later.
+    #[inline]
+    pub(crate) async fn read_as_at_first(&self, reader: &mut Reader) -> Outcome<()> {
+        if self.repeated_statement().is_some()
+            && let Some(first) = Box::pin(self.first_snapshot()).await?
+        {
+            reader.reading = Reading::Earlier(first);
+        } else if !self.program.nesting.targets.is_empty()
+            && self.transaction.isolation() == Isolation::ReadCommitted
+        {
+            reader.first_snapshot = Some(self.runs.first.get_or_init(Rc::default).clone());
         }
         Ok(())
     }

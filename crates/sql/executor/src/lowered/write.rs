@@ -15,7 +15,7 @@ use planner::plan::{
     Action, KeyBounds, KeyValues, Layout, Limit, Lock, MAX_KEY_BYTES, OnConflict, Program, Scan, Write,
 };
 use protocol::{Key, Spread, rarely};
-use transaction::{Isolation, LockMode, Transaction};
+use transaction::{FoundRows, Isolation, LockMode, Transaction};
 use types::Value;
 
 use super::{Flow, Frame, Halt, Output};
@@ -311,13 +311,12 @@ impl<'a> Writer<'a> {
         let mut found = if self.caller.is_none() { transaction.swap_found_rows(None) } else { None };
         if let Some(found) = &mut found {
             for key in keys {
-                rarely(|| transaction.is_about(found, key)).await?;
+                found.note(key)?;
             }
         }
-        let snapshot = transaction.working_snapshot().await?;
         let locked = lock_rows_to_write(transaction, keys, LockMode::Write, wait, MOST_LOCKS).await;
         if matches!(locked, Err(transaction::Error::Rerun)) && keys.len() > 1 && self.caller.is_none() {
-            found = Some(transaction.found_rows(keys.to_vec(), snapshot, found));
+            found = Some(FoundRows::new(keys.to_vec(), found));
         }
         if found.is_some() {
             transaction.swap_found_rows(found);

@@ -20,8 +20,7 @@ impl Execution<'_> {
     pub(crate) async fn scan_by_key(&self, scan: &Scan) -> Outcome<()> {
         let Some(mut keys) = self.few_keys(scan) else { return boxed(|| self.scan(scan, None)).await };
         self.use_definitions(&scan.layout);
-        let (reading, is_indirect) = (self.reading_of(scan), scan.access.index != 0);
-        self.has_read.set(true);
+        let (reading, is_indirect) = (scan.reading, scan.access.index != 0);
         self.take_join_filters(scan, None);
         let locks = self.locks_to_request_ahead(scan, keys.len() == 1, is_indirect);
         if is_indirect {
@@ -52,7 +51,6 @@ impl Execution<'_> {
     fn few_keys(&self, scan: &Scan) -> Option<SmallVec<[Key; 1]>> {
         let is_plain = self.past.is_none()
             && self.profile.is_none()
-            && !self.is_testing_again()
             && self.repeated_statement().is_none()
             && !self.program.is_index_only(scan, scan.access.index);
         is_plain.then(|| few_keys(self, scan))?

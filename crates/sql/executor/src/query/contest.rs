@@ -19,7 +19,6 @@ use types::key::Order;
 
 use super::reader::{Reader, Stepping, WAVE_BYTES, fetch};
 use crate::Execution;
-use crate::locking::first_run::Renewal;
 
 /// Costs are in units of one index entry that is read. This is for a range that is asked for, or a row fetched by key.
 const LOOKUP: usize = 16;
@@ -142,11 +141,9 @@ impl Execution<'_> {
         let (mut readers, mut cost) = (Vec::with_capacity(path.parts.len()), 0);
         for part in &path.parts {
             let mut reader = self.reader_through(scan, part, 1).await?;
-            // The filter has all of the conditions.
-            reader.bounds.clear();
             reader.stepping = if wanted.is_some() { Stepping::ByWaves } else { Stepping::ByEntries };
             if !is_tracked {
-                (reader.reading, reader.renewal) = (Reading::Schema, None);
+                reader.reading = Reading::Schema;
             }
             if !streams || part.asks_every_bucket(scan) {
                 // Storage would drop the rows' keys, or go through a whole table in one wave.
@@ -239,8 +236,6 @@ impl Execution<'_> {
         let mut reader = runner.readers.swap_remove(0);
         reader.stop_stepping(runner.passed);
         let needs_sorting = !rivals.order.is_empty() && !runner.path.is_ordered();
-        // A row that has changed during a wait keeps the place that it had, so it is brought up to date after the sort.
-        let renewal = reader.renewal.take_if(|_| needs_sorting);
         if let Some(keys) = united {
             reader.read_only(keys);
         } else if runner.wanted.is_none() && reader.order.is_none() && !reader.waiting().is_empty() {
@@ -248,19 +243,13 @@ impl Execution<'_> {
             fetch(self.transaction, std::slice::from_mut(&mut reader)).await?;
         }
         if needs_sorting {
-            Box::pin(self.put_in_order(scan, rivals, &mut reader, renewal)).await?;
+            Box::pin(self.put_in_order(scan, rivals, &mut reader)).await?;
         }
         Ok(reader)
     }
 
     /// Reads all that `reader` has, and has it give that in the scan's order. Of wide rows it keeps only the keys.
-    async fn put_in_order(
-        &self,
-        scan: &Scan,
-        rivals: &Rivals,
-        reader: &mut Reader,
-        renewal: Option<Renewal>,
-    ) -> Outcome<()> {
+    async fn put_in_order(&self, scan: &Scan, rivals: &Rivals, reader: &mut Reader) -> Outcome<()> {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while reader.advance(self.transaction).await? {
             while let Some((key, stored)) = reader.take_ready_with_key() {
@@ -281,14 +270,9 @@ impl Execution<'_> {
             }
         }
         rows.sort_by(|left, right| left.0.cmp(&right.0));
-        let mut rows = Vec::from_iter(rows.into_iter().map(|(_, key, stored)| (key, stored)));
-        if let Some(renewal) = &renewal {
-            renewal.renew(self.transaction, reader.past.as_ref(), vec![&mut rows]).await?;
-        }
-        reader.renewal = renewal;
         match bytes > WAVE_BYTES {
-            true => reader.fetch_later(rows.into_iter().map(|row| row.0)),
-            false => rows.into_iter().for_each(|(key, row)| reader.make_ready(key, row)),
+            true => reader.fetch_later(rows.into_iter().map(|row| row.1)),
+            false => rows.into_iter().for_each(|(_, key, row)| reader.make_ready(key, row)),
         }
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Execution<'_> {
                     database: context.database,
                     lock_timeout,
                     reads_at: self.snapshot_before_waits(),
-                    starts_afresh: self.runs.starts_afresh.as_ref(),
+                    starts_afresh: self.runs.can_be_undone_alone.then_some(&self.runs.must_start_afresh),
                 };
                 let answer = Box::pin(advisory::call(&caller, self.transaction, request, arguments)).await?;
                 if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {

@@ -121,7 +121,7 @@ impl Reader {
             .map(|offset| if scan.reverse { first - offset } else { first + offset });
         let is_within = |key: &Key| self.ranges[usize::from(key.bucket())].contains(key);
         let keys = Vec::from_iter(ids.map(|id| key_of(scan, id)).filter(is_within));
-        let rows = transaction.get_as_of(self.past.as_ref(), &keys, &scan.filters, self.reading).await?;
+        let rows = transaction.get_as_of(self.past.as_ref(), &keys, &scan.filters, self.reading()).await?;
         Ok(keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?))).collect())
     }
 }

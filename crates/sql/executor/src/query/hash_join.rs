@@ -5,7 +5,7 @@ use std::cell::Cell;
 use context::failure::Outcome;
 use context::pace;
 use planner::expression::Expr;
-use planner::plan::{Join, JoinKind, JoinMethod, Node, Plan};
+use planner::plan::{Join, JoinKind, Node, Plan};
 use protocol::HashMap;
 use smallvec::SmallVec;
 use types::Value;
@@ -76,19 +76,9 @@ impl Execution<'_> {
         }
         let mut candidates = Candidates { paired: vec![false; rows.len()], rows };
         while has_left {
-            let is_ruled_out = join.seeks_lone_rows && self.has_renewed_rows() && {
-                let has_partner = async {
-                    self.evaluate_all(keys[0], &mut key).await?;
-                    let places = table.get(&key[..]).into_iter().flatten().copied();
-                    self.has_partner_among(join, &candidates.rows, places).await
-                };
-                Box::pin(self.had_partner_at_first(inputs, has_partner)).await?
-            };
-            if !is_ruled_out {
-                self.evaluate_all(keys[0], &mut key).await?;
-                let places = table.get(&key[..]).into_iter().flatten().copied();
-                self.probe(join, &mut candidates, places, inputs).await?;
-            }
+            self.evaluate_all(keys[0], &mut key).await?;
+            let places = table.get(&key[..]).into_iter().flatten().copied();
+            self.probe(join, &mut candidates, places, inputs).await?;
             has_left = left.next().await?;
         }
         self.emit_unpaired(join, &candidates, &inputs[0]).await;
@@ -138,9 +128,6 @@ impl Execution<'_> {
         for place in places {
             pace(1);
             candidates.rows.restore(place);
-            if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
-                continue;
-            }
             if self.passes(&join.condition).await? {
                 (any, candidates.paired[place]) = (true, true);
                 if !self.matched(join.kind).await {
@@ -152,46 +139,6 @@ impl Execution<'_> {
             self.unmatched(join.kind, &inputs[1]).await;
         }
         Ok(())
-    }
-
-    async fn has_partner_among(
-        &self,
-        join: &Join,
-        rows: &Spool<'_>,
-        places: impl Iterator<Item = usize>,
-    ) -> Outcome<bool> {
-        for place in places {
-            pace(1);
-            rows.restore(place);
-            if self.passes(&join.condition).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// [`Self::had_partner_at_first`], where only the right `rows` that have the left row's present key are at hand.
-    async fn had_partner_in_merge(&self, join: &Join, rows: &Spool<'_>, inputs: &[Plan]) -> Outcome<bool> {
-        let JoinMethod::Hash { left, right, .. } = &join.method else {
-            unreachable!("only these are merged")
-        };
-        if !self.has_changed_any(&inputs[..1], left.iter()).await? {
-            return self
-                .had_partner_at_first(inputs, self.has_partner_among(join, rows, 0..rows.len()))
-                .await;
-        }
-        let has_partner = async {
-            let (mut own, mut other, mut cursor) = (Vec::new(), Vec::new(), self.open(&inputs[1]));
-            self.evaluate_all(left, &mut own).await?;
-            while !has_null(&own) && cursor.next().await? {
-                self.evaluate_all(right, &mut other).await?;
-                if own == other && self.passes(&join.condition).await? {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        };
-        self.had_partner_at_first(inputs, has_partner).await
     }
 
     async fn emit_unpaired(&self, join: &Join, Candidates { rows, paired }: &Candidates<'_>, left: &Plan) {
@@ -287,12 +234,7 @@ impl Execution<'_> {
             while let Some(row) = left.row().filter(|row| row.starts_with(&key)) {
                 number.set(row[key_columns].int());
                 self.restore(&inputs[0].live, &row[key_columns + 1..]);
-                let is_ruled_out = join.seeks_lone_rows
-                    && self.has_renewed_rows()
-                    && Box::pin(self.had_partner_in_merge(join, &candidates.rows, inputs)).await?;
-                if !is_ruled_out {
-                    self.probe(join, &mut candidates, 0..count, inputs).await?;
-                }
+                self.probe(join, &mut candidates, 0..count, inputs).await?;
                 left.advance()?;
             }
             self.emit_unpaired(join, &candidates, &inputs[0]).await;

@@ -138,7 +138,7 @@ impl Execution<'_> {
             .map(|(place, range)| (place, read::Scan { limit, ..read::Scan::whole(range) }))
             .collect();
         let pages =
-            self.transaction.scan_as_of(reader.past.as_ref(), &scans, in_full(reader.reading)).await?;
+            self.transaction.scan_as_of(reader.past.as_ref(), &scans, in_full(reader.reading())).await?;
         let mut entries = 0;
         for (place, page) in places.into_iter().zip(pages) {
             pace(page.rows.len());
@@ -155,8 +155,10 @@ impl Execution<'_> {
     async fn entries_of_rows(&self, scan: &Scan, rows: &[Key], reader: &Reader) -> Outcome<Vec<Key>> {
         let (mut keys, mut scratch) = (Vec::new(), Vec::new());
         for some in rows.chunks(PLACED_AT_ONCE) {
-            let found =
-                self.transaction.get_as_of(reader.past.as_ref(), some, &[], in_full(reader.reading)).await?;
+            let found = self
+                .transaction
+                .get_as_of(reader.past.as_ref(), some, &[], in_full(reader.reading()))
+                .await?;
             for stored in found.into_iter().flatten() {
                 pace(1);
                 let row = scan.layout.decode_all(&stored)?;

@@ -26,27 +26,15 @@ impl Execution<'_> {
         }
     }
 
-    /// Whether only a rival's change has left the row in the frame without a partner, in a join that seeks such rows.
-    async fn has_lost_partner(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
-        let has_partner = async { self.open(&inputs[1]).next().await };
-        Ok(join.seeks_lone_rows && self.had_partner_at_first(inputs, has_partner).await?)
-    }
-
     /// The optimizer has pushed the whole condition into the right input.
     pub(crate) async fn loop_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
         let mut left = self.open(&inputs[0]);
         while left.next().await? {
-            if self.has_renewed_rows() && join.kind != JoinKind::Anti {
-                Box::pin(self.search_leaves_as_at_first(inputs)).await?;
-            }
             let (mut right, mut any, mut more) = (self.open(&inputs[1]), false, true);
             while more && right.next().await? {
-                if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
-                    continue;
-                }
                 (any, more) = (true, self.matched(join.kind).await);
             }
-            if !(any || self.has_renewed_rows() && Box::pin(self.has_lost_partner(join, inputs)).await?) {
+            if !any {
                 self.unmatched(join.kind, &inputs[1]).await;
             }
         }
@@ -56,23 +44,20 @@ impl Execution<'_> {
     pub(crate) async fn lookup_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
         let Node::Scan(scan) = &inputs[1].node else { unreachable!("a lookup is of a scan") };
         let (mut left, mut rows) = (self.open(&inputs[0]), self.spool(&inputs[0].live));
-        let most = MOST_LOOKUPS.min(self.context.services.bulk.batch_rows);
+        let most = if self.locks_as_asked(&inputs[0]) {
+            1
+        } else {
+            MOST_LOOKUPS.min(self.context.services.bulk.batch_rows)
+        };
         let (mut batch, mut piece) = (most.min(32), None);
         loop {
             let mut readers = Vec::new();
-            let (mut ranges, is_repeated) = (
-                0,
-                self.repeated_statement().is_some() || self.is_testing_again() || self.has_renewed_rows(),
-            );
-            let mut rivals = scan.rivals.as_deref().filter(|_| !is_repeated);
+            let (mut ranges, mut rivals) = (0, scan.rivals.as_deref());
             let access = if rivals.is_some() { favoured_access(scan) } else { &scan.access };
             while ranges < batch && left.next().await? {
                 rows.push()?;
                 let mut reader = self.reader_through(scan, access, batch).await?;
                 self.measure(scan, |measures| measures.loops += 1);
-                if self.has_renewed_rows() && join.kind != JoinKind::Anti {
-                    Box::pin(self.look_up_as_at_first(&inputs[..1], scan, &mut reader)).await?;
-                }
                 reader.piece = piece.unwrap_or(reader.piece);
                 ranges += reader.lookups().max(1);
                 readers.push(reader);
@@ -100,12 +85,9 @@ impl Execution<'_> {
                 }
                 let (mut any, mut more) = (false, true);
                 while more && self.next_match(scan, &mut reader).await? {
-                    if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
-                        continue;
-                    }
                     (any, more) = (true, self.matched(join.kind).await);
                 }
-                if !(any || self.has_renewed_rows() && Box::pin(self.has_lost_partner(join, inputs)).await?) {
+                if !any {
                     self.unmatched(join.kind, &inputs[1]).await;
                 }
             }

@@ -126,6 +126,13 @@ impl Spool<'_> {
         self.memory.clear();
     }
 
+    /// Returns the row that was there.
+    pub fn replace(&mut self, place: usize, mut row: Vec<Value>) -> Result<Vec<Value>> {
+        self.memory.add_row(&row)?;
+        self.values[place * self.slots.len()..][..self.slots.len()].swap_with_slice(&mut row);
+        Ok(row)
+    }
+
     /// Keeps only these rows, in this order.
     pub fn retain(&mut self, places: &[usize]) -> Result<()> {
         let values: Vec<_> = places.iter().flat_map(|&place| self.row(place)).cloned().collect();

@@ -240,10 +240,6 @@ impl Execution<'_> {
     pub(crate) async fn filter(&self, conjuncts: &[Expr], input: &Plan) -> Outcome<()> {
         let mut cursor = self.open(input);
         while cursor.next().await? {
-            let inputs = std::slice::from_ref(input);
-            if self.has_renewed_rows() && Box::pin(self.failed_at_first(inputs, conjuncts)).await? {
-                continue;
-            }
             if self.passes(conjuncts).await? {
                 self.emit().await;
             }

@@ -40,36 +40,15 @@ impl Execution<'_> {
         }
         for place in wanted {
             let mut cursor = self.open(&inputs[place]);
-            while self.next_from_leaf(node, inputs, &node.family.leaves[place], &mut cursor).await? {
+            while self.next_in_leaf(node, &node.family.leaves[place], &mut cursor).await? {
                 self.emit().await;
             }
         }
         Ok(())
     }
 
-    /// As [`Self::next_in_leaf`], but the row may have gone on to another leaf while the statement waited.
-    async fn next_from_leaf(
-        &self,
-        node: &Partitions,
-        inputs: &[Plan],
-        leaf: &Leaf,
-        cursor: &mut Cursor<'_>,
-    ) -> Outcome<bool> {
-        while self.next_in_leaf(node, leaf, cursor).await? {
-            if !self.has_migrants() || Box::pin(self.follow_to_partition(node, inputs)).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Leaves the row in the frame, in the family's shape.
-    pub(crate) async fn next_in_leaf(
-        &self,
-        node: &Partitions,
-        leaf: &Leaf,
-        cursor: &mut Cursor<'_>,
-    ) -> Outcome<bool> {
+    async fn next_in_leaf(&self, node: &Partitions, leaf: &Leaf, cursor: &mut Cursor<'_>) -> Outcome<bool> {
         // The leaf's own conditions may read it.
         self.set(node.first + node.family.oid_place, leaf.layout.table.oid.into());
         let has_row = cursor.next().await?;
@@ -87,7 +66,7 @@ impl Execution<'_> {
         let mut heads = Vec::<(Rc<[Value]>, _)>::new();
         loop {
             while let Some((leaf, mut cursor)) = unread.pop() {
-                if self.next_from_leaf(node, inputs, leaf, &mut cursor).await? {
+                if self.next_in_leaf(node, leaf, &mut cursor).await? {
                     let row = Rc::<[Value]>::from(&self.frame.borrow()[node.layout.slots(node.first)]);
                     let place = heads.partition_point(|head| compare_by(&order, &head.0, &row).is_gt());
                     heads.insert(place, (row, (leaf, cursor)));

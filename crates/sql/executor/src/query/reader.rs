@@ -28,7 +28,7 @@ use types::Value;
 use self::gentle::GENTLE_WAVE_ROWS;
 use super::first_rows::FirstRows;
 use super::skip::EntryFilter;
-use crate::locking::first_run::Renewal;
+use crate::locking::first_run::FirstSnapshot;
 
 /// The most rows that one wave asks for, over all its ranges.
 const WAVE_ROWS: usize = 65_536;
@@ -81,14 +81,10 @@ pub struct Reader {
     pub indirect: bool,
     /// The table and the place of that index, if its entries can stand in for the rows.
     pub covering: Option<(Rc<Layout>, usize)>,
-    /// Of the rows.
+    /// Of the rows, for as long as its statement has not waited.
     pub reading: Reading,
-    /// Present if the rows that it finds are to be handed out as they are at a later snapshot.
-    pub renewal: Option<Renewal>,
-    /// It looks for the partners of a row that has changed, and its caller tests each pair as both were found.
-    pub has_changed_partner: bool,
-    /// Then: all that it was to read, in order. A row or its entry may have moved out of that.
-    pub bounds: Vec<KeyRange>,
+    /// Present if the statement may wait for a lock, and go on, before this has read all.
+    pub first_snapshot: Option<FirstSnapshot>,
     /// If present, the transaction's later writes are not seen.
     pub past: Option<Past>,
     /// How the statement is going to lock the rows, if it is worth asking for that early.
@@ -138,9 +134,7 @@ impl Reader {
             reduction: None,
             groups: Vec::new(),
             reading,
-            renewal: None,
-            has_changed_partner: false,
-            bounds: Vec::new(),
+            first_snapshot: None,
             past: None,
             locks: None,
             may_put_off: false,
@@ -168,23 +162,18 @@ impl Reader {
         !self.put_off.is_empty()
     }
 
+    #[inline]
+    pub(super) fn reading(&self) -> Reading {
+        let first_run = self.first_snapshot.as_ref().and_then(|first| first.get());
+        first_run.map_or(self.reading, |run| Reading::Earlier(run.snapshot))
+    }
+
     /// Its points and ranges, in order.
     pub fn keys_to_read(&self) -> Vec<KeyRange> {
         let points = self.points.iter().cloned().map(KeyRange::only);
         let mut keys = Vec::from_iter(points.chain(self.ranges.iter().cloned()));
         keys.sort_unstable();
         keys
-    }
-
-    /// Leaves out all but the keys in `bounds`, which are in order.
-    pub fn narrow_to(&mut self, bounds: &[KeyRange]) {
-        let from = |key: &Key| &bounds[bounds.partition_point(|range| range.end <= *key)..];
-        self.points.retain(|key| from(key).first().is_some_and(|range| range.contains(key)));
-        for KeyRange { start, end } in std::mem::take(&mut self.ranges) {
-            self.ranges.extend(from(&start).iter().take_while(|range| range.start < end).map(|range| {
-                KeyRange { start: (&range.start).max(&start).clone(), end: (&range.end).min(&end).clone() }
-            }));
-        }
     }
 
     pub fn make_ready(&mut self, key: Key, row: Bytes) {
@@ -290,22 +279,18 @@ impl Reader {
             self.release();
             if !self.ready.is_empty() {
                 if self.indirect && self.order.is_some() {
+                    let reading = self.reading();
                     let entries = self.ready.iter_mut().collect();
                     match &self.covering {
                         Some((layout, index)) => stand_in(layout, *index, entries)?,
                         None => {
-                            let Reader { past, reading, locks, filters, .. } = self;
-                            Box::pin(follow(transaction, past.as_ref(), *reading, *locks, filters, entries))
+                            let Reader { past, locks, filters, .. } = self;
+                            Box::pin(follow(transaction, past.as_ref(), reading, *locks, filters, entries))
                                 .await?
                         }
                     }
                     self.note_width(self.ready.len(), self.ready.iter().map(size).sum());
                     self.piece = self.wave_rows;
-                }
-                if let Some(renewal) = self.renewal.as_ref().filter(|_| self.order.is_some()) {
-                    let mut rows = Vec::from(std::mem::take(&mut self.ready));
-                    Box::pin(renewal.renew(transaction, self.past.as_ref(), vec![&mut rows])).await?;
-                    self.ready = rows.into();
                 }
                 return Ok(true);
             }
@@ -331,7 +316,7 @@ impl Reader {
 
     /// An entry does not have the table's columns. All of it matters, since it says which row is meant.
     pub(super) fn reading_of_index(&self) -> Reading {
-        if self.indirect { super::inverted::in_full(self.reading) } else { self.reading }
+        if self.indirect { super::inverted::in_full(self.reading()) } else { self.reading() }
     }
 
     fn release(&mut self) {
@@ -514,7 +499,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         }
         Box::pin(fetch_put_off(transaction, readers)).await?;
     } else if is_followed {
-        let Reader { reading, locks, .. } = readers[0];
+        let (reading, locks) = (readers[0].reading(), readers[0].locks);
         let filters = shared_filters(readers);
         let covering = readers[0].covering.clone();
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
@@ -522,10 +507,6 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             Some((layout, index)) => stand_in(&layout, index, entries)?,
             None => Box::pin(follow(transaction, past.as_ref(), reading, locks, &filters, entries)).await?,
         }
-    }
-    if let Some(renewal) = readers[0].renewal.clone().filter(|_| readers[0].order.is_none()) {
-        let batches = readers.iter_mut().map(|reader| &mut reader.waiting).collect();
-        Box::pin(renewal.renew(transaction, past.as_ref(), batches)).await?;
     }
     // Entries that have yet to be followed tell nothing about their rows.
     for reader in
@@ -544,7 +525,7 @@ fn shared_filters(readers: &[Reader]) -> Vec<Filter> {
 
 /// Fetches about a wave of the rows that these readers have put off, from the first on. Each piece sizes the next.
 pub async fn fetch_put_off(transaction: &Transaction, readers: &mut [Reader]) -> Outcome<()> {
-    let Reader { reading, mut piece, .. } = readers[0];
+    let (reading, mut piece) = (readers[0].reading(), readers[0].piece);
     let (past, filters, mut taken_bytes) = (readers[0].past.clone(), shared_filters(readers), 0);
     while taken_bytes < WAVE_BYTES / 2 && readers.iter().any(Reader::has_put_off) {
         let keys = Vec::from_iter(readers.iter().flat_map(|reader| &reader.put_off).take(piece).cloned());

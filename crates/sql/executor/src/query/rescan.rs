@@ -83,9 +83,6 @@ impl Execution<'_> {
 
     async fn keep_rows(&self, scan: &Scan, columns: &[usize]) -> Outcome<Rescan> {
         let (mut reader, mut table) = (self.reader_through(scan, &scan.access, 1).await?, Table::default());
-        if reader.renewal.is_some() || self.is_testing_again() {
-            return Ok(Rescan::TooLarge);
-        }
         let most_bytes =
             (self.context.settings().statement_memory_bytes / MEMORY_SHARE).min(u32::MAX as usize);
         let mut key = Vec::new();

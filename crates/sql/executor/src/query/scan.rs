@@ -100,20 +100,12 @@ impl Execution<'_> {
     /// The operator above may have a `reduction` that goes further than the scan's own.
     pub(crate) async fn scan(&self, scan: &Scan, reduction: Option<Arc<Reduction>>) -> Outcome<()> {
         let mut reader = self.reader(scan).await?;
-        // Storage cannot tell which rows come first if they may have changed since.
-        if reduction.is_some() && reader.renewal.is_none() && reader.scans_index_of(scan) {
+        if reduction.is_some() && reader.scans_index_of(scan) {
             reader.reduction = reduction;
         }
         // Any that are left over are about an earlier run.
         self.take_join_filters(scan, None);
-        let first_search = self.take_first_search(scan).inspect(|search| reader.narrow_to(&search.bounds));
-        reader.has_changed_partner = first_search.is_some();
         while self.next_match(scan, &mut reader).await? {
-            if let Some(search) = &first_search
-                && !Box::pin(self.passes_in(search, scan)).await?
-            {
-                continue;
-            }
             self.emit().await;
             self.take_join_filters(scan, Some(&mut reader));
         }
@@ -127,17 +119,8 @@ impl Execution<'_> {
             while let Some(stored) = reader.take_ready() {
                 pace(1);
                 self.measure(scan, |measures| measures.read += 1);
-                if !reader.bounds.is_empty() && !self.is_within(&reader.bounds, scan, &stored)? {
-                    continue;
-                }
                 self.decode(scan, &stored)?;
-                if reader.renewal.is_some() && Box::pin(self.failed_scan_at_first(scan, reader)).await? {
-                    continue;
-                }
                 if self.passes(&scan.filter).await? {
-                    if reader.renewal.is_some() {
-                        self.runs.last_row.replace(stored);
-                    }
                     self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
                     return Ok(true);
                 }
@@ -172,7 +155,7 @@ impl Execution<'_> {
 
     /// A reader for the outer values that are now in the frame.
     pub(super) fn reader<'s>(&'s self, scan: &'s Scan) -> impl Future<Output = Outcome<Reader>> {
-        match scan.rivals.as_ref().filter(|_| !self.is_testing_again()) {
+        match &scan.rivals {
             Some(rivals) => Either::Left(self.contest(scan, rivals).boxed_local()),
             None => Either::Right(self.reader_through(scan, &scan.access, 1)),
         }
@@ -186,8 +169,7 @@ impl Execution<'_> {
         sharing: usize,
     ) -> Outcome<Reader> {
         self.use_definitions(&scan.layout);
-        let mut reader = Reader::new(self.reading_of(scan));
-        self.has_read.set(true);
+        let mut reader = Reader::new(scan.reading);
         reader.past = self.past.clone();
         reader.largest_page = self.context.services.bulk.batch_rows;
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
@@ -196,26 +178,16 @@ impl Execution<'_> {
             self.add_bounds(scan, access.index, bounds, &mut keys).await?;
         }
         keys.give_to(&mut reader);
-        if self.is_testing_again()
-            && let Some(only) = Box::pin(self.reader_of_retested(scan, &reader)).await?
-        {
-            return Ok(only);
-        }
-        if let Some(statement) = self.repeated_statement() {
-            Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
-        }
+        self.read_as_at_first(&mut reader).await?;
         if !reader.ranges.is_empty() && self.rejects_every_row(scan) {
             reader.ranges.clear();
         }
-        // After a wait, rows are judged both as they were and as they are, which an entry cannot tell.
-        let is_first_look =
-            self.repeated_statement().is_none() && !self.is_testing_again() && !self.has_renewed_rows();
-        if !access.later_limits.is_empty() && is_first_look {
+        if !access.later_limits.is_empty() {
             reader.entry_filter = Some(Box::pin(self.entry_filter(scan, access)).await);
         }
         let may_be_long = reader.ranges.len() >= WIDE_RANGES
             || scan.layout.indexes[access.index].spread.common_home().is_some();
-        if may_be_long && access.index == scan.access.index && reader.renewal.is_none() {
+        if may_be_long && access.index == scan.access.index {
             Box::pin(self.narrow_by_search(scan, &mut reader)).await?;
         }
         // A statement that writes or locks may move on to a later snapshot, at which an entry's row could be gone.
@@ -243,11 +215,7 @@ impl Execution<'_> {
         let is_wide = reader.ranges.len() >= WIDE_RANGES;
         let has_hard_filter =
             sharing == 1 && !reader.ranges.is_empty() && scan.filter.len() > reader.filters.len();
-        if access.index == 0
-            && (is_wide || has_hard_filter)
-            && scan.locks.is_none()
-            && reader.renewal.is_none()
-        {
+        if access.index == 0 && (is_wide || has_hard_filter) && scan.locks.is_none() {
             reader.reduction = Some(self.reduction_to_rows(scan));
         } else if self.program.is_index_only(scan, access.index) {
             reader.covering = Some((scan.layout.clone(), access.index));
@@ -287,16 +255,6 @@ impl Execution<'_> {
         let is_candidates = matches!(scan.reading, transaction::Reading::Candidates(_));
         let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
         Ok(if is_candidates { candidates() } else { wanted })
-    }
-
-    /// The keys that a reader would have for the outer values that are now in the frame, in order.
-    pub(crate) async fn keys_of(&self, scan: &Scan) -> Outcome<Vec<KeyRange>> {
-        let (mut reader, mut keys) = (Reader::new(scan.reading), Keys::default());
-        for bounds in &scan.access.ranges {
-            self.add_bounds(scan, scan.access.index, bounds, &mut keys).await?;
-        }
-        keys.give_to(&mut reader);
-        Ok(reader.keys_to_read())
     }
 }
 

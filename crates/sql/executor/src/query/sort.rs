@@ -16,9 +16,6 @@ impl Execution<'_> {
     pub(crate) async fn sort(&self, keys: &[SortKey], keep: &Option<Limit>, input: &Plan) -> Outcome<()> {
         let keep = self.rows_wanted(keep).await?;
         let mut cursor = self.open_for_top(input, keys, keep);
-        if !self.program.nesting.targets.is_empty() && self.repeated_statement().is_some() {
-            return Box::pin(self.sort_as_at_first(keys, keep, cursor, input)).await;
-        }
         let mut rows = self.sorter(SortKey::among(keys, &input.live), input.live.len()).keeping(keep);
         let mut leading_type = None;
         while cursor.next().await? {
@@ -90,23 +87,6 @@ impl Execution<'_> {
         // The query of any other function may become a part of its caller's.
         let is_whole_query = self.caller.is_none_or(|caller| caller.is_volatile);
         keys.first().copied().filter(|_| is_whole_query && (keys.len() == 1 || !is_reordered))
-    }
-
-    /// A row that a rival has changed keeps the place that it had [when it was found](crate::locking::as_found).
-    async fn sort_as_at_first(
-        &self,
-        keys: &[SortKey],
-        keep: usize,
-        mut cursor: Cursor<'_>,
-        input: &Plan,
-    ) -> Outcome<()> {
-        let slots = Vec::from_iter(keys.iter().map(|key| key.slot));
-        let mut rows =
-            self.sorter(SortKey::among(keys, &slots), slots.len() + input.live.len()).keeping(keep);
-        while cursor.next().await? {
-            rows.push(self.values_at_first(input, &slots).await?, &input.live)?;
-        }
-        self.emit_sorted(rows, &input.live).await
     }
 
     /// Emits each row, whose last values are those of `slots`.

@@ -467,9 +467,9 @@ impl<'a> Activation<'a> {
         loop {
             let mut execution = self.begin(program, parameters, false).await?;
             execution.prepare_to_repeat(first_run.as_ref()).await?;
-            execution.runs.starts_afresh = start.as_ref().map(|_| Default::default());
+            execution.runs.can_be_undone_alone = start.is_some();
             let answer = self.answer(&execution, wanted).await;
-            if execution.runs.starts_afresh.as_ref().is_some_and(|is_due| is_due.get()) {
+            if execution.runs.must_start_afresh.get() {
                 first_run = None;
                 has_started_afresh = true;
             } else if let Some(snapshot) = execution.runs.must_repeat.get() {

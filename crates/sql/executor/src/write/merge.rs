@@ -1,19 +1,21 @@
 //! MERGE. It locks only the rows that it changes, and so, as in PostgreSQL, two that insert one key collide.
 //!
-//! Invariant: under READ COMMITTED, a pair for which its first run had no action gets none after a wait.
+//! Invariant: under READ COMMITTED, a pair that had no action when it was found gets none after a wait.
 
 use std::rc::Rc;
 
-use catalog::{Event, IndexKind};
+use catalog::IndexKind;
 use context::failure::Outcome;
 use context::pace;
-use planner::plan::{Action, Layout, LockScope, MergeClause, Plan, Write};
-use protocol::{HashMap, Key};
+use planner::plan::{Action, Layout, LockScope, MergeClause, Plan, Update, Write};
+use protocol::{Epoch, Key};
 use transaction::{Isolation, LockMode};
 use types::{Error, Value, code};
 
 use super::apply::Change;
 use crate::Execution;
+use crate::locking::recheck::Target;
+use crate::locking::waiting::{Found, Locked};
 use crate::locking::{MOST_LOCKS, lock_rows, lock_rows_to_write};
 use crate::query::memory::{Reservation, Spool};
 use crate::routine::trigger::Operation;
@@ -25,16 +27,28 @@ struct Step<'a> {
     write: &'a Write,
     /// That of the table's row, if one has matched.
     key: Option<Key>,
+    /// Present if a rival has changed that: the join's row as it is now, and the update that was chosen at first.
+    renewed: Option<Box<(Vec<Value>, Option<&'a Update>)>>,
 }
 
-/// The rows of the join that have the same values of the source, and so would insert the same.
-#[derive(Default)]
-struct Tally {
-    unmatched: usize,
-    /// Pairs that had an action when they were found…
-    active: usize,
-    /// …and those that had none.
-    idle: usize,
+impl Step<'_> {
+    fn row<'r>(&'r self, rows: &'r Spool) -> &'r [Value] {
+        self.renewed.as_deref().map_or(rows.row(self.place), |renewed| &renewed.0)
+    }
+
+    fn deletes(&self) -> bool {
+        matches!(self.write.action, Action::Delete)
+    }
+}
+
+/// What stays the same for all rows of one MERGE.
+struct Merging<'a> {
+    merge: &'a Write,
+    clauses: &'a [MergeClause],
+    operations: Vec<Rc<Operation>>,
+    input: &'a Plan,
+    /// See [`Execution::snapshot_of_found_rows`].
+    found_at: Option<Epoch>,
 }
 
 impl Execution<'_> {
@@ -48,123 +62,54 @@ impl Execution<'_> {
         for event in merge.events() {
             operations.extend(self.begin_operation(layout, event, || merge.assigned()).await?);
         }
-        let may_insert = merge.events().any(|event| event == Event::Insert);
-        let mut for_matches = clauses.iter().filter(|clause| clause.is_for_matches);
-        let may_be_idle = for_matches.clone().all(|clause| !clause.condition.is_empty())
-            || for_matches.any(|clause| clause.write.is_none());
-        let mut left_alone = HashMap::default();
-        if may_insert
-            && may_be_idle
-            && self.program.nesting.is_calm_merge
-            && self.repeated_statement().is_some()
-        {
-            left_alone = Box::pin(self.sources_without_their_idle_pairs(merge, clauses, input)).await?;
-        }
+        let merging =
+            Merging { merge, clauses, operations, input, found_at: self.snapshot_of_found_rows().await? };
         let (mut cursor, mut rows, mut memory) =
             (self.open(input), self.spool(&input.live), self.reservation());
         while cursor.next().await? {
-            if !left_alone.is_empty()
-                && !self.has_matched(merge)
-                && let Some(count @ 1..) = left_alone.get_mut(&self.source_values(merge, input))
-            {
-                *count -= 1;
-                continue;
-            }
             rows.push()?;
             if self.program.nesting.changes_row_by_row {
-                Box::pin(self.merge_found(merge, clauses, &operations, input, &rows, &mut memory)).await?;
+                Box::pin(self.merge_found(&merging, &rows, &mut memory)).await?;
+                // The join goes on from the row as it was found.
+                rows.restore(0);
                 rows.clear();
             }
         }
-        self.merge_found(merge, clauses, &operations, input, &rows, &mut memory).await
-    }
-
-    /// How many rows of the source, by their values, are unmatched only since a rival has ended pairs that had no action.
-    async fn sources_without_their_idle_pairs(
-        &self,
-        merge: &Write,
-        clauses: &[MergeClause],
-        input: &Plan,
-    ) -> Outcome<HashMap<Vec<Value>, usize>> {
-        let (mut tallies, mut memory) = (HashMap::<Vec<Value>, [Tally; 2]>::default(), self.reservation());
-        for (pass, is_as_found) in [true, false].into_iter().enumerate() {
-            self.runs.leaves_rows_as_found.set(is_as_found);
-            let mut cursor = self.open(input);
-            while cursor.next().await? {
-                let has_matched = self.has_matched(merge);
-                let was_idle = has_matched
-                    && match self.look_as_at_first(input, self.choose_step(merge, clauses, 0)).await? {
-                        Some(step) => step.is_none(),
-                        None => self.choose_step(merge, clauses, 0).await?.is_none(),
-                    };
-                let source = self.source_values(merge, input);
-                if !tallies.contains_key(&source) {
-                    memory.add_row(&source)?;
-                }
-                let tally = &mut tallies.entry(source).or_default()[pass];
-                match (has_matched, was_idle) {
-                    (false, _) => tally.unmatched += 1,
-                    (true, false) => tally.active += 1,
-                    (true, true) => tally.idle += 1,
-                }
-            }
-            drop(cursor);
-            self.rescans.take();
-        }
-        let left_alone = governor::paced(tallies).filter_map(|(source, [then, now])| {
-            // As in PostgreSQL, a row counts as unmatched if the one that it was to change has gone.
-            let due = then.unmatched + then.active.saturating_sub(now.active);
-            let count = now.unmatched.saturating_sub(due).min(then.idle.saturating_sub(now.idle));
-            (count > 0).then_some((source, count))
-        });
-        Ok(left_alone.collect())
-    }
-
-    fn has_matched(&self, merge: &Write) -> bool {
-        !self.get(merge.first + merge.layout.key[0]).is_null()
-    }
-
-    /// All that the clauses read of the source's row in the frame.
-    fn source_values(&self, merge: &Write, input: &Plan) -> Vec<Value> {
-        let target = merge.layout.slots(merge.first);
-        input.live.iter().filter(|slot| !target.contains(slot)).map(|&slot| self.get(slot)).collect()
+        self.merge_found(&merging, &rows, &mut memory).await
     }
 
     /// Does what the clauses say for these `rows` of the join.
     async fn merge_found(
         &self,
-        merge: &Write,
-        clauses: &[MergeClause],
-        operations: &[Rc<Operation>],
-        input: &Plan,
+        merging: &Merging<'_>,
         rows: &Spool<'_>,
         memory: &mut Reservation<'_>,
     ) -> Outcome<()> {
-        let layout = &merge.layout;
+        let (Merging { merge, operations, found_at, .. }, layout) = (merging, &merging.merge.layout);
         // A routine must see each row's outcome before the next is judged. Otherwise all are locked at once.
         let batch = if self.program.nesting.is_interleaved { 1 } else { rows.len().max(1) };
-        // A volatile routine would judge the row as it was by other rows as they are.
-        let is_volatile = clauses.iter().flat_map(|clause| &clause.condition).any(|it| it.is_volatile());
         for start in (0..rows.len()).step_by(batch) {
             let mut steps = Vec::new();
             for place in start..start + batch {
                 pace(1);
                 rows.restore(place);
-                if !is_volatile
-                    && self.has_renewed_rows()
-                    && let Some(None) =
-                        Box::pin(self.look_as_at_first(input, self.choose_step(merge, clauses, place)))
-                            .await?
-                {
-                    continue;
-                }
-                steps.extend(self.choose_step(merge, clauses, place).await?);
+                steps.extend(self.choose_step(merging, place).await?);
             }
-            self.keeping_to_its_rows(self.lock_for_steps(&steps)).await?;
+            match found_at {
+                Some(_) => steps = Box::pin(self.lock_and_choose_again(merging, rows, steps)).await?,
+                None => {
+                    self.lock_for_steps(steps.iter().filter_map(|it| Some((it.key.as_ref()?, it.deletes()))))
+                        .await?
+                }
+            }
             let mut new_keys = Vec::new();
-            for Step { place, write, key } in steps {
+            for step in steps {
                 pace(1);
-                rows.restore(place);
+                if let Some((_, Some(update))) = step.renewed.as_deref() {
+                    Box::pin(self.assign_in_vain(update, rows.slots, rows.row(step.place))).await?;
+                }
+                self.restore(rows.slots, step.row(rows));
+                let Step { write, key, .. } = step;
                 let operation = operations.iter().find(|it| write.events().any(|event| event == it.event));
                 let old = self.frame.borrow()[layout.slots(merge.first)].to_vec();
                 key.iter().for_each(|key| self.look_at_whole_row(layout, || key.clone()));
@@ -179,9 +124,6 @@ impl Execution<'_> {
                         return Err(changed_twice().into());
                     }
                     (Action::Update(update), Some(key)) => {
-                        if self.has_renewed_rows() {
-                            Box::pin(self.assign_in_vain(update, input)).await?;
-                        }
                         let change = self.updated(write, operation, update, key.clone(), old).await?;
                         change.inspect(|_| _ = self.changed.borrow_mut().insert(key))
                     }
@@ -196,14 +138,62 @@ impl Execution<'_> {
             }
             if !new_keys.is_empty() {
                 // A row that a rival has inserted meanwhile is then a duplicate, and no match.
-                let locking = async {
+                let lock = async || {
                     Ok(lock_rows(self.transaction, &new_keys, LockMode::Update, self.context.lock_wait())
                         .await?)
                 };
-                Box::pin(self.keeping_to_its_rows(locking)).await?;
+                Box::pin(self.lock_and_go_on(*found_at, lock)).await?;
             }
         }
         Ok(())
+    }
+
+    /// Under READ COMMITTED: locks the rows of `steps`, and chooses anew for each that a rival has changed. As in
+    /// PostgreSQL, a pair that no longer matches counts as a row of the source that has found none.
+    async fn lock_and_choose_again<'a>(
+        &self,
+        merging: &Merging<'a>,
+        rows: &Spool<'_>,
+        steps: Vec<Step<'a>>,
+    ) -> Outcome<Vec<Step<'a>>> {
+        let Merging { merge, input, found_at, .. } = *merging;
+        let matched = steps.iter().enumerate().filter_map(|(index, step)| Some((index, [step.key.clone()?])));
+        let (mut found, target) = (Found::new(found_at, matched), Target::of_write(merge, input));
+        let lock = async |keys: &[[Key; 1]], indexes: &[usize]| {
+            let wanted = keys.iter().zip(indexes).map(|([key], &index)| (key, steps[index].deletes()));
+            self.lock_for_steps(wanted).await.map(|()| (0..keys.len()).collect())
+        };
+        let row_at = |index: usize| rows.row(steps[index].place);
+        let locked = self.lock_and_recheck(&target, &mut found, usize::MAX, row_at, lock).await?;
+        let (mut locked, mut chosen, mut to_delete) = (locked.into_iter().peekable(), Vec::new(), Vec::new());
+        for (index, step) in steps.into_iter().enumerate() {
+            pace(1);
+            match locked.next_if(|row| row.place == index) {
+                Some(Locked { renewed: Some(row), .. }) => self.restore(rows.slots, &row),
+                None if step.key.is_some() => {
+                    rows.restore(step.place);
+                    merge.layout.slots(merge.first).for_each(|slot| self.set(slot, Value::Null));
+                }
+                _ => {
+                    chosen.push(step);
+                    continue;
+                }
+            }
+            let mut row = Vec::new();
+            self.save(rows.slots, &mut row);
+            if let Some(new) = self.choose_step(merging, step.place).await? {
+                to_delete.extend(new.key.clone().filter(|_| new.deletes() && !step.deletes()));
+                chosen.push(Step { renewed: Some(Box::new((row, step.write.update()))), ..new });
+            }
+        }
+        if self.context.settings().verifies_rechecks {
+            let old = chosen.iter().filter_map(|step| Some((step.key.clone()?, step.row(rows)))).collect();
+            Box::pin(self.verify_old_rows(merge, input, old)).await?;
+        }
+        // They are held already, so only those who share their keys can be in the way.
+        let lock = async || self.lock_for_steps(to_delete.iter().map(|key| (key, true))).await;
+        self.lock_and_go_on(found_at, lock).await?;
+        Ok(chosen)
     }
 
     /// Those that the insertion of `row` is going to lock, under READ COMMITTED.
@@ -221,30 +211,26 @@ impl Execution<'_> {
     }
 
     /// The step for the row in the frame, unless no clause fits it or the first that does says DO NOTHING.
-    async fn choose_step<'a>(
-        &self,
-        merge: &Write,
-        clauses: &'a [MergeClause],
-        place: usize,
-    ) -> Outcome<Option<Step<'a>>> {
-        let has_matched = self.has_matched(merge);
+    async fn choose_step<'a>(&self, merging: &Merging<'a>, place: usize) -> Outcome<Option<Step<'a>>> {
+        let Merging { merge, clauses, .. } = *merging;
+        let has_matched = !self.get(merge.first + merge.layout.key[0]).is_null();
         let key =
             has_matched.then(|| merge.layout.row_key(&self.frame.borrow()[merge.first..], &mut Vec::new()));
         for clause in clauses.iter().filter(|clause| clause.is_for_matches == has_matched) {
             if self.passes(&clause.condition).await? {
-                return Ok(clause.write.as_ref().map(|write| Step { place, write, key }));
+                return Ok(clause.write.as_ref().map(|write| Step { place, write, key, renewed: None }));
             }
         }
         Ok(None)
     }
 
-    /// Takes the locks that an UPDATE and a DELETE of the same rows would.
-    async fn lock_for_steps(&self, steps: &[Step<'_>]) -> Outcome<()> {
-        let locks_key =
-            |step: &&Step| self.context.locks_keys() && step.write.events().any(|it| it == Event::Delete);
-        let (whole, contents): (Vec<_>, Vec<_>) = steps.iter().partition(locks_key);
-        let [whole, contents]: [Vec<Key>; 2] =
-            [whole, contents].map(|steps| steps.iter().flat_map(|it| it.key.clone()).collect());
+    /// Takes the locks that an UPDATE and a DELETE of the same `rows` would. Each key comes with whether its row is deleted.
+    async fn lock_for_steps(&self, rows: impl Iterator<Item = (&Key, bool)>) -> Outcome<()> {
+        let (mut whole, mut contents) = (Vec::new(), Vec::new());
+        for (key, is_deleted) in rows {
+            if is_deleted && self.context.locks_keys() { &mut whole } else { &mut contents }
+                .push(key.clone());
+        }
         for (keys, mode) in
             [(self.in_scope(whole, LockScope::Both), LockMode::Update), (contents, LockMode::Write)]
         {

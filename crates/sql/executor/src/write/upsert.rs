@@ -175,7 +175,7 @@ impl Execution<'_> {
                 Box::pin(remove_if_left_over(context, transaction, layout, *index, key)).await?;
             }
             let finding = Box::pin(find_conflicts(context, transaction, layout, clause, &probes));
-            let found = match self.runs.can_be_undone_alone() {
+            let found = match self.runs.can_be_undone_alone {
                 true => self.keeping_to_its_rows(finding).await?,
                 false => self.keeping_to_its_source(finding).await?,
             };

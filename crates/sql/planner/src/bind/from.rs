@@ -85,7 +85,8 @@ impl<'a> Binder<'a> {
                 projected.push((slot, std::mem::replace(&mut output.value, Expr::slot(slot, ty))));
             }
         }
-        Ok(Query { plan: query.plan.project(projected), outputs: query.outputs })
+        let is_unmerged = query.plan.is_unmerged;
+        Ok(Query { plan: Plan { is_unmerged, ..query.plan.project(projected) }, outputs: query.outputs })
     }
 
     /// The relation has its aliases.
@@ -283,7 +284,7 @@ impl<'a> Binder<'a> {
             // No other filter is empty, so this tells where the view's own conditions begin.
             query.plan = query.plan.then(Node::Filter(Vec::new()));
         } else if view.security.is_barrier {
-            query.plan = query.plan.behind_barrier();
+            query.plan = Plan { is_unmerged: true, ..query.plan.behind_barrier() };
         }
         for ((output, column), number) in query.outputs.iter_mut().zip(&view.columns).zip(1..=i16::MAX) {
             output.name = column.name.as_str().into();

@@ -1,7 +1,8 @@
 //! FOR UPDATE and its kin.
 //!
 //! The tables of a view or a subquery are locked by the query that has the clause, above its joins and filters.
-//! So only the rows that it returns are locked, unless the subquery has a limit or is sorted again.
+//! So only the rows that it returns are locked. The exceptions are PostgreSQL's: a subquery that has a limit, that is
+//! sorted again, or that is joined and [not merged](Plan::is_unmerged), locks its own rows.
 
 use std::rc::Rc;
 
@@ -135,40 +136,14 @@ fn add_tested(expr: &Expr, tested: &mut Slots, is_strict: bool) {
     }
 }
 
-/// See [`Lock::may_test_again`]. The locked tables begin at the `locked` slots.
-fn may_test_again(plan: &mut Plan, locked: &Slots) -> bool {
-    let is_beside = plan.written().is_disjoint(locked);
-    if is_beside && !plan.is_volatile() {
-        return true;
-    }
-    let is_calm = !plan.node.parts().expressions.iter().any(|expr| expr.is_volatile());
-    let suits = match plan.node {
-        Node::Scan(_) | Node::Project(_) | Node::Functions { .. } | Node::Sort { .. } => true,
-        Node::Filter(_) | Node::Join(_) => is_calm || !is_beside,
-        Node::With { volatile, .. } => is_beside && !volatile,
-        _ => false,
-    };
-    suits && plan.inputs.iter_mut().all(|input| may_test_again(input, locked))
-}
-
-/// See [`Lock::partners`].
-fn add_partners(plan: &mut Plan, locked: &Slots, partners: &mut Vec<Slot>) {
-    governor::work(1);
-    let is_lateral = !matches!(plan.node, Node::CteScan { .. }) && !plan.free(&[]).is_empty();
-    match &plan.node {
-        Node::Scan(scan) if locked.contains(&scan.first) => {}
-        Node::Scan(scan) => partners.extend(scan.layout.key_slots(scan.first)),
-        Node::Aggregate { keys, .. } | Node::Distinct(keys) => {
-            partners.extend(keys.iter().filter(|_| !is_lateral))
+/// As in PostgreSQL, a table that two clauses name is locked once, by the `inner`, and in the stronger way.
+fn leave_to_inner_lock(lock: &mut Lock, inner: &mut Lock) {
+    let is_named_twice = |table: &mut (_, Slot)| inner.tables.iter().any(|own| own.1 == table.1);
+    if lock.tables.extract_if(.., is_named_twice).count() > 0 {
+        (inner.scope, inner.wait) = (inner.scope.max(lock.scope), inner.wait.max(lock.wait));
+        if lock.mode == LockMode::Update {
+            inner.mode = LockMode::Update;
         }
-        Node::Filter(_) | Node::Project(_) | Node::Join(_) | Node::With { .. } => {
-            plan.inputs.iter_mut().for_each(|input| add_partners(input, locked, partners))
-        }
-        _ if is_lateral => {}
-        Node::Sort { .. } | Node::Limit(_) | Node::Window(_) => {
-            add_partners(&mut plan.inputs[0], locked, partners)
-        }
-        _ => partners.extend(plan.node.parts().writes),
     }
 }
 
@@ -280,79 +255,64 @@ impl Binder<'_> {
             scope,
             wait,
             has_calm_input: false,
-            may_test_again: false,
-            carried: Vec::new(),
-            partners: Vec::new(),
+            recheck: None,
             draws_numbers,
             is_ordered: false,
             limit,
         };
-        self.lock_within_limits(&mut plan, &mut lock);
+        lock_within_subqueries(&mut plan, &mut lock, false);
         if lock.limit.is_some() {
-            self.lock_below_sort(&mut plan, &mut lock);
+            lock_below_sort(&mut plan, &mut lock);
         }
-        self.place_lock(&mut plan, lock);
+        place_lock(&mut plan, lock);
         Ok(plan)
     }
+}
 
-    /// As in PostgreSQL, all the rows that a subquery's LIMIT and OFFSET take are locked, whatever becomes of them.
-    fn lock_within_limits(&mut self, plan: &mut Plan, lock: &mut Lock) {
-        governor::work(1);
-        plan.inputs.iter_mut().for_each(|input| self.lock_within_limits(input, lock));
-        if let Node::Limit(limit) = &plan.node
-            && !limit.is_barrier()
-        {
+/// As in PostgreSQL, all the rows that a subquery's LIMIT and OFFSET take are locked, whatever becomes of them. So are
+/// those of any other unmerged subquery that `is_joined`, and a changed row is then joined as it is now.
+fn lock_within_subqueries(plan: &mut Plan, lock: &mut Lock, is_joined: bool) {
+    governor::work(1);
+    let are_joined = is_joined || matches!(plan.node, Node::Join(_));
+    plan.inputs.iter_mut().for_each(|input| lock_within_subqueries(input, lock, are_joined));
+    match &mut plan.node {
+        Node::Lock(inner) => leave_to_inner_lock(lock, inner),
+        Node::Limit(limit) if !limit.is_barrier() => {
             let mut inner = split_off(lock, &mut plan.inputs[0], Some(limit.clone()));
-            self.lock_below_sort(&mut plan.inputs[0], &mut inner);
-            self.place_lock(&mut plan.inputs[0], inner);
+            lock_below_sort(&mut plan.inputs[0], &mut inner);
+            place_lock(&mut plan.inputs[0], inner);
         }
+        _ => {}
     }
+    if is_joined && plan.is_unmerged {
+        let inner = split_off(lock, plan, None);
+        place_lock(plan, inner);
+    }
+}
 
-    /// As in PostgreSQL, the rows of a sorted subquery are locked in its order, before they are sorted again.
-    fn lock_below_sort(&mut self, plan: &mut Plan, lock: &mut Lock) {
-        let Node::Sort { .. } = plan.node else { return };
-        let mut sorted = Vec::new();
-        plan.inputs[0].walk(&mut |plan| {
-            if let Node::Sort { .. } = plan.node {
-                sorted.extend(split_off(lock, plan, None).tables);
-            }
-        });
-        let inner = Lock { tables: sorted, limit: None, draws_numbers: false, ..lock.clone() };
-        self.place_lock(&mut plan.inputs[0], inner);
-    }
+/// As in PostgreSQL, the rows of a sorted subquery are locked in its order, before they are sorted again.
+fn lock_below_sort(plan: &mut Plan, lock: &mut Lock) {
+    let Node::Sort { .. } = plan.node else { return };
+    let mut sorted = Vec::new();
+    plan.inputs[0].walk(&mut |plan| {
+        if let Node::Sort { .. } = plan.node {
+            sorted.extend(split_off(lock, plan, None).tables);
+        }
+    });
+    let inner = Lock { tables: sorted, limit: None, draws_numbers: false, ..lock.clone() };
+    place_lock(&mut plan.inputs[0], inner);
+}
 
-    /// Puts `lock` above `plan` if it has any tables, and tells it about that input.
-    fn place_lock(&mut self, plan: &mut Plan, mut lock: Lock) {
-        if lock.tables.is_empty() {
-            return;
-        }
-        let locked: Slots = lock.tables.iter().map(|table| table.1).collect();
-        lock.has_calm_input = !plan.is_volatile();
-        plan.walk(&mut |plan| lock.is_ordered |= matches!(plan.node, Node::Sort { .. }));
-        lock.may_test_again =
-            may_test_again(plan, &locked) && lock.tables.iter().all(|it| it.0.family.is_none());
-        if lock.may_test_again && !lock.has_calm_input {
-            plan.walk(&mut |plan| self.add_carried(plan, &locked, &mut lock.carried));
-        }
-        if !lock.carried.is_empty() {
-            add_partners(plan, &locked, &mut lock.partners);
-        }
-        *plan = std::mem::take(plan).then(Node::Lock(lock));
+/// Puts `lock` above `plan` if it has any tables, and tells it about that input.
+fn place_lock(plan: &mut Plan, mut lock: Lock) {
+    if lock.tables.is_empty() {
+        return;
     }
-
-    /// See [`Lock::carried`].
-    fn add_carried(&mut self, plan: &mut Plan, locked: &Slots, carried: &mut Vec<Slot>) {
-        let is_beside = plan.written().is_disjoint(locked);
-        match &mut plan.node {
-            Node::Functions { calls, ordinality } if calls.iter().any(|it| it.call.is_volatile()) => {
-                carried.extend(calls.iter().flat_map(|call| &call.slots));
-                // It tells a row of NULLs from none.
-                carried.push(*ordinality.get_or_insert_with(|| self.new_slot("ordinality")));
-            }
-            Node::Project(values) if is_beside => {
-                carried.extend(values.iter().filter(|value| value.1.is_volatile()).map(|value| value.0))
-            }
-            _ => {}
-        }
+    if let Node::Lock(inner) = &mut plan.node {
+        // Some of the rows that it gives may now be left out.
+        inner.limit = None;
     }
+    lock.has_calm_input = !plan.is_volatile();
+    plan.walk(&mut |plan| lock.is_ordered |= matches!(plan.node, Node::Sort { .. }));
+    *plan = std::mem::take(plan).then(Node::Lock(lock));
 }

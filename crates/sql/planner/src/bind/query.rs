@@ -31,7 +31,7 @@ impl Binder<'_> {
             (select.into_clause.is_some(), "SELECT INTO"),
             (select.limit_option() == ast::LimitOption::WithTies, "FETCH WITH TIES"),
         ])?;
-        self.with(&select.with_clause, |binder| {
+        let mut query = self.with(&select.with_clause, |binder| {
             binder.within_query(|binder| match (&select.larg, &select.rarg) {
                 (Some(left), Some(right)) => {
                     let counts = select.all && select.op() != ast::SetOperation::SetopUnion;
@@ -49,7 +49,14 @@ impl Binder<'_> {
                 }
                 _ => binder.simple_select_of_any_release(select),
             })
-        })
+        })?;
+        query.plan.is_unmerged |= select.with_clause.is_some()
+            || select.larg.is_some()
+            || !(select.sort_clause.is_empty() && select.locking_clause.is_empty())
+            || select.limit_count.is_some()
+            || select.limit_offset.is_some()
+            || query.outputs.iter().any(|output| output.value.is_volatile());
+        Ok(query)
     }
 
     fn within_query(&mut self, bind: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Query> {
@@ -149,7 +156,9 @@ impl Binder<'_> {
         if !sets.is_empty() {
             plan = self.expand_rows(plan, Plan::leaf(Node::Functions { calls: sets, ordinality: None }));
         }
-        self.finish_select(select, plan, selection)
+        let mut query = self.finish_select(select, plan, selection)?;
+        query.plan.is_unmerged |= !is_plain;
+        Ok(query)
     }
 
     /// What `*`, `relation.*` or `(record).*` stands for.

@@ -1,7 +1,7 @@
 //! Picks a method for each join. Without statistics it also orders them, greedily, from the input that is
 //! pinned down best.
 
-use super::outer_join::{self, rejects_nulls};
+use super::outer_join;
 use super::postpone::Postponed;
 use super::{Optimized, Wish, access, estimate, optimize, order, partition, rivals, semi_join, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
@@ -17,7 +17,7 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
     outer_join::reduce(&mut plan, &conjuncts);
     let right_slots = plan.inputs[1].written();
     let Node::Join(join) = &mut plan.node else { unreachable!("the caller has matched a join") };
-    let (kind, condition, judges_once) = (join.kind, join.condition.clone(), join.judges_once);
+    let (kind, condition) = (join.kind, join.condition.clone());
     let exists = join.subquery.filter(|_| kind == JoinKind::Semi);
     if kind == JoinKind::Inner {
         let mut inputs = Vec::new();
@@ -28,7 +28,7 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
         let joined = last.into_iter().rfold(order_inputs(inputs, conjuncts, wish), join_last);
         return postponed.compute_after(joined).filter(volatile);
     }
-    let (mut right, mut left) = (plan.inputs.remove(1), plan.inputs.remove(0));
+    let (right, mut left) = (plan.inputs.remove(1), plan.inputs.remove(0));
     if kind == JoinKind::Full {
         let [left, right] = [left, right].map(|input| optimize(input, Vec::new(), &Wish::default()));
         return Optimized { ordered: false, ..hash(kind, left, right, condition) }
@@ -37,26 +37,8 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
     }
     let (above, mut below): (Vec<_>, Vec<_>) =
         conjuncts.into_iter().partition(|conjunct| reads(conjunct, &right_slots));
-    let seeks_lone_rows =
-        above.iter().any(|conjunct| rejects_partners(conjunct, &right, &right_slots, &condition))
-            && !right.is_volatile();
     below.extend(exists.and_then(|id| semi_join::sought_keys(&mut left, &below, &right, id)));
-    let mut joined = attach(kind, optimize(left, below, wish), right, condition, wish);
-    if let Node::Join(join) = &mut joined.plan.node {
-        join.seeks_lone_rows |= seeks_lone_rows;
-        join.judges_once = judges_once;
-    }
-    joined.filter(above).filter(volatile)
-}
-
-/// Whether `conjunct` asks for NULL in one of the `slots` of `right`, where no row that meets `condition` has one.
-fn rejects_partners(conjunct: &Expr, right: &Plan, slots: &Slots, condition: &[Expr]) -> bool {
-    let tested = conjunct.arguments.first().and_then(Expr::as_slot);
-    let Some(slot) = tested.filter(|slot| conjunct.op == Op::IsNull && slots.contains(slot)) else {
-        return false;
-    };
-    matches!(&right.node, Node::Scan(scan) if scan.layout.key_slots(scan.first).any(|key| key == slot))
-        || condition.iter().any(|conjunct| rejects_nulls(conjunct, &Slots::from([slot])))
+    attach(kind, optimize(left, below, wish), right, condition, wish).filter(above).filter(volatile)
 }
 
 pub(super) fn reads(expr: &Expr, slots: &Slots) -> bool {

@@ -4,7 +4,7 @@ use protocol::{LockMode, Reading};
 
 use super::{each_operator, each_subquery};
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Action, Cte, JoinMethod, KeyBounds, LockWait, Node, Plan, Program, Slots};
+use crate::plan::{Action, Cte, JoinMethod, KeyBounds, Lock, LockWait, Node, Plan, Program, Slots, recheck};
 
 pub(super) fn annotate(program: &mut Program) {
     let looked_at = looked_at(&mut program.plan, &mut program.outputs, &mut program.ctes);
@@ -21,7 +21,17 @@ pub(super) fn annotate(program: &mut Program) {
 pub(super) fn prune(program: &mut Program) {
     fn within(plan: &mut Plan, outputs: &mut [Expr], read: &Slots, pruned: &mut bool) {
         plan.walk(&mut |plan| {
-            let Node::Project(values) = &mut plan.node else { return };
+            let values = match &mut plan.node {
+                Node::Project(values) => values,
+                Node::Lock(Lock { recheck: Some(it), .. }) => {
+                    return *pruned |= recheck::prune(&mut it.steps, read);
+                }
+                Node::Write(write) => {
+                    return *pruned |=
+                        write.recheck.as_mut().is_some_and(|it| recheck::prune(&mut it.steps, read));
+                }
+                _ => return,
+            };
             *pruned |=
                 values.extract_if(.., |(slot, value)| !read.contains(slot) && !value.is_volatile()).count()
                     > 0;

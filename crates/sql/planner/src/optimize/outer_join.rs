@@ -43,7 +43,7 @@ pub(super) fn may_come_last(plan: &mut Plan, conjuncts: &[Expr], needed: &Slots)
 }
 
 /// Whether it fails every row in which all of `slots` are NULL.
-pub(super) fn rejects_nulls(conjunct: &Expr, slots: &Slots) -> bool {
+fn rejects_nulls(conjunct: &Expr, slots: &Slots) -> bool {
     governor::work(1);
     match (&conjunct.op, &conjunct.arguments[..]) {
         (Op::And, parts) => parts.iter().any(|part| rejects_nulls(part, slots)),

@@ -5,14 +5,11 @@
 
 use super::each_operator;
 use crate::plan::expression::Expr;
-use crate::plan::{Action, JoinMethod, LockScope, Node, Plan, Program};
+use crate::plan::{Action, JoinMethod, Node, Plan, Program};
 
 pub fn arrange(program: &mut Program) {
-    program.nesting.may_find_rows_again = program.changes_rows && may_find_rows_again(program);
     if program.writes {
         program.nesting.targets = targets(program);
-        program.nesting.shared_keys = shared_keys(program);
-        program.nesting.is_calm_merge = is_calm_merge(program);
     }
     if !program.nesting.calls_volatile {
         return;
@@ -40,36 +37,13 @@ fn targets(program: &mut Program) -> Vec<(catalog::Oid, usize)> {
         }
         _ => {}
     });
+    // A recheck has copies of the subqueries.
+    targets.sort_unstable();
+    targets.dedup();
     targets
 }
 
-fn shared_keys(program: &mut Program) -> Vec<usize> {
-    let (mut shared, mut others) = (Vec::new(), Vec::new());
-    each_operator(program, &mut |plan| {
-        if let Node::Lock(lock) = &plan.node {
-            let slots = if lock.scope == LockScope::Key { &mut shared } else { &mut others };
-            slots.extend(lock.tables.iter().map(|table| table.1));
-        }
-    });
-    shared.retain(|first| !others.contains(first));
-    shared
-}
-
-/// Not so where the rows are themselves locked or written, or are chosen by chance.
-fn may_find_rows_again(program: &mut Program) -> bool {
-    let (mut changes, mut is_calm) = (0, true);
-    each_operator(program, &mut |plan| match &plan.node {
-        Node::Write(write) if matches!(write.action, Action::Update(_) | Action::Delete) => {
-            changes += 1;
-            is_calm &= !plan.inputs[0].is_volatile();
-        }
-        Node::Lock(_) => is_calm = false,
-        _ => {}
-    });
-    is_calm && changes == 1
-}
-
-fn has_volatile_expression(plan: &mut Plan) -> bool {
+pub(super) fn has_volatile_expression(plan: &mut Plan) -> bool {
     let mut found = false;
     plan.walk(&mut |plan| found |= plan.node.parts().expressions.iter().any(|expr| expr.is_volatile()));
     found
@@ -96,21 +70,4 @@ fn lift_volatile_conditions(plan: &mut Plan) {
         }
         _ => plan.inputs.iter_mut().for_each(lift_volatile_conditions),
     }
-}
-
-fn is_calm_merge(program: &mut Program) -> bool {
-    let mut is_calm = false;
-    program.plan.walk(&mut |plan| {
-        if let Node::Write(write) = &plan.node
-            && let Action::Merge(clauses) = &write.action
-        {
-            is_calm = !clauses.iter().flat_map(|clause| &clause.condition).any(Expr::is_volatile)
-                && !plan.inputs[0].is_volatile();
-        }
-    });
-    is_calm
-        && !program
-            .ctes
-            .iter_mut()
-            .any(|cte| cte.plan.is_volatile() || cte.outputs.iter().any(Expr::is_volatile))
 }

@@ -189,8 +189,6 @@ fn stages_of(plan: &Plan, first_access: Option<&Access>, depth: usize) -> Option
             subquery: _,
             method: JoinMethod::Lookup | JoinMethod::Loop,
             // These are about rows that have been waited for.
-            seeks_lone_rows: _,
-            judges_once: _,
         }) if condition.is_empty() => {
             let Node::Scan(scan) = &plan.inputs[1].node else { return None };
             begin(&mut stages, Source::Join(*kind, Read::of(scan)?))

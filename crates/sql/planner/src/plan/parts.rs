@@ -106,9 +106,13 @@ impl Node {
             Node::Limit(limit) => expressions.extend([&mut limit.count, &mut limit.offset]),
             Node::Lock(lock) => {
                 reads.extend(lock.tables.iter().flat_map(|(layout, first)| layout.key_slots(*first)));
-                reads.extend(lock.carried.iter().chain(&lock.partners));
+                // Where a recheck has effects, it takes all columns to tell whether it is due.
+                if lock.recheck.as_ref().is_some_and(|it| lock.draws_numbers || it.is_volatile()) {
+                    reads.extend(lock.tables.iter().flat_map(|(layout, first)| layout.slots(*first)));
+                }
                 expressions
                     .extend(lock.limit.iter_mut().flat_map(|limit| [&mut limit.count, &mut limit.offset]));
+                lock.recheck.iter_mut().for_each(|recheck| recheck.add_parts(&mut parts));
             }
             Node::Write(write) => {
                 expressions.extend(write.checks.iter_mut().flat_map(|it| it.expressions()));
@@ -139,6 +143,7 @@ impl Node {
                         }
                     }
                 }
+                write.recheck.iter_mut().for_each(|recheck| recheck.add_parts(&mut parts));
             }
         }
         parts

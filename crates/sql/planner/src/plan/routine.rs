@@ -32,14 +32,8 @@ pub struct Nesting {
     pub is_interleaved: bool,
     /// Such a routine may decide which rows are changed, so each is changed before the next is judged.
     pub changes_row_by_row: bool,
-    /// It has one `UPDATE` or `DELETE` at most, whose rows can be found a second time with no other effect.
-    pub may_find_rows_again: bool,
-    /// It is a `MERGE` whose rows can be joined and judged a second time, with the same result and no effect.
-    pub is_calm_merge: bool,
     /// The tables whose rows it finds in order to lock or change them, each with the first slot of its scan.
     pub targets: Vec<(catalog::Oid, usize)>,
-    /// The first slots of those of which it locks nothing but the keys.
-    pub shared_keys: Vec<usize>,
     /// It has a locking clause, which leaves out the rows that the statement has changed by then.
     pub locks_pass_over_changes: bool,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.

@@ -115,9 +115,7 @@ impl Kind {
             // These matter only where keys are locked, and nothing is lowered there.
             scope: _,
             has_calm_input: _,
-            may_test_again: _,
-            carried: _,
-            partners: _,
+            recheck: _,
             draws_numbers: _,
             is_ordered: _,
         } = lock;
@@ -129,7 +127,7 @@ impl Kind {
     }
 
     fn of_write(write: &Write, input: &Plan) -> Option<Kind> {
-        let Write { layout, action, first: _, checks: None } = write else { return None };
+        let Write { layout, action, first: _, checks: None, recheck: _ } = write else { return None };
         let is_unsteady = layout.indexes.iter().any(|index| index.is_unsteady);
         if !layout.table.triggers.is_empty()
             || layout.table.successor.is_some()

@@ -1,7 +1,7 @@
 //! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
 //!
-//! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
-//! keeps to those that it had found, in their order. At the other levels it becomes the query at the new snapshot.
+//! If one has changed by then, under READ COMMITTED it alone is rechecked. At the other levels the snapshot moves on, and
+//! the cursor becomes the query at the new snapshot.
 //!
 //! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
 //! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
@@ -15,7 +15,7 @@ use context::failure::{Failure, Outcome};
 use executor::{Candidate, Candidates, Execution, LockingQuery};
 use planner::plan::{LockWait, Program};
 use protocol::{Epoch, HashMap, Key};
-use transaction::{FirstRun, Isolation, Past, Transaction};
+use transaction::{FirstRun, Past, Transaction};
 use types::Value;
 
 use super::overtaken::Overtaken;
@@ -28,10 +28,8 @@ pub struct Locking {
     parameters: Vec<Value>,
     /// The transaction when the cursor was opened.
     past: Past,
-    /// Under READ COMMITTED: its snapshot then.
+    /// Under READ COMMITTED: keeps the snapshot of its candidates readable.
     first_run: Option<FirstRun>,
-    /// It can no longer read as it did then, so its query sorts the rows by their new values.
-    sorts_anew: bool,
     candidates: Candidates,
     /// That at which they were made, and what that has put in the transaction's read set.
     snapshot: Epoch,
@@ -63,14 +61,12 @@ impl Locking {
     ) -> Outcome<Locking> {
         let execution = Execution::new(context, transaction, program, parameters);
         let candidates = execution.candidates(query_of(program).expect("it suits"), 0).await?;
-        let snapshot = transaction.snapshot().await?;
-        let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
+        let snapshot = candidates.found_at.unwrap_or(transaction.snapshot().await?);
         Ok(Locking {
             program: program.clone(),
             parameters: parameters.to_vec(),
             past: transaction.past(),
-            first_run: is_read_committed.then(|| transaction.first_run_at(snapshot)),
-            sorts_anew: false,
+            first_run: candidates.found_at.map(|it| transaction.first_run_at(it)),
             candidates,
             snapshot,
             reads: transaction.reads_of_statement(),
@@ -102,8 +98,8 @@ impl Locking {
         transaction: &Transaction,
     ) {
         let ahead = self.candidates.rows.split_off(self.passed);
-        for (Candidate { keys, row }, _) in ahead.into_iter().zip(replaced).filter(|it| !it.1) {
-            self.candidates.rows.push(Candidate { keys: keys.iter().map(&new_key).collect(), row });
+        for (row, _) in ahead.into_iter().zip(replaced).filter(|it| !it.1) {
+            self.candidates.rows.push(Candidate { keys: row.keys.iter().map(&new_key).collect(), ..row });
         }
         self.past = transaction.past();
     }
@@ -115,17 +111,10 @@ impl Locking {
         context: &Context,
         transaction: &Transaction,
     ) -> Outcome<VecDeque<Vec<Value>>> {
-        let (mut is_outdated, mut may_be_in_own_way) = (false, true);
+        let (mut is_outdated, mut starts_afresh, mut may_be_in_own_way) = (false, false, true);
         loop {
             if is_outdated {
-                match self.make_again(context, transaction).await {
-                    // It can no longer read as it did at first, and will read in another way.
-                    Err(failure) if failure.is_rerun() && self.first_run.is_some() && !self.sorts_anew => {
-                        self.sorts_anew = true;
-                        continue;
-                    }
-                    made => made?,
-                }
+                self.make_again(std::mem::take(&mut starts_afresh), context, transaction).await?;
                 may_be_in_own_way = false;
             }
             match self.try_fetch(most, context, transaction).await {
@@ -134,7 +123,7 @@ impl Locking {
                     return Ok(rows);
                 }
                 Ok(None) => {}
-                Err(failure) if failure.is_rerun() => {}
+                Err(failure) if failure.is_rerun() => starts_afresh = true,
                 // The snapshot cannot move past a change of what an earlier statement has read, as the cursor's was.
                 Err(Failure::Transaction(error))
                     if may_be_in_own_way && matches!(*error, transaction::Error::Conflict(_)) => {}
@@ -157,54 +146,86 @@ impl Locking {
         let wanted = most.saturating_add(skipped).min(end - counted);
         // As in PostgreSQL, a row that the transaction has changed meanwhile is passed over.
         let is_replaced = |key: &Key| transaction.has_replaced_since(&self.past, key);
-        let places = (self.passed..rows.len()).filter(|&place| !rows[place].keys.iter().any(is_replaced));
-        let places = Vec::from_iter(places.take(wanted));
-        if places.len() < wanted && !are_all {
-            return Ok(None);
+        let mut ahead = (self.passed..rows.len()).filter(|&place| !rows[place].keys.iter().any(is_replaced));
+        let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
+        execution.past = Some(self.past.clone());
+        let (query, mut passed, mut locked) =
+            (query_of(&self.program).expect("it suits"), self.passed, Vec::new());
+        while locked.len() < wanted {
+            let places = Vec::from_iter(ahead.by_ref().take(wanted - locked.len()));
+            if locked.len() + places.len() < wanted && !are_all {
+                return Ok(None);
+            }
+            let Some(last) = places.last() else { break };
+            let chosen = Vec::from_iter(places.iter().map(|&place| &rows[place]));
+            passed = last + 1;
+            if self.first_run.is_none() {
+                execution.lock_candidates(query.lock, &chosen, self.snapshot).await?;
+                locked.extend(chosen.into_iter().cloned());
+                continue;
+            }
+            let (kept, has_changed) =
+                Box::pin(execution.lock_and_recheck_candidates(query, &chosen, self.snapshot, counted > 0))
+                    .await?;
+            if has_changed {
+                self.readable_past(context)?;
+            }
+            locked.extend(kept);
         }
-        let chosen = Vec::from_iter(places.iter().map(|&place| &rows[place]));
-        let execution = Execution::new(context, transaction, &self.program, &self.parameters);
-        let (query, mut fetched) = (query_of(&self.program).expect("it suits"), VecDeque::new());
-        execution.lock_candidates(query.lock, &chosen, self.snapshot).await?;
-        for candidate in chosen.iter().skip(skipped) {
+        let mut fetched = VecDeque::new();
+        for candidate in locked.iter().skip(skipped) {
             fetched.push_back(execution.finish_candidate(query, candidate).await?);
         }
-        self.passed = places.last().map_or(self.passed, |last| last + 1);
-        self.counted += chosen.len();
+        (self.passed, self.counted) = (passed, counted + locked.len());
         Ok(Some(fetched))
     }
 
-    async fn make_again(&mut self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+    /// Fails if the query can no longer read the transaction's writes as they were.
+    fn readable_past(&self, context: &Context) -> types::Result<Past> {
+        Overtaken::at(self.past.clone(), self.program.clone()).past(context)
+    }
+
+    /// Under READ COMMITTED it reads at its own snapshot if it can, unless a recheck has asked that it `starts_afresh`.
+    async fn make_again(
+        &mut self,
+        starts_afresh: bool,
+        context: &Context,
+        transaction: &Transaction,
+    ) -> Outcome<()> {
         let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
-        execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
+        execution.past = Some(self.readable_past(context)?);
         let (passed, ahead) = self.candidates.rows.split_at(self.passed);
-        let (mut passed, mut ahead) = (passed.to_vec(), ahead.to_vec());
-        if let Some(first_run) = &self.first_run {
+        let (mut passed, mut ahead, mut sorts_anew) = (passed.to_vec(), ahead.to_vec(), false);
+        if let Some(first_run) = &self.first_run
+            && (starts_afresh || !execution.try_to_keep_to(first_run).await?)
+        {
+            sorts_anew = true;
+            transaction.set_first_run(None);
             Box::pin(follow(&mut ahead, self.snapshot, transaction)).await?;
             // `ROLLBACK TO` may have given their locks back, so that others have their keys by now.
             Box::pin(follow(&mut passed, self.snapshot, transaction)).await?;
-            self.sorts_anew = self.sorts_anew || !execution.try_to_keep_to(first_run).await?;
         }
         let (passed, ahead) = (&passed[..], &ahead[..]);
         transaction.retract_reads(self.reads.clone(), self.passed > 0);
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");
-        let found = Vec::from_iter(passed.iter().chain(ahead).filter(|_| self.sorts_anew));
+        let found = Vec::from_iter(passed.iter().chain(ahead).filter(|_| sorts_anew));
         let mut new = execution.candidates_including(query, spare, &found).await?;
-        let rest = match transaction.isolation() {
-            Isolation::ReadCommitted => {
-                if self.counted > 0 {
+        let rest = match new.found_at {
+            Some(found_at) => {
+                if sorts_anew && self.counted > 0 {
                     Box::pin(transaction.confirm_locks_so_far()).await?;
                 }
+                self.first_run = Some(transaction.first_run_at(found_at));
                 let newcomers =
                     if self.candidates.are_all { Newcomers::AreLeftOut } else { Newcomers::ComeLast };
-                among_those_found(new.rows, passed, ahead, newcomers, self.sorts_anew)
+                among_those_found(new.rows, passed, ahead, newcomers, sorts_anew)
             }
-            _ => after_the_same(new.rows, passed, query.lock.is_ordered)?,
+            None => after_the_same(new.rows, passed, query.lock.is_ordered)?,
         };
         new.rows = passed.iter().cloned().chain(rest).collect();
-        (self.snapshot, self.reads) = (transaction.snapshot().await?, transaction.reads_of_statement());
-        (self.candidates, self.passed) = (new, passed.len());
+        self.snapshot = new.found_at.unwrap_or(transaction.snapshot().await?);
+        (self.reads, self.candidates, self.passed) = (transaction.reads_of_statement(), new, passed.len());
         Ok(())
     }
 }

@@ -219,6 +219,7 @@ pub struct World {
     pub bulk_sizes: BulkSizes,
     pub thread_bytes: usize,
     /// Whether their sessions run short statements as lowered plans. They do unless the variable `LOWERING` is `off`.
+    /// If they do not, they also verify their rechecks.
     pub lowers: bool,
     /// How many temporary files each of them is refused before it gets one.
     pub files_to_refuse: u64,
@@ -273,8 +274,9 @@ impl World {
     }
 
     fn connect_with(&mut self, startup: &[(String, String)]) -> Result<Connection> {
-        let general = (!self.lowers).then(|| ("ledgerline.lowering".into(), "off".into()));
-        let startup = &[startup, general.as_slice()].concat();
+        let general = [("ledgerline.lowering", "off"), ("ledgerline.verify_rechecks", "on")];
+        let general = general.map(|(name, value)| (name.into(), value.into()));
+        let startup = &[startup, if self.lowers { &[] } else { &general }].concat();
         let number = self.engines.borrow().len() + 1;
         let host = SimulatedHost {
             clock: self.cluster.clock(),

@@ -1,0 +1,240 @@
+//! The one place at which rows that have been found get their locks.
+//!
+//! Under READ COMMITTED a wait only moves the transaction's snapshot. The statement goes on reading [as at first](super::first_run),
+//! and its rows are followed to their present keys, locked there, and [rechecked](super::recheck) if they have changed.
+//! At the other levels the whole statement runs again.
+//!
+//! Invariant: a row leaves here only as it is while its lock is held.
+
+use std::collections::VecDeque;
+
+use context::failure::Outcome;
+use protocol::{Epoch, Key};
+use transaction::Reading;
+use types::Value;
+
+use super::recheck::{Fate, Target};
+use crate::Execution;
+
+/// Bounds the stored rows that are held for comparison.
+const REREAD_AT_ONCE: usize = 1024;
+
+/// Rows that have yet to be locked, in order. Each has an `R`: a key for each of the locked tables that it is made of.
+pub(crate) struct Found<R> {
+    keys: VecDeque<R>,
+    /// Where each is kept.
+    places: VecDeque<usize>,
+    /// Under READ COMMITTED: the snapshot at which they were read, and that at which they have those keys.
+    snapshots: Option<(Epoch, Epoch)>,
+    /// A rival may have changed some between the two.
+    may_differ: bool,
+    /// One no longer meets its conditions.
+    pub has_left_out: bool,
+}
+
+pub(crate) struct Locked<R> {
+    pub place: usize,
+    /// Those that it has now.
+    pub keys: R,
+    /// Present if it has changed: the values of the input's live slots as they are now.
+    pub renewed: Option<Vec<Value>>,
+}
+
+impl<R> Found<R> {
+    /// See [`Execution::snapshot_of_found_rows`] for `found_at`.
+    pub fn new(found_at: Option<Epoch>, rows: impl IntoIterator<Item = (usize, R)>) -> Found<R> {
+        let (places, keys) = rows.into_iter().unzip();
+        Found { keys, places, snapshots: found_at.zip(found_at), may_differ: false, has_left_out: false }
+    }
+
+    pub fn next_place(&self) -> Option<usize> {
+        self.places.front().copied()
+    }
+
+    /// Keeps the rows for which `is_kept` holds, which is asked in order.
+    fn retain(&mut self, mut is_kept: impl FnMut(&mut R) -> bool) {
+        for (place, mut keys) in
+            std::mem::take(&mut self.places).into_iter().zip(std::mem::take(&mut self.keys))
+        {
+            governor::work(1);
+            if is_kept(&mut keys) {
+                self.places.push_back(place);
+                self.keys.push_back(keys);
+            }
+        }
+    }
+}
+
+impl Execution<'_> {
+    /// Locks the next of the `found` rows, whose values are at `row_at` their places. It leaves out those that have been
+    /// deleted, or no longer meet their conditions.
+    ///
+    /// `lock` is given the keys and the places of all, and returns the indexes of those that it has taken. If they are
+    /// fewer than `wanted`, it has passed over all the others.
+    pub(crate) async fn lock_and_recheck<'r, R: AsRef<[Key]> + AsMut<[Key]>>(
+        &self,
+        target: &Target<'_>,
+        found: &mut Found<R>,
+        wanted: usize,
+        row_at: impl Fn(usize) -> &'r [Value],
+        lock: impl AsyncFn(&[R], &[usize]) -> Outcome<Vec<usize>>,
+    ) -> Outcome<Vec<Locked<R>>> {
+        let (taken, mut fates) = loop {
+            if found.snapshots.is_some() {
+                Box::pin(self.follow(target, found)).await?;
+            }
+            if found.keys.is_empty() {
+                return Ok(Vec::new());
+            }
+            let mut fates = Vec::new();
+            if found.may_differ && target.is_rechecked_first {
+                let first = Vec::from_iter(0..found.keys.len().min(wanted));
+                fates = Box::pin(self.recheck_all(target, found, &first, &row_at)).await?;
+                if fates.iter().any(|fate| matches!(fate, Some(Fate::LeftOut))) {
+                    let mut fates = fates.into_iter();
+                    found.retain(|_| !matches!(fates.next(), Some(Some(Fate::LeftOut))));
+                    found.has_left_out = true;
+                    continue;
+                } else if found.snapshots.map(|it| it.1) != Some(self.transaction.snapshot().await?) {
+                    // A subquery has waited for a lock of its own.
+                    continue;
+                }
+            }
+            let found_at = found.snapshots.map(|snapshots| snapshots.0);
+            let locking = lock(found.keys.make_contiguous(), found.places.make_contiguous());
+            match self.lock_or_wait(found_at, locking).await? {
+                Some(taken) => break (taken, fates),
+                None => found.may_differ = true,
+            }
+        };
+        let is_verified = found.snapshots.is_some() && self.context.settings().verifies_rechecks;
+        if fates.is_empty() && (found.may_differ || is_verified) {
+            fates = Box::pin(self.recheck_all(target, found, &taken, &row_at)).await?;
+        }
+        assert!(
+            fates.is_empty() || fates.len() == taken.len(),
+            "{} rows were rechecked for {taken:?}",
+            fates.len()
+        );
+        if let Some((_, now)) = found.snapshots.filter(|_| !taken.is_empty()) {
+            if fates.iter().any(Option::is_none) {
+                return Err(self.start_afresh());
+            }
+            let has_news = fates.iter().any(|fate| matches!(fate, Some(Fate::Changed(_))));
+            self.keep_locked_rows_consistent(now, has_news).await?;
+        }
+        let reached =
+            taken.last().filter(|_| taken.len() == wanted).map_or(found.keys.len(), |last| last + 1);
+        let mut locked = Vec::with_capacity(taken.len());
+        let (mut taken, mut fates) = (taken.into_iter().peekable(), fates.into_iter().flatten());
+        for (index, (place, keys)) in
+            found.places.drain(..reached).zip(found.keys.drain(..reached)).enumerate()
+        {
+            match taken.next_if_eq(&index).map(|_| fates.next().unwrap_or(Fate::Same)) {
+                Some(Fate::Same) => locked.push(Locked { place, keys, renewed: None }),
+                Some(Fate::Changed(row)) => locked.push(Locked { place, keys, renewed: Some(row) }),
+                Some(Fate::LeftOut) => found.has_left_out = true,
+                None => {}
+            }
+        }
+        Ok(locked)
+    }
+
+    /// Takes a `lock` on which no found row rests. Under READ COMMITTED, the statement goes on after a wait for it.
+    pub(crate) async fn lock_and_go_on(
+        &self,
+        found_at: Option<Epoch>,
+        lock: impl AsyncFn() -> Outcome<()>,
+    ) -> Outcome<()> {
+        while self.lock_or_wait(found_at, lock()).await?.is_none() {}
+        Ok(())
+    }
+
+    /// `None` if it has moved the snapshot, and has to be tried again there.
+    async fn lock_or_wait<T>(
+        &self,
+        found_at: Option<Epoch>,
+        locking: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<Option<T>> {
+        let Some(found_at) = found_at else { return locking.await.map(Some) };
+        let snapshot = self.transaction.snapshot().await?;
+        match Box::pin(self.transaction.lock_apart(locking)).await {
+            Ok(locked) if self.transaction.snapshot().await? == snapshot => return Ok(Some(locked)),
+            Err(failure) if !failure.is_rerun() => return Err(failure),
+            _ => Box::pin(self.go_on_reading_at(found_at)).await?,
+        }
+        Ok(None)
+    }
+
+    /// Gives the rows the keys that they have at the present snapshot. A lock there then tells of any later change.
+    async fn follow<R: AsRef<[Key]> + AsMut<[Key]>>(
+        &self,
+        target: &Target<'_>,
+        found: &mut Found<R>,
+    ) -> Outcome<()> {
+        let (transaction, now) = (self.transaction, self.transaction.snapshot().await?);
+        let Some((found_at, followed_to)) = found.snapshots.filter(|it| it.1 != now) else { return Ok(()) };
+        found.snapshots = Some((found_at, now));
+        let keys = Vec::from_iter(governor::paced(&found.keys).flat_map(|row| row.as_ref()).cloned());
+        if !found.may_differ && !transaction.may_have_changed(&keys, followed_to, now).await? {
+            return Ok(());
+        }
+        found.may_differ = true;
+        self.go_on_reading_at(found_at).await?;
+        let mut present = transaction.follow_rows(&keys, followed_to).await?.into_iter();
+        found.retain(|row| {
+            let mut lasts = true;
+            for (key, now) in row.as_mut().iter_mut().zip(&mut present) {
+                match now.filter(|now| target.may_move(key, now)) {
+                    Some(now) => *key = now,
+                    None => lasts = false,
+                }
+            }
+            lasts
+        });
+        Ok(())
+    }
+
+    /// [Rechecks](Self::recheck) the `found` rows at these `indexes`, as they are at the present snapshot.
+    async fn recheck_all<'r, R: AsRef<[Key]>>(
+        &self,
+        target: &Target<'_>,
+        found: &Found<R>,
+        indexes: &[usize],
+        row_at: impl Fn(usize) -> &'r [Value],
+    ) -> Outcome<Vec<Option<Fate>>> {
+        let (found_at, _) = found.snapshots.expect("only READ COMMITTED rechecks");
+        let mut fates = Vec::with_capacity(indexes.len());
+        for indexes in indexes.chunks(REREAD_AT_ONCE) {
+            let keys = Vec::from_iter(indexes.iter().flat_map(|&index| found.keys[index].as_ref()).cloned());
+            let stored =
+                self.transaction.get_as_of(self.past.as_ref(), &keys, &[], Reading::Untracked).await?;
+            let mut stored = &stored[..];
+            for &index in indexes {
+                let (row, keys) = (row_at(found.places[index]), found.keys[index].as_ref());
+                let own = stored.split_off(..keys.len()).expect("each key has been read");
+                let fate = self.recheck(target, row, keys, own, found_at).await?;
+                if self.context.settings().verifies_rechecks {
+                    Box::pin(self.verify_recheck(target, row, keys, own, fate.as_ref(), found.may_differ))
+                        .await?;
+                }
+                fates.push(fate);
+            }
+        }
+        Ok(fates)
+    }
+
+    /// For rows that have been locked at the snapshot `now`. If it `has_news` of them, those could show the other half
+    /// of a transaction that has changed earlier rows, unless the locks of these have lasted.
+    async fn keep_locked_rows_consistent(&self, now: Epoch, has_news: bool) -> Outcome<()> {
+        match self.runs.locks_known_at.get() {
+            Some(known_at) if has_news && known_at < now => {
+                Box::pin(self.transaction.confirm_locks_so_far()).await?
+            }
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        self.runs.locks_known_at.set(Some(now));
+        Ok(())
+    }
+}

@@ -1,0 +1,553 @@
+=== nothing_that_was_computed_from_the_old_row_leaves_the_lock
+-- The fee is always 10. Where PostgreSQL gives another, whoever stored the rest would lose the rival's update.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE FUNCTION rests(amount int) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT amount - 10; END $$;
+--> CREATE FUNCTION
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (SELECT a.balance - 10) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (SELECT a.balance - 10) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (SELECT a.balance - max(fee) FROM shops WHERE id = 1) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (SELECT a.balance - max(fee) FROM shops WHERE id = 1) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (SELECT rest + 0 FROM (SELECT a.balance - fee rest FROM shops ORDER BY id LIMIT 1) s) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (SELECT rest + 0 FROM (SELECT a.balance - fee rest FROM shops ORDER BY id LIMIT 1) s) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (SELECT rest FROM (SELECT a.balance amount) s, rests(amount) rest) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (SELECT rest FROM (SELECT a.balance amount) s, rests(amount) rest) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (WITH s AS MATERIALIZED (SELECT a.balance - 10) TABLE s) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (WITH s AS MATERIALIZED (SELECT a.balance - 10) TABLE s) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (SELECT a.balance - 10 UNION SELECT a.balance - 10) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (SELECT a.balance - 10 UNION SELECT a.balance - 10) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (SELECT s.rest FROM shops LEFT JOIN (SELECT a.balance - 10 rest) s ON true WHERE id = 1) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (SELECT s.rest FROM shops LEFT JOIN (SELECT a.balance - 10 rest) s ON true WHERE id = 1) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN LATERAL (VALUES (a.balance - 10)) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN LATERAL (VALUES (a.balance - 10)) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN abs(10 - a.balance) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN abs(10 - a.balance) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a JOIN rests(a.balance) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT a.balance - rest AS fee FROM accounts a LEFT JOIN rests(a.balance) d (rest) ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+--[postgres]> fee:int4
+--[postgres]> 1010
+
+=== a_function_that_gave_no_row_is_asked_again
+-- PostgreSQL keeps what the function made of the old row.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+BEGIN; UPDATE accounts SET shop = 3;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT n FROM accounts a LEFT JOIN generate_series(2, a.shop) n ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> n:int4
+--> 2
+--> 3
+--[postgres]> n:int4
+--[postgres]> NULL
+
+=== a_loop_that_writes_a_volatile_functions_value_back_loses_no_update
+-- PostgreSQL loses the 1000.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE FUNCTION rests(amount int) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT amount - 10; END $$;
+--> CREATE FUNCTION
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] DO $$ DECLARE r record; BEGIN FOR r IN SELECT id, rest FROM accounts a, rests(balance) rest FOR UPDATE OF a LOOP
+  UPDATE accounts SET balance = r.rest WHERE id = r.id; END LOOP; END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> DO
+SELECT balance FROM accounts;
+--> balance:int4
+--> 1090
+--[postgres]> balance:int4
+--[postgres]> 90
+
+=== a_cursor_finds_its_rows_again_if_a_function_has_computed_from_an_old_one
+-- PostgreSQL gives the rest of the old balance.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+[b] BEGIN; DECLARE due CURSOR FOR SELECT rest FROM accounts a, unnest(ARRAY[balance - 10]) rest FOR UPDATE OF a;
+--> BEGIN
+--> DECLARE CURSOR
+UPDATE accounts SET balance = balance + 1000; INSERT INTO accounts VALUES (2, 1, 5);
+--> UPDATE 1
+--> INSERT 0 1
+[b] FETCH ALL due;
+--> rest:int4
+--> 1090
+--[postgres]> rest:int4
+--[postgres]> 90
+
+=== a_query_that_goes_on_after_a_wait_reads_as_at_first_and_follows_its_later_rows
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE jobs (id int PRIMARY KEY, due int, n int); CREATE INDEX ON jobs (n, due); INSERT INTO jobs SELECT id, 2 * id, 0 FROM generate_series(1, 30) id;
+--> CREATE TABLE
+--> CREATE INDEX
+--> INSERT 0 30
+BEGIN; UPDATE jobs SET n = 1 WHERE id < 20; UPDATE jobs SET id = -id WHERE id = 20; INSERT INTO jobs VALUES (0, 39, 0);
+--> BEGIN
+--> UPDATE 19
+--> UPDATE 1
+--> INSERT 0 1
+[b] SELECT id FROM jobs WHERE n = 0 ORDER BY due LIMIT 2 FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+--> -20
+--> 21
+
+=== an_update_tries_the_next_partner_if_the_first_no_longer_fits
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+UPDATE accounts SET balance = 100;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 10;
+--> BEGIN
+--> UPDATE 1
+[b] UPDATE accounts SET shop = 0 FROM shops WHERE balance IN (fee, 100) RETURNING fee;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10
+UPDATE accounts SET balance = 100;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 20;
+--> BEGIN
+--> UPDATE 1
+[b] UPDATE accounts SET shop = 0 FROM shops WHERE balance IN (fee, 100) RETURNING fee;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 20
+
+=== an_exists_needs_a_partner_that_fits_before_and_after
+-- PostgreSQL tries only the first partner that it had found.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+UPDATE accounts SET shop = 1;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET shop = 2;
+--> BEGIN
+--> UPDATE 1
+[b] UPDATE accounts a SET balance = 0 WHERE EXISTS (SELECT FROM shops WHERE id = shop);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 0
+UPDATE accounts SET shop = 1;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET shop = 2;
+--> BEGIN
+--> UPDATE 1
+[b] UPDATE accounts a SET balance = 0 WHERE EXISTS (SELECT FROM shops WHERE id >= shop);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 1
+--[postgres]> UPDATE 0
+
+=== a_condition_outside_a_locking_subquery_is_tested_again
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+BEGIN; UPDATE accounts SET shop = 2;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT id FROM (SELECT * FROM accounts FOR UPDATE) a WHERE shop = 1;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+
+=== a_row_that_is_left_out_fails_no_computation
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+UPDATE accounts SET shop = 1;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET shop = 0;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT share FROM (SELECT shop, 10 / shop share FROM accounts) a WHERE shop > 0 FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> share:int4
+UPDATE accounts SET shop = 1;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET shop = 0;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT share FROM (SELECT shop, shop share FROM accounts) a JOIN shops s ON s.fee = 10 / shop WHERE shop <> 0 FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> share:int4
+
+=== a_views_column_is_computed_again
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE VIEW due AS SELECT id, balance - 10 AS rest FROM accounts;
+--> CREATE VIEW
+SELECT rest FROM due FOR UPDATE;
+--> rest:int4
+--> 90
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT rest FROM due FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> rest:int4
+--> 1090
+
+=== a_row_that_two_clauses_lock_is_followed_once
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+INSERT INTO accounts VALUES (2, 2, 0);
+--> INSERT 0 1
+BEGIN; DELETE FROM accounts WHERE id = 2; UPDATE accounts SET id = 2;
+--> BEGIN
+--> DELETE 1
+--> UPDATE 1
+[b] SELECT id, balance FROM (SELECT * FROM accounts FOR SHARE) a FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | balance:int4
+--> 2 | 100
+
+=== a_merge_that_turns_to_deleting_waits_for_those_who_share_the_key
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+[c] BEGIN; SELECT id FROM accounts FOR KEY SHARE;
+--> BEGIN
+--> id:int4
+--> 1
+BEGIN; UPDATE accounts SET balance = 0;
+--> BEGIN
+--> UPDATE 1
+[b] MERGE INTO accounts USING shops ON shops.id = shop WHEN MATCHED AND balance = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET balance = balance - fee;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> waits
+[c] COMMIT;
+--> COMMIT
+[b] ...
+--> MERGE 1
+SELECT count(*) FROM accounts;
+--> count:int8
+--> 0
+
+=== a_queue_behind_a_sorted_view_and_a_join_gives_one_job
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+INSERT INTO accounts VALUES (2, 1, 0), (3, 1, 0); CREATE VIEW due AS SELECT * FROM accounts ORDER BY id;
+--> INSERT 0 2
+--> CREATE VIEW
+BEGIN; SELECT a.id FROM due a JOIN shops s ON s.id = a.shop LIMIT 1 FOR UPDATE OF a SKIP LOCKED;
+--> BEGIN
+--> id:int4
+--> 1
+[b] SELECT id FROM accounts ORDER BY id FOR UPDATE SKIP LOCKED;
+--> id:int4
+--> 2
+--> 3
+
+=== a_cursor_heeds_a_limit_outside_its_locking_subquery
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+BEGIN; DECLARE one CURSOR FOR SELECT * FROM (SELECT * FROM shops ORDER BY id FOR UPDATE) s LIMIT 1;
+--> BEGIN
+--> DECLARE CURSOR
+FETCH ALL one;
+--> id:int4 | fee:int4
+--> 1 | 10
