@@ -38,6 +38,9 @@ Some columns cannot be refused, because `pg_dump` or the usual query for blocked
 The first plan was to clear the list wherever a transaction ends. But after a conflict the gateway rolls back and runs the transaction again, unseen.
 In between, whoever waits for that writer to finish would have seen it gone, and its rows missing. So only a commit, the client's rollback or a reported error clears it. Two mutants guard that.
 
+A silent gateway cost `pg_locks` only a warning, which no poller reads. But a paused gateway's writers may commit when it wakes. To fail every read would blind an operator
+just when the view is needed. So a query fails, with 40001, only if it names a column by which writers are found. The price is that pollers stop until that gateway answers or is removed.
+
 ## Wrong guesses
 
 - I expected most differences to be in rows about users' objects. Of the first run's, most were about the system relations themselves, and hid the rest. They are now one line of the list.

@@ -145,3 +145,11 @@ CREATE FUNCTION desk.count_notes(since bigint DEFAULT 3) RETURNS bigint LANGUAGE
 CREATE TRIGGER noted AFTER UPDATE OF line ON desk.notes FOR EACH ROW EXECUTE FUNCTION keep();
 GRANT SELECT ON desk.notes TO visitor;
 RESET ROLE;
+
+-- The forms that ORMs parse.
+CREATE DOMAIN side AS text CONSTRAINT listed_side CHECK (VALUE IN ('left', 'right'));
+CREATE TABLE listed (
+    a text CONSTRAINT listed_text CHECK (a IN ('new', 'it''s')), "B" varchar(9) CONSTRAINT listed_varchar CHECK ("B" IN ('x', 'y')),
+    c mood CONSTRAINT listed_enum CHECK (c IN ('sad', 'glad')), d int CONSTRAINT listed_int CHECK (d NOT IN (1, 2)),
+    e smallint CONSTRAINT listed_small CHECK (e IN (1, 2)), f text CONSTRAINT listed_restored CHECK (f = ANY (ARRAY['a'::text, 'b'::text])),
+    tags text[] DEFAULT '{"web", "a b"}', numbers int[] DEFAULT '{ 1, 2 }', facts jsonb DEFAULT '{"b":1,"a":[]}');

@@ -66,11 +66,14 @@ pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     tables
 });
 
-pub fn find(name: Name, path: &[String]) -> Option<&'static SystemTable> {
+pub fn find(catalog: &Catalog, name: Name, path: &[String]) -> Option<&'static SystemTable> {
     let schema = match name.schema {
         Some(schema) => schema,
         None if name.name.starts_with("pg_") => "pg_catalog",
-        None => path.iter().find(|schema| *schema == "information_schema")?,
+        None => {
+            let earlier = &path[..path.iter().position(|schema| schema == "information_schema")?];
+            catalog.relation_oid(name, earlier).is_none().then_some("information_schema")?
+        }
     };
     let (schema, _) = SYSTEM_SCHEMAS.iter().find(|system| system.1 == schema)?;
     TABLES.iter().find(|table| table.name == name.name && table.schema() == *schema)
@@ -86,7 +89,7 @@ pub fn relation_oid(catalog: &Catalog, path: &[String], text: &str) -> Result<Oi
     }
     let parts = split_identifiers(text, '.');
     let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
-    let system = find(name, path).map(|table| table.oid);
+    let system = find(catalog, name, path).map(|table| table.oid);
     system.or_else(|| catalog.relation_oid(name, path)).ok_or_else(|| undefined_relation(name))
 }
 

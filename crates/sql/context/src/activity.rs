@@ -242,7 +242,10 @@ impl Sessions {
 impl Context {
     /// Asks every engine, and warns the client of what the answers lack.
     async fn survey(&self, question: Question) -> Vec<Answer> {
-        let Survey { answers, silent } = self.services.host.survey(&question).await;
+        self.answers_of(self.services.host.survey(&question).await)
+    }
+
+    fn answers_of(&self, Survey { answers, silent }: Survey) -> Vec<Answer> {
         self.rights.note_news();
         for gateway in silent {
             self.warn(

@@ -133,12 +133,8 @@ impl CatalogView<'_> {
         let text = self.print(sql, subject);
         let mut parsed = parse_expression(&text).ok().and_then(|node| node.node);
         // A restored dump has the cast that is added here, and must be dumped as the same text again.
-        let is_own_type = |written: &ast::TypeName| {
-            let declared = Binder::new(self.context, &self.catalog).declared_column("", written);
-            written.typmods.is_empty() && declared.is_ok_and(|it| it.ty == ty && it.domain.is_none())
-        };
         if let Some(Syntax::TypeCast(cast)) = &parsed
-            && cast.type_name.as_ref().is_some_and(is_own_type)
+            && cast.type_name.as_ref().is_some_and(|written| self.names_type(written, ty))
             && let Some(Syntax::AConst(string @ ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
                 cast.arg.as_ref().and_then(|arg| arg.node.as_ref())
         {
@@ -146,7 +142,7 @@ impl CatalogView<'_> {
         }
         match parsed {
             Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(string)), .. })) => {
-                let text = types::quote_literal(&string.sval);
+                let text = types::quote_literal(&self.usual_constant(&string.sval, ty));
                 let is_number = ty.category() == Category::Number && !text.contains(char::is_alphabetic);
                 if is_number { text.replace('\'', "") } else { format!("{text}::{}", self.name_for_cast(ty)) }
             }
@@ -257,6 +253,8 @@ impl CatalogView<'_> {
 
     pub(super) fn domain_condition(&self, check: &catalog::Check, pretty: bool) -> String {
         let text = self.print(&check.expression, Subject::Domain);
+        let base = self.domain_checks().find(|it| it.1.oid == check.oid).and_then(|it| it.0.domain());
+        let text = self.usual_list(&text, |_| Some((&base?.base, "VALUE".into())), pretty).unwrap_or(text);
         if pretty { text } else { format!("({text})") }
     }
 
@@ -269,7 +267,7 @@ impl CatalogView<'_> {
         let (table, mut text) = (constraint.table, constraint.kind().0.to_owned());
         match constraint.rule {
             Rule::Check(check) => {
-                text += &format!(" ({})", self.condition(table, &check.expression, pretty));
+                text += &format!(" ({})", self.check_condition(table, check, pretty));
                 clause(&mut text, check.options.is_not_inherited, "NO INHERIT");
             }
             Rule::Trigger(_) => {}

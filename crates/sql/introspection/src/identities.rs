@@ -121,7 +121,8 @@ impl CatalogView<'_> {
         let ((schema, name), spelt) =
             (self.type_identity_of(oid), self.without_path().object_name(Type::REGTYPE, oid)?);
         // A name that the SQL standard gives takes no schema.
-        let identity = if schema == PG_CATALOG && spelt.trim_end_matches("[]") == name.trim_start_matches('_')
+        let is_keyword = matches!(name.trim_start_matches('_'), "numeric" | "interval" | "bit");
+        let identity = if schema == PG_CATALOG && !is_keyword && spelt.trim_end_matches("[]") == name.trim_start_matches('_')
         {
             format!("pg_catalog.{spelt}")
         } else {
@@ -245,6 +246,6 @@ impl CatalogView<'_> {
             format!("{} USING {method}", named.identity),
             format!("{} for access method {method}", named.description),
         );
-        Some(part(kind, named, identity, description))
+        Some(Identity { identity, description, ..named })
     }
 }

@@ -28,6 +28,7 @@ mod routines;
 mod rows;
 mod settings;
 mod text_search;
+mod usual_forms;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -45,11 +46,13 @@ use self::rows::{Rows, row};
 pub const TABLESPACE: (Oid, &str) = (1663, "pg_default");
 
 /// The rows of `table` as this session sees them under `catalog`. The statement has `time_left` to wait.
+/// If it `needs_all_writers`, `pg_locks` fails sooner than leave out those of a silent gateway.
 pub async fn rows(
     table: &SystemTable,
     context: &Context,
     catalog: Rc<Catalog>,
     time_left: Duration,
+    needs_all_writers: bool,
 ) -> Result<Vec<Vec<Value>>> {
     if table.is_always_empty {
         return Ok(Vec::new());
@@ -102,7 +105,7 @@ pub async fn rows(
         "pg_authid" | "pg_shadow" => catalog_view.pg_authid(&mut rows)?,
         "pg_settings" => catalog_view.pg_settings(&mut rows)?,
         "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await?,
-        "pg_locks" => activity::pg_locks(context.locks_and_holders().await, &mut rows),
+        "pg_locks" => activity::pg_locks(context.locks_and_holders(needs_all_writers).await?, &mut rows),
         _ if table.schema() == PG_CATALOG => catalog_view.pg_catalog(&mut rows),
         _ => catalog_view.information_schema(&mut rows),
     }

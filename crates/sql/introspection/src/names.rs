@@ -184,18 +184,16 @@ impl CatalogView<'_> {
         }
     }
 
-    /// Built-in ones first, in this schema or along the search path.
-    fn routines_named(&self, schema: Option<&str>, name: &str) -> Vec<Rc<Routine>> {
+    /// Those in this schema, or along the search path. A built-in one hides any later one with the same inputs.
+    pub(super) fn routines_named(&self, schema: Option<&str>, name: &str) -> Vec<Rc<Routine>> {
         let is_reached = |routine: &Rc<Routine>| match schema {
             Some(schema) => self.schema_name(routine.schema) == schema,
             None => self.is_on_path(routine.schema),
         };
         let built_in = FUNCTIONS.named(name).filter_map(|it| self.as_routine(it)).filter(is_reached);
-        built_in
-            .chain(
-                self.catalog.overloads(Name { schema, ..Name::bare(name) }, &self.path).into_iter().cloned(),
-            )
-            .collect()
+        let own = self.catalog.overloads(Name { schema, ..Name::bare(name) }, &self.path).into_iter().cloned();
+        let mut signatures = std::collections::BTreeSet::new();
+        built_in.chain(own).filter(|it| signatures.insert(Vec::from_iter(it.inputs().map(parameter_type)))).collect()
     }
 
     pub(super) fn is_on_path(&self, schema: Oid) -> bool {

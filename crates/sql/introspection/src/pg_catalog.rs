@@ -362,7 +362,7 @@ impl CatalogView<'_> {
             Rule::Key(index) => row!(rows + conindid: index.oid),
             Rule::Trigger(_) => {}
             Rule::Check(check) => {
-                row!(rows + conbin: self.condition(table, &check.expression, false),
+                row!(rows + conbin: self.check_condition(table, check, false),
                     connoinherit: check.options.is_not_inherited)
             }
             Rule::Foreign(key, parent) => {

@@ -183,7 +183,7 @@ impl CatalogView<'_> {
 
     fn is_routine_visible(&self, routine: &Routine) -> bool {
         if is_built_in(routine) {
-            return self.is_on_path(routine.schema);
+            return self.routines_named(None, &routine.name).iter().any(|it| it.oid == routine.oid);
         }
         self.catalog.overloads(Name::bare(&routine.name), &self.path).iter().any(|it| it.oid == routine.oid)
     }

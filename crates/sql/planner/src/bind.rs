@@ -224,6 +224,7 @@ pub struct Binder<'a> {
     is_in_default_argument: bool,
     /// The column that is being bound may have been a part of a `*`.
     may_be_part_of_star: bool,
+    asks_for_writers: Cell<bool>,
     /// How many pieces of stored text this binder is within.
     stored_depth: usize,
     tables: Vec<Rc<Layout>>,
@@ -259,7 +260,7 @@ struct SlotInfo {
     /// Its fields, if it is a record of a known shape.
     fields: &'static [(&'static str, Type)],
     shapes: shape::Shapes,
-    /// Present if it holds a system table's column that we cannot fill.
+    /// Present if it holds a system table's column that we cannot fill, or cannot always.
     unknown: Option<unknown_column::UnknownColumn>,
 }
 
@@ -407,6 +408,7 @@ impl<'a> Binder<'a> {
             casts_to_record: false,
             is_in_default_argument: false,
             may_be_part_of_star: false,
+            asks_for_writers: Cell::new(false),
             stored_depth: 0,
             tables: Vec::new(),
             has_before_triggers: false,
@@ -459,6 +461,7 @@ impl<'a> Binder<'a> {
             calls_stable: self.calls_stable,
             fires_stable: self.fires_stable,
             has_effects: self.has_effects,
+            asks_for_writers: self.asks_for_writers.get(),
             is_interleaved: calls_volatile || self.has_before_triggers || is_watched,
             changes_row_by_row: false,
             only_routines_write: (calls_volatile || self.notifies)

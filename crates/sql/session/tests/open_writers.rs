@@ -46,3 +46,16 @@ fn open_writers_are_asked_for_only_once_every_gateway_knows_the_question() {
     let mut poller = world.connect();
     assert_eq!(world.ask(&mut poller, WRITERS), "1");
 }
+
+#[test]
+fn nobody_is_told_that_a_silent_gateway_has_no_writers() {
+    let mut world = World::new();
+    let (writer, mut poller) = (world.set_up(SHOP), world.connect());
+    world.ask(&mut poller, &format!("CREATE VIEW writers AS {WRITERS}"));
+    let gateway = world.gateway_of(&writer);
+    world.silent_gateways.borrow_mut().push(gateway);
+    let questions = [WRITERS, "SELECT * FROM writers", "SELECT count(*) FROM (SELECT * FROM pg_locks) l WHERE NOT granted"];
+    assert_eq!(questions.map(|it| world.ask(&mut poller, it)), ["ERROR 40001", "ERROR 40001", "0"]);
+    world.silent_gateways.borrow_mut().clear();
+    assert_eq!(world.ask(&mut poller, WRITERS), "0");
+}

@@ -6,7 +6,7 @@ use catalog::{Index, Oid};
 use protocol::message::check::QueueMode;
 use protocol::{ClusterVersion, Key, TableId, TransactionId};
 use transaction::RowLock;
-use types::code;
+use types::{Error, Result, code};
 
 use super::Listed;
 use crate::context::Context;
@@ -139,18 +139,24 @@ fn reports(mut sessions: Vec<(&Context, Vec<RowLock>)>) -> (Vec<LockReport>, boo
 }
 
 impl Context {
-    /// What `pg_locks` shows, of all gateways.
-    pub async fn locks_and_holders(&self) -> (Vec<LockReport>, Vec<HolderReport>) {
-        if self.services.database.cluster_version() >= ClusterVersion::V10 {
-            return self.ask_about_locks(Question::LocksAndRelations).await;
+    /// What `pg_locks` shows, of all gateways. A silent one's writers may yet commit, so it fails if it `needs_all` of those.
+    pub async fn locks_and_holders(&self, needs_all: bool) -> Result<(Vec<LockReport>, Vec<HolderReport>)> {
+        if self.services.database.cluster_version() < ClusterVersion::V10 {
+            self.warn(code::WARNING, "open writers are left out until the cluster's upgrade is complete");
+            return Ok(self.read_locks(self.survey(Question::Locks).await));
         }
-        self.warn(code::WARNING, "open writers are left out until the cluster's upgrade is complete");
-        self.ask_about_locks(Question::Locks).await
+        let survey = self.services.host.survey(&Question::LocksAndRelations).await;
+        if let Some(gateway) = survey.silent.first().filter(|_| needs_all) {
+            let message = format!("gateway {gateway} did not answer, so its open writers are not known");
+            return Err(Error::new(code::SERIALIZATION_FAILURE, message)
+                .with_hint("Try again. SELECT * FROM pg_locks shows the locks of the other gateways."));
+        }
+        Ok(self.read_locks(self.answers_of(survey)))
     }
 
-    async fn ask_about_locks(&self, question: Question) -> (Vec<LockReport>, Vec<HolderReport>) {
+    fn read_locks(&self, answers: Vec<Answer>) -> (Vec<LockReport>, Vec<HolderReport>) {
         let (mut all, mut all_holders, mut is_whole) = (Vec::new(), Vec::new(), true);
-        for answer in self.survey(question).await {
+        for answer in answers {
             let (locks, are_all, holders) = match answer {
                 Answer::Locks { locks, are_all } => (locks, are_all, Vec::new()),
                 Answer::LocksAndRelations { locks, are_all, holders } => (locks, are_all, holders),
@@ -177,7 +183,7 @@ pub struct Waits {
 impl Waits {
     pub async fn of_all_gateways(context: &Context) -> Waits {
         let (locks, mut waiters) =
-            (context.ask_about_locks(Question::Locks).await.0, BTreeMap::<Key, usize>::new());
+            (context.read_locks(context.survey(Question::Locks).await).0, BTreeMap::<Key, usize>::new());
         for lock in governor::paced(&locks).filter(|lock| !lock.is_granted) {
             *waiters.entry(lock.key.clone()).or_default() += 1;
         }

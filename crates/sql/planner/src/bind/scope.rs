@@ -257,7 +257,7 @@ impl Binder<'_> {
             Some(oid) => self.catalog.get(oid),
             None => self.catalog.find(catalog::Among::Relations, name, &self.search_path),
         };
-        let schema = match (name.schema, catalog::system::find(name, &self.search_path)) {
+        let schema = match (name.schema, catalog::system::find(self.catalog, name, &self.search_path)) {
             (Some(schema), _) => self.proper_schema_name(schema),
             (None, Some(table)) => {
                 catalog::system::SYSTEM_SCHEMAS.iter().find(|it| it.0 == table.schema())?.1

@@ -53,7 +53,7 @@ impl Binder<'_> {
             (_, Some(Object::Type(ty))) => ty.ty(),
             (_, Some(relation)) if relation.fields().is_some() => Type::composite(relation.oid()),
             (None, None) if let Some(ty) = self.extension_type(name, written.location) => ty,
-            (None, None) if system::find(name, &self.search_path).is_some() => {
+            (None, None) if system::find(self.catalog, name, &self.search_path).is_some() => {
                 return Err(Error::unsupported("a system table's row type"));
             }
             _ if builtin.is_some()

@@ -29,7 +29,7 @@ impl<'a> Binder<'a> {
     /// The role may have the privilege on only some columns, so the caller must ask for those that it uses.
     pub fn table_for(&self, purpose: Privileges, written: &ast::RangeVar) -> Result<Rc<Layout>> {
         let name = Name::of(written);
-        if !self.is_resolved() && system::find(name, &self.search_path).is_some() {
+        if !self.is_resolved() && system::find(self.catalog, name, &self.search_path).is_some() {
             return Err(Error::unsupported("changing a system catalog"));
         }
         match self.named_target(written) {

@@ -27,6 +27,8 @@ pub struct Nesting {
     pub fires_stable: bool,
     /// It has an [effect](super::expression::Effect) of its own, such as `nextval`.
     pub has_effects: bool,
+    /// It names a column by which `pg_locks` tells of open writers, and so may rely on there being no others.
+    pub asks_for_writers: bool,
     /// A volatile routine or a BEFORE trigger may write while the statement is still reading. Or a stable routine may
     /// call a volatile one, which sees what the statement has written.
     pub is_interleaved: bool,
