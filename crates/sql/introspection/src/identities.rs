@@ -122,7 +122,9 @@ impl CatalogView<'_> {
             (self.type_identity_of(oid), self.without_path().object_name(Type::REGTYPE, oid)?);
         // A name that the SQL standard gives takes no schema.
         let is_keyword = matches!(name.trim_start_matches('_'), "numeric" | "interval" | "bit");
-        let identity = if schema == PG_CATALOG && !is_keyword && spelt.trim_end_matches("[]") == name.trim_start_matches('_')
+        let identity = if schema == PG_CATALOG
+            && !is_keyword
+            && spelt.trim_end_matches("[]") == name.trim_start_matches('_')
         {
             format!("pg_catalog.{spelt}")
         } else {

@@ -191,9 +191,13 @@ impl CatalogView<'_> {
             None => self.is_on_path(routine.schema),
         };
         let built_in = FUNCTIONS.named(name).filter_map(|it| self.as_routine(it)).filter(is_reached);
-        let own = self.catalog.overloads(Name { schema, ..Name::bare(name) }, &self.path).into_iter().cloned();
+        let own =
+            self.catalog.overloads(Name { schema, ..Name::bare(name) }, &self.path).into_iter().cloned();
         let mut signatures = std::collections::BTreeSet::new();
-        built_in.chain(own).filter(|it| signatures.insert(Vec::from_iter(it.inputs().map(parameter_type)))).collect()
+        built_in
+            .chain(own)
+            .filter(|it| signatures.insert(Vec::from_iter(it.inputs().map(parameter_type))))
+            .collect()
     }
 
     pub(super) fn is_on_path(&self, schema: Oid) -> bool {

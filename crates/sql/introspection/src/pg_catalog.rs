@@ -81,7 +81,7 @@ impl CatalogView<'_> {
             "pg_opfamily" => self.pg_opfamily(rows),
             "pg_partitioned_table" => self.pg_partitioned_table(rows),
             "pg_policy" | "pg_policies" => self.pg_policy(rows),
-            "pg_proc" => self.all_routines().for_each(|routine| self.pg_proc(&routine, rows)),
+            "pg_proc" => self.pg_proc(rows),
             "pg_publication" | "pg_publication_tables" => self.publications(rows),
             "pg_publication_rel" | "pg_publication_namespace" => self.publication_members(rows),
             "pg_range" => self.list(&RANGES, rows),

@@ -6,6 +6,7 @@ use planner::bind::{Subject, shown_body};
 use types::{Error, NO_MODIFIER, Result, Type, Value, Volatility, quote_identifier, quote_literal};
 
 use super::built_in::{FUNCTIONS, LANGUAGES};
+use super::rows::SharedRows;
 use super::{CatalogView, Rows, row};
 
 /// The oid of the language, and of its extension.
@@ -80,7 +81,19 @@ impl CatalogView<'_> {
         self.catalog.tables().flat_map(|table| table.triggers.iter().map(move |trigger| (&**table, trigger)))
     }
 
-    pub(super) fn pg_proc(&self, routine: &Routine, rows: &mut Rows) {
+    pub(super) fn pg_proc(&self, rows: &mut Rows) {
+        // pg_dump reads the table once for each routine, and these rows are the same for all sessions.
+        static OF_EVERY_DATABASE: SharedRows = SharedRows::new();
+        let add = |rows: &mut Rows, of_extensions: bool| {
+            let functions = FUNCTIONS.all().filter(|it| it.text("extension").is_empty() != of_extensions);
+            functions.filter_map(|it| self.as_routine(it)).for_each(|it| self.routine_row(&it, rows))
+        };
+        self.catalog.routines().for_each(|routine| self.routine_row(routine, rows));
+        rows.add_shared(&OF_EVERY_DATABASE, |rows| add(rows, false));
+        add(rows, true);
+    }
+
+    fn routine_row(&self, routine: &Routine, rows: &mut Rows) {
         let (all, hints) = (|| routine.parameters.iter(), &routine.hints);
         let inputs: Value = routine.inputs().map(parameter_type).collect();
         let defaults = Vec::from_iter(all().filter_map(|it| self.parameter_default(it)));

@@ -7,6 +7,9 @@ use types::{Category, Error, Fixed, Result, Value, code};
 
 use super::built_in::Entry;
 
+/// Rows that are made once in the life of the process.
+pub type SharedRows = std::sync::OnceLock<Vec<Vec<Option<Value>>>>;
+
 pub struct Rows<'a> {
     pub table: &'a SystemTable,
     blank: Vec<Option<Value>>,
@@ -54,6 +57,16 @@ impl<'a> Rows<'a> {
             };
             self.put(place, value);
         }
+    }
+
+    /// `make` adds the rows the first time. It may be preempted, so no lock is held while it runs.
+    pub fn add_shared(&mut self, shared: &SharedRows, make: impl FnOnce(&mut Self)) {
+        if let Some(known) = shared.get() {
+            return self.rows.extend(governor::paced(known).cloned());
+        }
+        let first = self.rows.len();
+        make(self);
+        _ = shared.set(self.rows[first..].to_vec());
     }
 
     pub fn remove_duplicates(&mut self) {

@@ -11,14 +11,21 @@ impl CatalogView<'_> {
     /// A constant of this type as the type itself prints it, unless that could depend on a setting.
     pub(super) fn usual_constant(&self, written: &str, ty: Type) -> String {
         let element = ty.element_or_self();
-        let is_plain = matches!(element, Type::TEXT | Type::VARCHAR | Type::BOOL | Type::NUMERIC) || element.is_integer();
-        let is_fixed = is_plain && ty != element || matches!(element, Type::JSONB | Type::UUID | Type::INET | Type::CIDR);
+        let is_plain = matches!(element, Type::TEXT | Type::VARCHAR | Type::BOOL | Type::NUMERIC)
+            || element.is_integer();
+        let is_fixed = is_plain && ty != element
+            || matches!(element, Type::JSONB | Type::UUID | Type::INET | Type::CIDR);
         let value = is_fixed.then(|| types::parse_text(ty, written, self.context).ok()).flatten();
         value.and_then(|it| types::to_text(&it, ty, self.context).ok()).unwrap_or_else(|| written.into())
     }
 
     /// A check that is only `column IN (constants)` or `NOT IN`. It may also be what this returns, as after a restore.
-    pub(super) fn usual_list<'c>(&self, text: &str, column: impl Fn(&str) -> Option<(&'c Column, String)>, pretty: bool) -> Option<String> {
+    pub(super) fn usual_list<'c>(
+        &self,
+        text: &str,
+        column: impl Fn(&str) -> Option<(&'c Column, String)>,
+        pretty: bool,
+    ) -> Option<String> {
         let Syntax::AExpr(test) = parse_expression(text).ok()?.node? else { return None };
         let (left, right) = (test.lexpr.as_ref()?.node.as_ref()?, test.rexpr.as_ref()?.node.as_ref()?);
         let (text_array, symbol) = (Type::TEXT.array()?, parser::strings(&test.name).ok()?);
@@ -31,7 +38,8 @@ impl CatalogView<'_> {
         };
         let Syntax::ColumnRef(reference) = self.without_cast(left, Type::TEXT) else { return None };
         let [name] = parser::strings(&reference.fields).ok()?[..] else { return None };
-        let (&Column { ty, .. }, name) = column(name).filter(|it| it.0.domain.is_none() && items.len() > 1)?;
+        let (&Column { ty, .. }, name) =
+            column(name).filter(|it| it.0.domain.is_none() && items.len() > 1)?;
         let is_string = matches!(ty, Type::TEXT | Type::VARCHAR);
         if !is_string && [left, right].iter().any(|side| matches!(side, Syntax::TypeCast(_))) {
             return None;
@@ -49,7 +57,10 @@ impl CatalogView<'_> {
             }
             _ => None,
         };
-        let array = format!("ARRAY[{}]", governor::paced(items).map(constant).collect::<Option<Vec<_>>>()?.join(", "));
+        let array = format!(
+            "ARRAY[{}]",
+            governor::paced(items).map(constant).collect::<Option<Vec<_>>>()?.join(", ")
+        );
         Some(match (ty, pretty) {
             (Type::VARCHAR, false) => format!("({name})::text {operator} (({array})::text[])"),
             (Type::VARCHAR, true) => format!("{name}::text {operator} ({array}::text[])"),
@@ -70,7 +81,12 @@ impl CatalogView<'_> {
     }
 
     /// The condition of a table's check.
-    pub(super) fn check_condition(&self, table: &catalog::Table, check: &catalog::Check, pretty: bool) -> String {
+    pub(super) fn check_condition(
+        &self,
+        table: &catalog::Table,
+        check: &catalog::Check,
+        pretty: bool,
+    ) -> String {
         let text = self.condition(table, &check.expression, true);
         let column = |name: &str| Some((&table.columns[table.place_of(name).ok()?], quote_identifier(name)));
         let text = self.usual_list(&text, column, pretty).unwrap_or(text);

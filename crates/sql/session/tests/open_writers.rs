@@ -54,7 +54,11 @@ fn nobody_is_told_that_a_silent_gateway_has_no_writers() {
     world.ask(&mut poller, &format!("CREATE VIEW writers AS {WRITERS}"));
     let gateway = world.gateway_of(&writer);
     world.silent_gateways.borrow_mut().push(gateway);
-    let questions = [WRITERS, "SELECT * FROM writers", "SELECT count(*) FROM (SELECT * FROM pg_locks) l WHERE NOT granted"];
+    let questions = [
+        WRITERS,
+        "SELECT * FROM writers",
+        "SELECT count(*) FROM (SELECT * FROM pg_locks) l WHERE NOT granted",
+    ];
     assert_eq!(questions.map(|it| world.ask(&mut poller, it)), ["ERROR 40001", "ERROR 40001", "0"]);
     world.silent_gateways.borrow_mut().clear();
     assert_eq!(world.ask(&mut poller, WRITERS), "0");

@@ -43,7 +43,8 @@ impl Execution<'_> {
             Some(rows) => rows,
             None => {
                 let catalog = self.first_catalog.clone().unwrap_or_else(|| self.context.catalog());
-                let (time_left, needs_all) = (self.transaction.time_left(), self.program.nesting.asks_for_writers);
+                let (time_left, needs_all) =
+                    (self.transaction.time_left(), self.program.nesting.asks_for_writers);
                 let rows = introspection::rows(table, self.context, catalog, time_left, needs_all);
                 std::rc::Rc::new(Box::pin(rows).await?)
             }

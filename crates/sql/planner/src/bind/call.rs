@@ -370,6 +370,10 @@ impl Binder<'_> {
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) if name.contains("_populate_record") => self.populate(function, arguments),
+            // A string is a position here, and no number for the function of this name.
+            (Ok(_), Some(Type::PG_LSN)) if arguments[0].ty == Type::UNKNOWN => {
+                self.coerce(arguments[0].clone(), Type::PG_LSN)
+            }
             (Ok(mut function), _) if name == "acldefault" => {
                 function.result = self.type_from_catalog(function.result);
                 self.apply(function, arguments)

@@ -113,7 +113,9 @@ impl<'a> Binder<'a> {
                 .catalog
                 .find(catalog::Among::Relations, name, &self.search_path)
                 .filter(|it| it.identity().2 == name.name);
-            system::find(self.catalog, name, &self.search_path).map(|table| table.oid).or(object.map(Object::oid))
+            system::find(self.catalog, name, &self.search_path)
+                .map(|table| table.oid)
+                .or(object.map(Object::oid))
         };
         let oid = known.map(|known| known.0).or_else(|| looked_up().filter(|_| !self.is_resolved()));
         let oid = oid.ok_or_else(|| undefined_relation(name)).map_err(at(written.location))?;

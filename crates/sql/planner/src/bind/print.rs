@@ -308,7 +308,8 @@ impl Printer<'_> {
             return Some([schema, table.name, if source.has_alias { &alias } else { "" }].concat());
         };
         let name = object.identity().2;
-        let is_system = system::find(self.binder.catalog, Name::bare(name), &self.binder.search_path).is_some();
+        let is_system =
+            system::find(self.binder.catalog, Name::bare(name), &self.binder.search_path).is_some();
         let mut text = self.object_name(Among::Relations, object, is_system || self.has_with_query(name));
         if source.is_target {
             return Some(if source.has_alias || source.name != name {

@@ -25,7 +25,12 @@ pub(super) struct UnknownColumn {
 impl Binder<'_> {
     /// The table's columns have the slots from `first` on.
     pub(super) fn mark_unknown_columns(&mut self, table: &'static SystemTable, first: Slot) {
-        for (place, &(column, _)) in table.columns.iter().enumerate().filter(|(place, it)| table.is_unknown(*place) || tells_of_writers(table.name, it.0)) {
+        for (place, &(column, _)) in table
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|(place, it)| table.is_unknown(*place) || tells_of_writers(table.name, it.0))
+        {
             self.slots[first + place].unknown = Some(UnknownColumn { table: table.name, column });
         }
     }
