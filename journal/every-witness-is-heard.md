@@ -76,6 +76,9 @@ A replica of the sequencer that has heard nobody for 2 s now [rejoins as after a
 **The price.** If C has been away for over 2 s and B dies before C is back, the cluster waits for B or for `force-rejoin --trust-disks`, although as a rule nobody was put back. Before, it went on when C returned.
 The same goes for two replicas that are down together for that long, of which one returns. Both take two overlapping faults, and the cluster had already stopped. The clock decides only when to wait, so a wrong one costs no answer.
 
+The rule turns a silent loss into a loud one, and does not always prevent it. When B came back after those three faults, the sequencer was whole again. But a journal on the same machines had gone on without B, so the alarm named it.
+`a_machine_that_returns_with_a_lost_history_does_not_panic.py` needs the sequencer's own history to fork, and now has to stop the laggard's clock for that.
+
 ### What three replicas cannot tell apart
 
 Let n replicas go on with f dead, while r have forgotten without knowing it. A commit can wait for no more than n − f, and neither can whoever takes over. The two sets may share as few as n − 2f, and one of those must remember. So n ≥ 2f + r + 1, which is four.
@@ -114,3 +117,15 @@ That last case was found while designing this. It needs no forgetful majority: o
 The next slice or cut still exposes a journal that has filled it again.
 
 Digests would hide a router that gets Raft's terms wrong, since it would fetch again and be right. So the simulator fails any seed without a second history in which a router has dropped entries for their digests.
+
+## What testing showed
+
+All 14 new mutants are caught: those of the simulator by seed 87, and the others by the routers' tests. One seed in five of `second-history` runs at version 9, so that the new rules do not hide the older mutants.
+No seed of `storm`, `zones`, `upkeep` or `failover` needs an operator, and only `out-of-touch` has one. Three seeds failed on the way, for older reasons:
+
+| seeds | cause, and what was done |
+|---|---|
+| 1036 and 1192 of `zones` | A hot range that had been widened while a zone was away never got a replica there. Placement now moves one |
+| 66 of `upkeep` | The simulator's order to stop reached the next process, which then neither led nor ended. It is now dropped |
+
+The costs above are counted in the simulator or follow from the code. None has been measured on real machines.

@@ -25,6 +25,7 @@ with fleet(ALL + ", router = 1", ALL + ", router = 1", ALL) as f:
 
     logs, rest, laggards = pids_on(clone, "journal", "sequencer"), pids_on(clone, *OTHERS), pids_on(laggard, "journal", "sequencer", *OTHERS)
     witnesses = [open(f"/proc/{pid}/fd/0", "r+b", buffering=0) for pid in logs]
+    [laggards_witness] = [open(f"/proc/{pid}/fd/0", "r+b", buffering=0) for pid in pids_on(laggard, "sequencer")]
 
     laggard.signal(signal.SIGSTOP)
     send(signal.SIGKILL, *laggards)
@@ -46,6 +47,8 @@ with fleet(ALL + ", router = 1", ALL + ", router = 1", ALL) as f:
         shutil.move(data, clone.folder)
     for witness, words in zip(witnesses, memory):
         os.pwrite(witness.fileno(), words, 0)
+    # As if its clock had stood still. A replica that knows of its long silence waits, and then no commit is lost.
+    os.utime(laggards_witness.fileno())
     clone.signal(signal.SIGCONT)
     laggard.signal(signal.SIGCONT)
     time.sleep(8)
