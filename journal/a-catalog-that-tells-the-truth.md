@@ -41,9 +41,27 @@ In between, whoever waits for that writer to finish would have seen it gone, and
 A silent gateway cost `pg_locks` only a warning, which no poller reads. But a paused gateway's writers may commit when it wakes. To fail every read would blind an operator
 just when the view is needed. So a query fails, with 40001, only if it names a column by which writers are found. The price is that pollers stop until that gateway answers or is removed.
 
+## What it costs
+
+`pg_proc` now has 2,000 more rows, and `pg_dump` reads it once for each routine. Made anew each time, they took 15 ms, so the process now makes them once.
+These figures are from a busy machine, and set a build at opt-level 1 against the release of 0.4.1, so they overstate the cost by up to a factor of three.
+
+| on the test's schema | 0.4.1 | now |
+|---|---|---|
+| `pg_dump --schema-only`, three runs | 0.48, 0.39, 0.37 s | 0.99, 0.79, 0.80 s |
+| `SELECT count(*) FROM pg_proc`, nine runs | 1 to 11 ms | 6 to 13 ms |
+
+A monitoring query that names a count which we do not keep now fails, where it got NULL. postgres_exporter 0.11.1 names none.
+The cost of the list of relations to a checkout was not measured.
+
+## Not built
+
+A login to `template1`. As another name for the first database, it would let `CREATE EXTENSION` there change that database unnoticed. A real one would have to be what `CREATE DATABASE` copies.
+
 ## Wrong guesses
 
 - I expected most differences to be in rows about users' objects. Of the first run's, most were about the system relations themselves, and hid the rest. They are now one line of the list.
 - I took it that a second run keeps the numbers that the first has drawn. The test showed that it usually draws new ones.
-- Four differences were PostgreSQL's own mistakes, such as a scale of 2047 for `numeric(6,-1)`. We keep the true answer.
+- The manual said that postgres_exporter scrapes with no error. On 0.4.1 it did not, because `pg_lsn('0/0')` was taken for the function of a number. That is mended. With a second database, its collector of sizes still fails at the NULL.
+- Several differences were PostgreSQL's own mistakes, such as a scale of 2047 for `numeric(6,-1)`. We keep the true answer.
 - `indkey::int2[]` first came out as `{2,1}`, which the drivers cannot tell from PostgreSQL's `[0:1]={2,1}`. It is still another array, so the bounds are now written with it, and storing it is refused.
