@@ -17,6 +17,7 @@ mod telling;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
@@ -43,6 +44,9 @@ struct Options {
     /// Write the answers of one configuration into the files. With `=WORDS`, write those that differ as variants.
     #[arg(long, num_args = 0..=1, require_equals = true, value_delimiter = ',')]
     record: Option<Vec<Word>>,
+    /// How many seconds a statement may take, unless its story says that it waits.
+    #[arg(long, default_value_t = 30)]
+    patience: u64,
     /// Take the stories from another folder.
     #[arg(long)]
     folder: Option<PathBuf>,
@@ -53,6 +57,7 @@ struct Options {
 struct Runner {
     target: Target,
     urls: Vec<client::Url>,
+    patience: Duration,
     /// If present, the only one to run in.
     configuration: Option<Configuration>,
     recording: Option<Recording>,
@@ -60,7 +65,8 @@ struct Runner {
 
 /// Runs the stories in `folder`, as the command line says.
 pub fn run(folder: &Path) -> Result<ExitCode> {
-    let Options { url: urls, configuration, record, folder: other_folder, mut harness } = Options::parse();
+    let Options { url: urls, configuration, record, patience, folder: other_folder, mut harness } =
+        Options::parse();
     let target = urls.first().map_or(Ok(Target::Simulator), remote::identify)?;
     if target != Target::Simulator {
         // All of a server's databases share its roles.
@@ -68,7 +74,9 @@ pub fn run(folder: &Path) -> Result<ExitCode> {
     }
     let is_single = record.is_some() || !configuration.is_empty();
     let configuration = is_single.then(|| Configuration::plain(target).with(&configuration));
-    let runner = Arc::new(Runner { target, urls, configuration, recording: record.map(Recording::new) });
+    let patience = Duration::from_secs(patience);
+    let runner =
+        Arc::new(Runner { target, urls, patience, configuration, recording: record.map(Recording::new) });
     let mut trials = Vec::new();
     for (name, path, story) in read_all(other_folder.as_deref().unwrap_or(folder))? {
         let (runner, configurations) = (runner.clone(), runner.configurations(&story));
@@ -117,9 +125,11 @@ impl Runner {
 
     fn tell(&self, story: &Story, configuration: Configuration) -> Result<Vec<Mismatch>> {
         if self.target == Target::Simulator {
-            return telling::tell(story, configuration, &mut Simulated::start(configuration));
+            return telling::tell(story, configuration, self.patience, &mut Simulated::start(configuration));
         }
-        Remote::borrow(&self.urls, configuration, |server| telling::tell(story, configuration, server))
+        Remote::borrow(&self.urls, configuration, |server| {
+            telling::tell(story, configuration, self.patience, server)
+        })
     }
 
     fn check(&self, path: &Path, story: &Story, configurations: &[Configuration]) -> Result<()> {

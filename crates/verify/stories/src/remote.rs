@@ -65,7 +65,11 @@ impl Remote<'_> {
         let outcome = work(&mut Remote { urls, configuration, runtime });
         let tidy = async {
             for removal in first_column(&mut keeper, REMOVALS).await?.iter().filter(|it| !kept.contains(it)) {
-                keeper.run(removal).await.with_context(|| format!("after the story, {removal}"))?;
+                let removed = keeper.run(removal).await;
+                // Old releases lack it, and few stories grant anything outside their own databases.
+                if !removal.starts_with("DROP OWNED") {
+                    removed.with_context(|| format!("after the story, {removal}"))?;
+                }
             }
             outcome
         };

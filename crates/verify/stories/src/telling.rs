@@ -21,8 +21,6 @@ const DATABASE: &str = "story";
 /// It owns the database in the configuration `ordinary`.
 const ORDINARY_ROLE: &str = "teller";
 
-/// A statement that should be answered is given this long, by the server's clock.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a statement that `waits` stays unanswered on the simulator, unless its step says.
 const SIMULATED_WAIT: Duration = Duration::from_millis(500);
 /// On a real server it has waited once it is blocked, or if it is a kind of wait that does not show, after this.
@@ -66,25 +64,34 @@ enum State {
 struct Telling<'a> {
     server: &'a mut dyn Server,
     configuration: Configuration,
+    /// A statement that should be answered is given this long, by the server's clock.
+    patience: Duration,
     sessions: BTreeMap<String, State>,
     pids: BTreeMap<String, String>,
     era: Rc<Cell<u32>>,
 }
 
 /// An error means that the story could not be told.
-pub fn tell(story: &Story, configuration: Configuration, server: &mut dyn Server) -> Result<Vec<Mismatch>> {
+pub fn tell(
+    story: &Story,
+    configuration: Configuration,
+    patience: Duration,
+    server: &mut dyn Server,
+) -> Result<Vec<Mismatch>> {
     let (sessions, pids, era) = Default::default();
-    let (mut telling, mut mismatches) = (Telling { server, configuration, sessions, pids, era }, Vec::new());
+    let (mut telling, mut mismatches) =
+        (Telling { server, configuration, patience, sessions, pids, era }, Vec::new());
     telling.create_database()?;
     for step in &story.steps {
-        let expected = step.answer_in(configuration);
+        let mut expected = step.answer_in(configuration).clone();
+        expected.lines.iter_mut().for_each(|line| telling.put_pids_into(line));
         let outcome = match telling.take(step, &expected.lines) {
             Ok(outcome) => outcome,
             // A wrong answer may leave a session waiting that the story takes for idle.
             Err(_) if !mismatches.is_empty() => return Ok(mismatches),
             Err(error) => return Err(error.context(format!("line {}", step.line))),
         };
-        mismatches.extend(compare(step, expected, outcome));
+        mismatches.extend(compare(step, &expected, outcome));
     }
     let unfinished = telling.sessions.iter().find(|(_, state)| !matches!(state, State::Idle(_)));
     if let Some((name, _)) = unfinished.filter(|_| mismatches.is_empty()) {
@@ -190,9 +197,7 @@ impl Telling<'_> {
             bail!("the answer to the session's last statement has not been collected");
         };
         let mut statement = statement.clone();
-        for (session, pid) in &self.pids {
-            statement.text = statement.text.replace(&format!("{{{session}.pid}}"), pid);
-        }
+        self.put_pids_into(&mut statement.text);
         let running = async move {
             let is_ordered = statement.is_ordered;
             let outcome = driver.run(statement).await.map(|events| reply::lines(&events, is_ordered));
@@ -202,13 +207,18 @@ impl Telling<'_> {
         Ok(())
     }
 
+    fn put_pids_into(&self, text: &mut String) {
+        for (session, pid) in &self.pids {
+            *text = text.replace(&format!("{{{session}.pid}}"), pid);
+        }
+    }
+
     fn collect(&mut self, name: &str, expected: &[String]) -> Result<Option<Outcome>> {
-        ensure!(
-            !matches!(self.sessions.get(name), None | Some(State::Idle(_))),
-            "the session is not waiting"
-        );
+        if let State::Idle(_) = self.sessions.get(name).context("the session is not open")? {
+            return Ok(Some(Ok(vec!["idle".into()])));
+        }
         match wait_of(expected) {
-            None => _ = self.await_answer(name, PATIENCE),
+            None => _ = self.await_answer(name, self.patience),
             Some(Some(time)) => _ = self.await_answer(name, time),
             Some(None) if self.configuration.has(Word::Simulator) => {
                 _ = self.await_answer(name, SIMULATED_WAIT)
@@ -248,12 +258,12 @@ impl Telling<'_> {
         database: Option<&str>,
     ) -> Result<Result<Box<dyn Link>, Refusal>> {
         let connecting = self.server.connect(gateway, user, database);
-        self.run(PATIENCE, connecting).context("a login is not answered")
+        self.run(self.patience, connecting).context("a login is not answered")
     }
 
     /// Runs a statement that is not the story's, and gives its first value.
     fn ask(&mut self, link: &mut dyn Link, text: &str) -> Result<String> {
-        let reply = self.run(PATIENCE, link.send(Request::simple(text)));
+        let reply = self.run(self.patience, link.send(Request::simple(text)));
         let events = reply.with_context(|| format!("{text} waits"))?.with_context(|| text.to_owned())?;
         Ok(reply::value(&events).unwrap_or_default().into())
     }

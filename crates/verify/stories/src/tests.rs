@@ -31,7 +31,13 @@ SELECT rolsuper FROM pg_roles WHERE rolname = user;
 fn check(text: &str, configuration: Option<Configuration>, recording: Option<Recording>) -> Result<String> {
     let (file, runner) = (
         tempfile::NamedTempFile::new()?,
-        Runner { target: Target::Simulator, urls: Vec::new(), configuration, recording },
+        Runner {
+            target: Target::Simulator,
+            urls: Vec::new(),
+            patience: Duration::from_secs(5),
+            configuration,
+            recording,
+        },
     );
     std::fs::write(&file, text)?;
     let story = &story::parse(text)?[0];
