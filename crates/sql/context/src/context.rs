@@ -379,7 +379,7 @@ impl Context {
     /// The full name of the object that a setting's value names, so that no later search path changes which one it is.
     pub fn pinned_value(&self, name: &str, value: &str, catalog: &Catalog) -> Option<String> {
         settings::names_object(name)
-            .then(|| catalog.full_name_of_configuration(value, &self.search_path()))?
+            .then(|| catalog.full_name_of_configuration(value, &self.search_path_in(catalog)))?
     }
 
     /// Without a value, resets.

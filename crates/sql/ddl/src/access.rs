@@ -301,7 +301,11 @@ impl Editor<'_> {
             self.object(kind, name)?.ok_or_else(|| missing(kind, name))?,
             required(&alter.newowner)?,
         )?;
-        Ok(if alter.object_type() == ast::ObjectType::ObjectSchema { "ALTER SCHEMA" } else { "ALTER TYPE" })
+        Ok(match alter.object_type() {
+            ast::ObjectType::ObjectSchema => "ALTER SCHEMA",
+            ast::ObjectType::ObjectDomain => "ALTER DOMAIN",
+            _ => "ALTER TYPE",
+        })
     }
 
     pub(super) fn grant(&mut self, grant: &ast::GrantStmt) -> Result<&'static str> {

@@ -219,7 +219,7 @@ impl<'a> Execution<'a> {
         let changes = self.changes.take();
         if self.context.locks_keys() {
             self.require_no_old_values(&changes)?;
-            self.note_inserted_keys(&changes)?;
+            self.note_inserted_keys(&changes);
         }
         if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
             let wait = self.program.writes.then(|| self.context.lock_wait());

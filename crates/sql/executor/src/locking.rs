@@ -306,7 +306,7 @@ impl Execution<'_> {
     }
 
     /// Remembers the unique keys of the new rows that a routine may go on to lock.
-    pub(super) fn note_inserted_keys(&self, changes: &[Changes]) -> Outcome<()> {
+    pub(super) fn note_inserted_keys(&self, changes: &[Changes]) {
         let mut scratch = Vec::new();
         for Changes { layout, rows, .. } in changes {
             if self.caller.is_none() && layout.table.triggers.is_empty() {
@@ -316,17 +316,17 @@ impl Execution<'_> {
             for change in rows {
                 let Change::Row { old: None, new: Some(row) } = change else { continue };
                 if inserted.len() >= MOST_INSERTED_KEYS {
-                    return Ok(());
+                    return;
                 }
                 for index in 0..layout.indexes.len() {
-                    let entry =
-                        layout.entry(index, row, self.context, &mut scratch)?.filter(|entry| entry.unique);
+                    // An error is left to the write, which notes how many rows came before it.
+                    let entry = layout.entry(index, row, self.context, &mut scratch).ok().flatten();
+                    let entry = entry.filter(|entry| entry.unique);
                     inserted
                         .extend(entry.into_iter().flat_map(|entry| [existence_key(&entry.key), entry.key]));
                 }
             }
         }
-        Ok(())
     }
 
     /// As [`transaction::Transaction::may_have_missed_sharers`], but for the rows that the statement has inserted.

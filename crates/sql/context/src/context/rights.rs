@@ -269,7 +269,12 @@ impl Context {
 
     /// The schemas in which bare names are looked up. Those that the role may not use are passed over.
     pub fn search_path(&self) -> Rc<[String]> {
-        let (catalog, role, path) = (self.catalog(), self.role(), self.settings().search_path());
+        self.search_path_in(&self.catalog())
+    }
+
+    /// The same by another catalog than the statement's. `SET` may have none.
+    pub(crate) fn search_path_in(&self, catalog: &Catalog) -> Rc<[String]> {
+        let (role, path) = (self.role(), self.settings().search_path());
         let is_closed = |name: &String| {
             let schema =
                 catalog.named(0, name).map(catalog::Object::oid).filter(|&oid| !catalog.is_temporary(oid));

@@ -122,7 +122,7 @@ impl<'a> Execution<'a> {
             let due: Vec<_> = execution.changes.borrow_mut().extract_if(.., is_due).collect();
             if self.context.locks_keys() {
                 execution.require_no_old_values(&due)?;
-                execution.note_inserted_keys(&due)?;
+                execution.note_inserted_keys(&due);
             }
             let steps = change_list::note_in_order(execution, &due)?;
             for changes in due {

@@ -237,7 +237,8 @@ async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Ch
             let Change::Row { old: None, new: Some(row) } = change else { continue };
             for (index, definition) in changes.layout.table.indexes.iter().enumerate() {
                 if definition.is_unique() && definition.kind != IndexKind::RowId {
-                    let entry = changes.layout.entry(index, row, context, &mut scratch)?;
+                    // An error is left to the write, which notes how many rows came before it.
+                    let entry = changes.layout.entry(index, row, context, &mut scratch).ok().flatten();
                     keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
                 }
             }
