@@ -53,9 +53,9 @@ Probes with no faults: `mid_build.py` sent 266 statements beside online changes 
 
 | | class | script | promises | 0.4.0 |
 |---|---|---|---|---|
-| 1 | S1 | schema/a_migration_loses_no_write_to_a_table_that_was_replaced_meanwhile.py | D118 | has it |
-| 2 | S1 | schema/a_swap_by_renaming_misses_no_reload_of_a_partition.py | D118 | has it |
-| 3 | S1 | schema/a_swap_by_renaming_misses_no_row_of_a_new_subpartition.py | D118 | has it |
+| 1 | S1 | schema/concurrent_migrations::a_migration_loses_no_write_to_a_table_that_was_replaced_meanwhile | D118 | has it |
+| 2 | S1 | schema/concurrent_migrations::a_swap_by_renaming_misses_no_reload_of_a_partition | D118 | has it |
+| 3 | S1 | schema/concurrent_migrations::a_swap_by_renaming_misses_no_row_of_a_new_subpartition | D118 | has it |
 | 4 | S2 | constraints/an_upsert_that_names_an_unfinished_constraint_adds_no_duplicate.py | D31, D50, D53, D276 | has it |
 | 5 | S2 | schema/a_constraint_that_a_retry_finds_in_place_stays.py | D51, B8, the sense of D277 | has it |
 | 6 | S2 | stored/a_dump_has_no_constraint_whose_statement_failed.py | D97, D51, D31 | has it |

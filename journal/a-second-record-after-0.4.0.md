@@ -49,7 +49,7 @@ The other 305 were not judged.
 
 | id | verdict | how |
 |---|---|---|
-| D369, D50 | **broken** | transactions/a_read_only_session_commits_no_write.py, import/an_imports_target_acknowledges_no_write_before_the_cut_over.py |
+| D369, D50 | **broken** | transactions/modes_and_savepoints::a_read_only_session_commits_no_write, import/an_imports_target_acknowledges_no_write_before_the_cut_over.py |
 | D361, D75 | **broken** for Debezium's snapshot beside an existing slot | feed/. Real Debezium 3.7.1 missed 10 and 46 rows in two runs with kills. The 10 were traced to this, and the 46 were not |
 | D78, D122, D374 | **broken** | the three import/a_cut_over_notices_* |
 | D368 | **broken** for a silent gateway, held for one that resets | import/an_import_outlasts_a_gateway_that_falls_silent.py |
@@ -72,7 +72,7 @@ The reference was PostgreSQL 15, not 18. No fault was injected. "Held" means tha
 
 | ids | verdict | how |
 |---|---|---|
-| D82, D172, D184, D185 | **broken** | `access/a_revoke_stops_a_policy_or_a_mask_that_asks_for_the_right.py`. About 25 other ways to take a right from an open transaction held |
+| D82, D172, D184, D185 | **broken** | `row_security/policies::a_revoke_stops_a_policy_or_a_mask_that_asks_for_the_right`. About 25 other ways to take a right from an open transaction held |
 | D149 | **broken** | `stored/a_partial_index_that_asks…`, `stored/a_deleted_row_leaves…`. Over 35,000 generated queries on B-trees, GIN and partitions showed no difference that came from an index |
 | D260 | **broken** | `stored/a_deleted_row_leaves…` |
 | D98 | **broken** | `stored/a_quoted_literal…`, `stored/a_deleted_row_leaves…`. Renames held |

@@ -182,22 +182,22 @@ Leads: with one shard's routers paused, one update of twelve failed only after 1
 | D242 | Eight clients drained a counter, in blocks and alone | Held: exactly 300, no 40001 |
 | D243 | 15,000 writes, open through 2.2 million changes | Held |
 | D244 | 18 missing features | Held |
-| D255 | Unknown names, and all of PG 18's planner settings | **Broken**, mildly: queries/every_setting_of_the_planner_is_accepted.py. 42602 held |
+| D255 | Unknown names, and all of PG 18's planner settings | **Broken**, mildly: catalog/options_and_settings::every_setting_of_the_planner_is_accepted. 42602 held |
 | D256 | Prepared on an empty table, then 40,000 skewed rows | Held, by time and one plan. Not in a routine |
 | D262 | EXPLAIN ANALYZE as JSON | Held |
 | D270 | Six types, four constraints, two levels | Held, as PG |
 | D271 | The same with equal keys spelt differently | Held, as PG |
 | D272 | Added both kinds beside a rival, in four orders, at both levels | Held |
-| D275 | Six uses by six changes | Held. Nearby, D280 is **broken**: schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py |
+| D275 | Six uses by six changes | Held. Nearby, D280 is **broken**: schema/concurrent_migrations::a_change_that_does_nothing_at_its_snapshot_meets_its_rival |
 | D276 | Six lone changes of 60,000 rows beside three writers | Held: no error, index equals scan. "Obey at once" not probed |
 | D277 | Killed the builder's gateway in a unique index and a check | Held: 40001 until removed after 25 s, then a whole index |
 | D281 | DROP DATABASE with and without FORCE | Held: 5.11 s, 0.02 s |
 | D289 | ON ONLY, two builds and attaches, beside writers | Held |
 | D305 | Loads of 180, 50 and 50 MB into one table at once | Held |
 | D309 | Reads straight after commits of 19 and 280 MB | Held, indirectly: 0.28 s at most |
-| D315 | REVOKE inside six kinds of routine or query, and under an imported snapshot | Held. Nearby, D82 is **broken**: access/a_revoke_takes_a_right_that_is_newer_than_its_snapshot.py |
+| D315 | REVOKE inside six kinds of routine or query, and under an imported snapshot | Held. Nearby, D82 is **broken**: privileges/revokes_in_open_transactions::a_revoke_takes_a_right_that_is_newer_than_its_snapshot |
 | D316 | REVOKE with a paused gateway | Held: 0.51 s |
-| D317 | 14 changes before the loss, 10 after it, and SET ROLE | **Broken as worded** if the loss comes before COMMIT: access/a_change_of_schema_does_not_commit_after_its_role_has_lost_a_right.py. The rest held |
+| D317 | 14 changes before the loss, 10 after it, and SET ROLE | **Broken as worded** if the loss comes before COMMIT: privileges/revokes_in_open_transactions::a_change_of_schema_does_not_commit_after_its_role_has_lost_a_right. The rest held |
 | D318 | NOREPLICATION, NOSUPERUSER and DROP ROLE under a stream | Held: no later row |
 | D319 | Five views; an extension in an own and another's schema | Held. It also needs CREATE on the database |
 | D322 | pg_dump and COPY FROM under a policy | Held |

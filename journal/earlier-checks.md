@@ -125,7 +125,7 @@ A promise counts as broken if a reproduction breaks it, although it held in the 
 | D36, no needless retry | Held in the records. **Broken** by a read straight after the commit of [a long row](../tests/bugs/limits/a_read_of_a_new_long_row_needs_no_retry.py) or of [millions of narrow ones](../tests/bugs/limits/a_read_after_a_load_of_narrow_rows_needs_no_retry.py). A long row over a slow link may also get 40001 if that [drops packets](../tests/bugs/outcomes/a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets.py) or [is reset twice](../tests/bugs/outcomes/a_read_of_a_long_row_outlasts_two_lost_connections.py) |
 | D39, PostgreSQL's READ COMMITTED | Held in the records. **Broken** by a needless 40001 after 128 waits, for [a loop](../tests/bugs/locks/a_loop_that_waits_for_many_rows_and_takes_their_advisory_locks_succeeds.py) or [a statement](../tests/bugs/locks/a_statement_with_an_advisory_lock_for_each_row_succeeds_beside_a_stream_of_new_rows.py) that takes an advisory lock for each row |
 | D41, D130, a load outlasts a process | Not exercised. **Broken** at PostgreSQL's READ COMMITTED by [a load after `TRUNCATE`](../tests/bugs/schema/a_load_after_a_truncate_outlasts_another_machine.py), if a checker and another gateway die together |
-| D50, D97, D134, PostgreSQL's answer or a refusal | D50 held in the records. **Broken** by sixteen reproductions: rare statements that are run, rejected or locked otherwise than there, and [a few rare values](../tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py) with another type or length. A view with a query that PostgreSQL rejects does not restore there |
+| D50, D97, D134, PostgreSQL's answer or a refusal | D50 held in the records. **Broken** by sixteen reproductions: rare statements that are run, rejected or locked otherwise than there, and [a few rare values](../tests/stories/expressions/rejected_statements.story) with another type or length. A view with a query that PostgreSQL rejects does not restore there |
 | D60, a gateway keeps to its memory | Not exercised. **Broken** by [locking or changing thousands of wide rows by key](../tests/bugs/limits/locking_thousands_of_wide_rows_by_key_stays_within_the_gateways_memory.py), by [reading them beside a range](../tests/bugs/limits/keys_beside_a_range_stay_within_the_gateways_memory.py) and by [reading hundreds of very long rows](../tests/bugs/limits/a_first_piece_of_very_long_rows_stays_within_the_gateways_memory.py), which can take it far past its limit |
 | D93, a replaced machine does no harm | Held in the records. **Broken** [without IPv6](../tests/bugs/cluster/one_of_two_machines_at_one_address_stops_without_ipv6.py), by two machines without a log that answer for one address |
 | D115, a row is locked when it is fetched | Held in the records. **Broken** by [a cursor with a volatile query](../tests/bugs/locks/a_volatile_cursor_and_nextval_lock_as_in_postgresql.py) |

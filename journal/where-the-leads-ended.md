@@ -46,7 +46,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | A cycle through a waiting `LOCK TABLE`, which PostgreSQL ends by reordering a queue, gives 40P01 | `locks/a_cycle_through_a_waiting_lock_table_is_reordered` |
-| An empty `"char"` is padded by a cast, an aggregate of a domain gives the base type, and access lists have the type `text[]` | `queries/a_few_rare_values_have_postgresqls_type_and_length` |
+| An empty `"char"` is padded by a cast, an aggregate of a domain gives the base type, and access lists have the type `text[]` | `expressions/rejected_statements::a_few_rare_values_have_postgresqls_type_and_length` |
 | A few missing functions and rare spellings of intervals get another SQLSTATE, and a few calls that fail in PostgreSQL have an answer | `queries/rare_calls_and_spellings_end_as_in_postgresql_or_are_refused` |
 | Some subqueries in grouping sets, and some overloads and drops of columns, are refused | `queries/rare_forms_of_supported_statements_are_not_refused` |
 | A locking cursor with a volatile query locks all its rows at once, and `ALTER SEQUENCE` does not wait for a transaction that has called `nextval` | `locks/a_volatile_cursor_and_nextval_lock_as_in_postgresql` |

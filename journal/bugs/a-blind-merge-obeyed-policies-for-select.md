@@ -16,4 +16,4 @@ It is so only if the statement needs `SELECT`: if it reads the target, or has `D
 
 ## Tests
 
-`tests/bugs/access/a_merge_that_reads_no_column_is_not_bound_by_policies_for_select.py`.
+`tests/stories/row_security/policies.story::a_merge_that_reads_no_column_is_not_bound_by_policies_for_select`.

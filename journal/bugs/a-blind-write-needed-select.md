@@ -15,7 +15,7 @@ The lookup of a name notes when it finds the target's row or one of its columns 
 
 ## Tests
 
-In `tests/bugs/access`: `a_write_that_reads_no_column_needs_no_select.py` and `a_write_that_names_its_target_needs_select.py`. `scripts/compare-rights`.
+In `tests/stories`: `privileges/owners_and_grants::a_write_that_reads_no_column_needs_no_select` and `privileges/owners_and_grants::a_write_that_names_its_target_needs_select`. `scripts/compare-rights`.
 
 ## Attempts to break it
 

@@ -26,5 +26,5 @@ A neighbour that has gone costs a read and an attempt. A staged load still fails
 
 ## Test
 
-In `tests/bugs/constraints`, `a_booking_outlasts_the_cancellation_of_its_neighbour.py` and `a_booking_beside_a_temporary_table_outlasts_one_that_does_not_overlap.py`.
+In `tests/stories`, `constraints/bookings::a_booking_outlasts_the_cancellation_of_its_neighbour` and `constraints/bookings::a_booking_beside_a_temporary_table_outlasts_one_that_does_not_overlap`.
 `crates/sql/session/tests/exclusions.rs` has the overlaps that must still fail, and its tests catch four mutants.

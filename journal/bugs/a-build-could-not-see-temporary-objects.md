@@ -15,7 +15,7 @@ They use the session's view of it.
 ## Tests
 
 - `a_temporary_table_is_made_and_indexed_like_any_other`, in crates/sql/session/tests/migrations.rs
-- tests/bugs/schema/a_temporary_table_with_a_serial_column_can_be_indexed.py
+- tests/stories/indexes/expressions_and_rebuilds.story::a_temporary_table_with_a_serial_column_can_be_indexed
 
 ## Attempts to break it
 

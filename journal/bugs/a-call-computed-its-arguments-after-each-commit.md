@@ -14,4 +14,4 @@ A procedure that is being resumed has its arguments in its frame, so they are no
 
 ## Test
 
-"Arguments are computed once", in the session's script `procedures_that_commit.sql`.
+"Arguments are computed once", in the session's script `tests/stories/routines/procedures_that_commit.story`.

@@ -16,7 +16,7 @@ It runs under `Context::act_as_owner_of` the child. Its errors still show a row 
 ## Tests
 
 `a_foreign_keys_action_is_taken_as_the_owner_of_its_table` in `crates/sql/session/tests/roles.rs`.
-`tests/bugs/access/a_foreign_keys_action_runs_as_the_owner_of_its_table.py`.
+`tests/stories/privileges/owners_and_grants.story::a_foreign_keys_action_runs_as_the_owner_of_its_table`.
 
 ## Attempts to break it
 

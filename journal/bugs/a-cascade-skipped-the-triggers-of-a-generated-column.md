@@ -16,4 +16,4 @@ Both use `Layout::with_generated`.
 
 ## Test
 
-`constraints/a_cascade_fires_the_triggers_of_a_generated_column.py`.
+`foreign_keys/actions_and_checks::a_cascade_fires_the_triggers_of_a_generated_column`.

@@ -16,7 +16,7 @@ A table that loses its key gets new storage. Only `ALTER TABLE` knew to copy the
 
 `tests/stories/stored_sql/stored_sql.story`, and in `tests/bugs/stored`:
 
-- `dropping_a_function_keeps_the_rows_of_a_table_keyed_by_it.py`
+- `stored_sql/called_functions::dropping_a_function_keeps_the_rows_of_a_table_keyed_by_it`
 
 ## Attempts to break it
 

@@ -16,8 +16,8 @@ One function, `drop_uses`, drops the least part that holds the SQL, and takes ea
 
 `tests/stories/stored_sql/stored_sql.story`, and in `tests/bugs/stored`:
 
-- `dropping_a_function_keeps_the_columns_of_a_domain_that_checks_with_it.py`
-- `dropping_a_function_leaves_no_foreign_key_without_its_index.py`
+- `stored_sql/called_functions::dropping_a_function_keeps_the_columns_of_a_domain_that_checks_with_it`
+- `stored_sql/called_functions::dropping_a_function_leaves_no_foreign_key_without_its_index`
 
 ## Attempts to break it
 

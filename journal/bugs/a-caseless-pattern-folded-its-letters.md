@@ -20,4 +20,4 @@ The first range beyond ASCII lists the letters that have a case, once in each pr
 
 ## Test
 
-`queries/a_caseless_pattern_matches_the_two_cases_of_each_letter.py`, and a mutant.
+`expressions/values_and_casts::a_caseless_pattern_matches_the_two_cases_of_each_letter`, and a mutant.

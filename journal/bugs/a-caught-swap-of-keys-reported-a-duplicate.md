@@ -8,4 +8,4 @@ Found by a tester of the fixes, a model. It came with [an earlier fix](a-caught-
 
 **Fix.** That part of the earlier fix is undone. PostgreSQL's answer depends on the order of its heap, which we do not have, so we cannot tell this case from one in which it does report the duplicate. The later row's error is at least always a real one.
 
-**Test.** `queries/a_caught_update_that_swaps_keys_reports_its_real_error.py`. What this opened again has [a later fix](a-caught-update-missed-its-first-error.md).
+**Test.** `writes/writes_in_with::a_caught_update_that_swaps_keys_reports_its_real_error`. What this opened again has [a later fix](a-caught-update-missed-its-first-error.md).

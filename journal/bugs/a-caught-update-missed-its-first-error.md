@@ -10,4 +10,4 @@ Found by a tester of the fixes, a model.
 
 **What is left.** If the key's holder was not reached, or is the failed row, PostgreSQL's answer depends on the order of its heap. The same three rows give 23505 there if they were inserted in one order, and 23514 in the other. We keep no such order, so no rule is right for both. We report the later row's error. For a NULL in a unique column we report the duplicate, as PostgreSQL does for rows that were inserted in the order of their keys. A `MERGE` that shifts keys, and updates of partitioned tables, still report the later error.
 
-**Tests.** `queries/a_caught_update_reports_its_first_error_and_a_cursor_keeps_its_join.py` and `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py`. The test of what is left [was wrong](a-caught-shift-of-keys-has-no-one-answer.md).
+**Tests.** `writes/writes_in_with::a_caught_update_reports_its_first_error_and_a_cursor_keeps_its_join` and `writes/writes_in_with::the_rarest_caught_writes_and_cursors_go_as_in_postgresql`. The test of what is left [was wrong](a-caught-shift-of-keys-has-no-one-answer.md).

@@ -12,4 +12,4 @@ Found by the author of [an earlier fix](a-caught-write-returned-unchecked-rows.m
 
 **Cost.** Each branch of any `UNION ALL` tests a flag. Rows were already kept for several readers.
 
-**Tests.** `queries/a_caught_write_with_several_readers_returns_its_earlier_rows.py` and `queries/a_caught_write_in_a_union_runs_once.py`.
+**Tests.** `writes/writes_in_with::a_caught_write_with_several_readers_returns_its_earlier_rows` and `writes/writes_in_with::a_caught_write_in_a_union_runs_once`.

@@ -14,4 +14,4 @@ To write each row at once was rejected: an update that passes keys on would then
 
 **Cost.** Only under a handler: an upsert looks up its rows one by one, and an exclusion constraint is searched twice.
 
-**Tests.** `queries/rare_returns_and_drops_go_as_in_postgresql.py` and `queries/a_caught_write_keeps_the_rows_that_it_had_returned.py`.
+**Tests.** `routines/loops_and_handlers::rare_returns_and_drops_go_as_in_postgresql` and `writes/writes_in_with::a_caught_write_keeps_the_rows_that_it_had_returned`.

@@ -12,4 +12,4 @@ Found by a tester of the fixes, a model. The extra rows came with [an earlier fi
 
 **Cost.** A write that has failed under a handler may wait for its earlier rows' keys.
 
-**Tests.** `queries/a_caught_write_returns_no_row_from_its_duplicate_on.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. For updates and limits, `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py` and `queries/a_caught_write_under_a_limit_runs_to_its_end.py`.
+**Tests.** `writes/writes_in_with::a_caught_write_returns_no_row_from_its_duplicate_on` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. For updates and limits, `writes/writes_in_with::the_rarest_caught_writes_and_cursors_go_as_in_postgresql` and `writes/writes_in_with::a_caught_write_under_a_limit_runs_to_its_end`.

@@ -21,4 +21,4 @@ Such a change waits for open changes of any partition, as in PostgreSQL, and get
 
 ## Test
 
-`schema/a_change_that_recurses_meets_its_rival_on_a_member_that_it_leaves_alone.py`, where 10 of 20 cases failed, and a mutant.
+`schema/concurrent_migrations::a_change_that_recurses_meets_its_rival_on_a_member_that_it_leaves_alone`, where 10 of 20 cases failed, and a mutant.

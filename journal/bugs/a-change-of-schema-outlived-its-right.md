@@ -16,7 +16,7 @@ The commit asks again. At first that gave a dropped role 42501, which `a_user_wi
 
 ## Test
 
-`tests/bugs/access/a_change_of_schema_does_not_commit_after_its_role_has_lost_a_right.py`
+`tests/stories/privileges/revokes_in_open_transactions.story::a_change_of_schema_does_not_commit_after_its_role_has_lost_a_right`
 
 ## Cost
 

@@ -28,4 +28,4 @@ A round trip at the `COMMIT` of the first superuser's change under another role.
 
 ## Test
 
-`access/a_change_of_schema_does_not_outlive_the_right_to_its_role.py` and `access/a_change_of_schema_does_not_outlive_its_right_when_its_snapshot_moves.py`.
+`privileges/revokes_in_open_transactions::a_change_of_schema_does_not_outlive_the_right_to_its_role` and `privileges/revokes_in_open_transactions::a_change_of_schema_does_not_outlive_its_right_when_its_snapshot_moves`.

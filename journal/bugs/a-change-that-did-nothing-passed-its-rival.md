@@ -24,4 +24,4 @@ Two round trips for such a statement. In a block, it keeps other changes of that
 
 ## Test
 
-`schema/a_change_that_does_nothing_at_its_snapshot_meets_its_rival.py`, `…_meets_a_rival_on_a_partition_or_an_owner.py`, and `schema/two_migrations_that_begin_with_a_change_that_does_nothing_do_not_deadlock.py`.
+`schema/concurrent_migrations::a_change_that_does_nothing_at_its_snapshot_meets_its_rival`, `…_meets_a_rival_on_a_partition_or_an_owner.py`, and `schema/concurrent_migrations::two_migrations_that_begin_with_a_change_that_does_nothing_do_not_deadlock`.

@@ -24,7 +24,7 @@ The mutant for a policy's function survived at first, because the test's table a
 
 ## Tests
 
-`tests/bugs/access/a_function_that_is_no_longer_a_definers_gives_no_more_rows.py`, `tests/bugs/access/whatever_takes_a_right_away_stops_an_open_transactions_reads.py`, and `whatever_takes_a_right_away_reaches_an_open_transaction` in `crates/sql/session/tests/roles.rs`.
+`tests/stories/privileges/revokes_in_open_transactions.story::a_function_that_is_no_longer_a_definers_gives_no_more_rows`, `tests/bugs/access/whatever_takes_a_right_away_stops_an_open_transactions_reads.py`, and `whatever_takes_a_right_away_reaches_an_open_transaction` in `crates/sql/session/tests/roles.rs`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ stored.
 ## Tests
 
 `a_schema_that_may_not_be_used_hides_nothing_and_lends_no_type` in `crates/sql/session/tests/roles.rs`.
-`tests/bugs/access/a_schema_that_may_not_be_used_is_not_searched.py`.
+`tests/stories/privileges/schema_usage.story::a_schema_that_may_not_be_used_is_not_searched`.
 
 ## Attempts to break it
 

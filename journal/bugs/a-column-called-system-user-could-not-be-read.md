@@ -16,4 +16,4 @@ That word is always quoted.
 
 ## Test
 
-`queries/a_column_called_system_user_can_be_read.py`.
+`queries/name_resolution::a_column_called_system_user_can_be_read`.

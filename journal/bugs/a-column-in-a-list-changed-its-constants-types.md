@@ -16,4 +16,4 @@ Two or more constants get one type with the left side in any case.
 
 ## Tests
 
-`tests/bugs/queries/a_list_with_a_column_still_gives_its_constants_one_type.py`.
+`tests/stories/expressions/values_and_casts.story::a_list_with_a_column_still_gives_its_constants_one_type`.

@@ -15,7 +15,7 @@ name may now stand in one FROM, where the bare name is ambiguous.
 
 ## Tests
 
-`tests/stories/queries/qualified_names.story`. `tests/bugs/queries/a_column_named_with_its_schema_is_of_that_schemas_table.py`.
+`tests/stories/queries/qualified_names.story`. `tests/stories/queries/name_resolution.story::a_column_named_with_its_schema_is_of_that_schemas_table`.
 
 ## Attempts to break it
 
@@ -23,7 +23,7 @@ A second engineer, who did not write the fix, tried two tables of one name in jo
 beside aliases, WITH queries and variables. No answer was wrong. A `MERGE` of the two, and a check that gives its own table a wrong schema,
 are run although PostgreSQL rejects them.
 
-`names_that_postgresql_rejects_are_rejected.py` shows both.
+`expressions/rejected_statements::names_that_postgresql_rejects_are_rejected` shows both.
 
 ## Cost
 

@@ -8,4 +8,4 @@ Found by the tester of [the fix to swaps of views](a-swap-missed-a-turn-of-the-v
 
 **Fix.** A view that differs only in its own or its columns' comments is not redefined. The comment still takes the name's turn, and so meets any rival change of the view.
 
-**Test.** `schema/a_comment_on_a_view_fails_none_of_its_readers.py`.
+**Test.** `schema/concurrent_migrations::a_comment_on_a_view_fails_none_of_its_readers`.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`access/a_change_of_schema_does_not_outlive_its_right_under_another_role.py` and `access/a_migration_as_its_own_new_role_commits_beside_a_strangers_revoke.py`.
+`privileges/revokes_in_open_transactions::a_change_of_schema_does_not_outlive_its_right_under_another_role` and `privileges/roles::a_migration_as_its_own_new_role_commits_beside_a_strangers_revoke`.

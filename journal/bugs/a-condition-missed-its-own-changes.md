@@ -16,7 +16,7 @@ change, as with such a function in the ON of an outer join or a MERGE, the state
 
 ## Tests
 
-`tests/stories/volatile_functions/volatile.story`. `tests/bugs/queries/a_function_in_where_sees_what_its_statement_has_changed.py`.
+`tests/stories/volatile_functions/volatile.story`. `tests/stories/volatile_functions/number_of_calls.story::a_function_in_where_sees_what_its_statement_has_changed`.
 
 ## Attempts to break it
 

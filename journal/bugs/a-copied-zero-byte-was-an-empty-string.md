@@ -16,4 +16,4 @@ The first try let a `character` value hold the byte, which would have needed no 
 
 ## Test
 
-The last statements about `"char"` in the session's script `text_search.sql`.
+The last statements about `"char"` in the session's script `tests/stories/text_search/text_search.story`.

@@ -8,4 +8,4 @@ Found by a tester of the fixes, a model. It came with a refinement of [an earlie
 
 **Fix.** The refinement is undone. To refuse what worked is worse than to allow what PostgreSQL refuses.
 
-**Test.** `queries/a_cursor_keeps_no_table_of_a_left_join_that_cannot_match.py`. What this opened again has [a later fix](a-cursor-let-go-of-a-left-joins-table.md).
+**Test.** `cursors/open_cursors::a_cursor_keeps_no_table_of_a_left_join_that_cannot_match`. What this opened again has [a later fix](a-cursor-let-go-of-a-left-joins-table.md).

@@ -10,4 +10,4 @@ Found by a tester of the fixes, a model. It came with [an earlier fix](a-cursors
 
 **Cost.** In those doubtful cases we allow some changes that PostgreSQL refuses, as 0.4.0 did. [A narrower rule was undone](a-cursor-kept-a-join-that-cannot-match.md). `DECLARE` copies its plan to walk it.
 
-**Tests.** `queries/a_cursor_keeps_no_table_that_its_plan_does_not_read.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. [A later fix](a-cursor-let-go-of-a-left-joins-table.md) keeps more.
+**Tests.** `cursors/open_cursors::a_cursor_keeps_no_table_that_its_plan_does_not_read` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`. [A later fix](a-cursor-let-go-of-a-left-joins-table.md) keeps more.

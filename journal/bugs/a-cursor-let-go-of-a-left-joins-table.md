@@ -12,4 +12,4 @@ We compared 29 joins on 11 left sides with PostgreSQL 15. The new rule refuses n
 
 **What is left.** Under any other condition, and in a subquery, we still allow a change that PostgreSQL may refuse.
 
-**Tests.** `queries/a_caught_update_reports_its_first_error_and_a_cursor_keeps_its_join.py` and `queries/the_rarest_caught_writes_and_cursors_go_as_in_postgresql.py`. What is left is in `queries/a_cursor_keeps_a_left_joins_table_under_any_condition.py`, expected to fail.
+**Tests.** `writes/writes_in_with::a_caught_update_reports_its_first_error_and_a_cursor_keeps_its_join` and `writes/writes_in_with::the_rarest_caught_writes_and_cursors_go_as_in_postgresql`. What is left is in `queries/a_cursor_keeps_a_left_joins_table_under_any_condition.py`, expected to fail.

@@ -18,4 +18,4 @@ It does, if it may run anything that was deferred.
 
 ## Test
 
-`tests/bugs/transactions/a_cursor_does_not_see_what_set_constraints_writes.py`.
+`tests/stories/constraints/deferred_constraints.story::a_cursor_does_not_see_what_set_constraints_writes`.

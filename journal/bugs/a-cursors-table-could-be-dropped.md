@@ -12,4 +12,4 @@ Found by the developer who fixed routines and domains, a model.
 
 **Cost.** A program that did so in 0.4.0 must close its cursor first.
 
-**Tests.** `queries/rare_returns_and_drops_go_as_in_postgresql.py` and `queries/a_cursor_keeps_its_table_only_while_it_is_open.py`.
+**Tests.** `routines/loops_and_handlers::rare_returns_and_drops_go_as_in_postgresql` and `cursors/open_cursors::a_cursor_keeps_its_table_only_while_it_is_open`.

@@ -16,4 +16,4 @@ A time's literal is stored whole, and an interval's as it was read. A default th
 
 ## Test
 
-`stored/a_default_follows_a_wider_precision_as_in_postgresql.py`.
+`stored_sql/changed_columns_and_types::a_default_follows_a_wider_precision_as_in_postgresql`.

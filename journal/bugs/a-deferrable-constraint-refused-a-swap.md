@@ -16,4 +16,4 @@ A part that breaks such a constraint puts its rows off, and the statement checks
 
 ## Test
 
-`constraints/a_deferrable_constraint_is_checked_at_the_end_of_its_statement.py`, and the script `pending_checks.sql`, with a mutant. That survived the script's first two forms, since a scan gives all of the transaction's own entries up to the nearest stored one. The rival is hidden only behind a stored entry that has been deleted.
+`constraints/deferred_constraints::a_deferrable_constraint_is_checked_at_the_end_of_its_statement`, and the story `tests/stories/constraints/pending_checks.story`, with a mutant. That survived the script's first two forms, since a scan gives all of the transaction's own entries up to the nearest stored one. The rival is hidden only behind a stored entry that has been deleted.

@@ -18,4 +18,4 @@ Just to let the change pass would be wrong: a pending check knows rows by their 
 
 ## Test
 
-`constraints/a_table_can_be_changed_after_a_write_under_a_deferred_unique_constraint.py`, and the script `pending_checks.sql`.
+`constraints/deferred_constraints::a_table_can_be_changed_after_a_write_under_a_deferred_unique_constraint`, and the story `tests/stories/constraints/pending_checks.story`.

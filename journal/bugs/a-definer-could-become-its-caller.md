@@ -16,7 +16,7 @@ Nothing recorded that the session's role was only borrowed.
 ## Tests
 
 `code_that_runs_as_its_owner_cannot_become_anybody_else` in `crates/sql/session/tests/roles.rs`.
-`tests/bugs/access/a_security_definer_function_cannot_take_its_callers_role.py`.
+`tests/stories/privileges/owners_and_grants.story::a_security_definer_function_cannot_take_its_callers_role`.
 
 ## Attempts to break it
 

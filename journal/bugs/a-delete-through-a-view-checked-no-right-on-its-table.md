@@ -17,7 +17,7 @@ Making a view the target of any write asks for that command's right at every lay
 
 ## Tests
 
-`tests/bugs/access/a_delete_through_a_view_needs_the_right_on_its_table.py`. Without the check, every script's DELETE through a view fails too.
+`tests/stories/privileges/owners_and_grants.story::a_delete_through_a_view_needs_the_right_on_its_table`. Without the check, every script's DELETE through a view fails too.
 With both the check and that refusal taken out, `scripts/compare-rights --only DELETE` reports 22 of its 105 statements. With them it reports none.
 
 ## Cost

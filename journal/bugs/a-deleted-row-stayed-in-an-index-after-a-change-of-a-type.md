@@ -18,4 +18,4 @@ Cost: such a change now scans the table.
 
 ## Test
 
-`stored/a_deleted_row_leaves_an_index_whose_function_names_a_changed_type.py`, and the script `indexes_of_changed_types.sql`, which has a mutant.
+`indexes/expressions_and_rebuilds::a_deleted_row_leaves_an_index_whose_function_names_a_changed_type`, and the story `tests/stories/indexes/indexes_of_changed_types.story`, which has a mutant.

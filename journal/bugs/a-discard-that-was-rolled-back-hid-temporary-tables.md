@@ -22,4 +22,4 @@ Nothing else was tried. A session whose temporary schema was removed under it mu
 
 ## Test
 
-`tests/bugs/transactions/a_temporary_table_hides_its_namesake_after_a_discard_is_rolled_back.py`
+`tests/stories/transactions/modes_and_savepoints.story::a_temporary_table_hides_its_namesake_after_a_discard_is_rolled_back`

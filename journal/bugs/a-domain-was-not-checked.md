@@ -16,7 +16,7 @@ functions that return one of their inputs keep its domain, and a column of `USIN
 
 ## Tests
 
-`tests/bugs/queries/domains_are_checked_wherever_postgresql_checks_them.py`.
+`tests/stories/domains/checks_and_casts.story::domains_are_checked_wherever_postgresql_checks_them`.
 
 ## Attempts to break it
 

@@ -18,4 +18,4 @@ Cost: open writers of those tables get 40001 or are waited for, as those of olde
 
 ## Tests
 
-`stored/a_validated_domain_has_no_old_value_that_an_open_copy_brought.py`, and `a_domains_validation_stops_an_open_copy_of_an_old_value` in `round_trips.rs`, with a mutant.
+`domains/checks_and_casts::a_validated_domain_has_no_old_value_that_an_open_copy_brought`, and `a_domains_validation_stops_an_open_copy_of_an_old_value` in `round_trips.rs`, with a mutant.

@@ -16,4 +16,4 @@ The check was bound over the column, or over the domain's declaration. PostgreSQ
 
 ## Test
 
-`constraints/a_domains_check_ignores_its_columns_collation.py`, and the script `collations_in_stored_sql.sql`.
+`domains/checks_and_casts::a_domains_check_ignores_its_columns_collation`, and the story `tests/stories/collations/collations_in_stored_sql.story`.

@@ -20,4 +20,4 @@ Cost: one more look-up of a plan for each such declaration and argument, which w
 
 ## Tests
 
-`stored/a_domains_old_value_reaches_partitions_and_declarations.py`, and for what must still be refused, `stored/no_new_value_passes_for_a_domains_old_one.py`.
+`domains/checks_and_casts::a_domains_old_value_reaches_partitions_and_declarations`, and for what must still be refused, `domains/checks_and_casts::no_new_value_passes_for_a_domains_old_one`.

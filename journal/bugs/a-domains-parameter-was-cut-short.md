@@ -16,4 +16,4 @@ A parameter that gets its type from such a cast is converted as by an assignment
 
 ## Tests
 
-`tests/bugs/queries/a_parameter_that_is_cast_to_a_domain_is_not_cut_short.py`.
+`tests/stories/domains/checks_and_casts.story::a_parameter_that_is_cast_to_a_domain_is_not_cut_short`.

@@ -14,7 +14,7 @@ That first binding goes as the later one does, and the call gets its alias.
 
 ## Tests
 
-`own_stored_sql.sql`.
+`tests/stories/stored_sql/own_stored_sql.story`.
 
 ## Attempts to break it
 

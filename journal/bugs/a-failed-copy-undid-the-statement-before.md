@@ -18,4 +18,4 @@ COPY ended a statement that it had never begun, so an undo went back to the prev
 
 ## Test
 
-`tests/bugs/transactions/a_copy_that_fails_in_a_savepoint_undoes_no_earlier_statement.py`, `tests/bugs/transactions/a_copy_that_has_lost_its_lock_does_not_blame_a_new_child.py`.
+`tests/stories/writes/copy.story::a_copy_that_fails_in_a_savepoint_undoes_no_earlier_statement`, `tests/bugs/transactions/a_copy_that_has_lost_its_lock_does_not_blame_a_new_child.py`.

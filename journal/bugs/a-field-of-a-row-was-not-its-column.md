@@ -15,8 +15,8 @@ Every query does, as in PostgreSQL. The table's own name for the column still wo
 
 ## Tests
 
-- tests/bugs/stored/a_field_of_a_whole_row_goes_by_its_alias.py
-- tests/bugs/queries/a_query_may_group_by_a_field_of_a_whole_row.py
+- tests/stories/stored_sql/changed_columns_and_types.story::a_field_of_a_whole_row_goes_by_its_alias
+- tests/stories/queries/grouping.story::a_query_may_group_by_a_field_of_a_whole_row
 - tests/stories/stored_sql/own_stored_sql.story
 
 ## Attempts to break it

@@ -14,7 +14,7 @@ A change of owner moved only the ownership.
 
 ## Tests
 
-`a_former_owner_keeps_nothing` in `crates/sql/session/tests/roles.rs`. `tests/bugs/access/a_former_owner_keeps_no_rights.py`.
+`a_former_owner_keeps_nothing` in `crates/sql/session/tests/roles.rs`. `tests/stories/privileges/owners_and_grants.story::a_former_owner_keeps_no_rights`.
 
 ## Attempts to break it
 

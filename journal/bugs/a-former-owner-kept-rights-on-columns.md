@@ -16,4 +16,4 @@ It clears both.
 
 ## Tests
 
-`tests/bugs/access/a_former_owner_keeps_no_rights_on_columns.py`.
+`tests/stories/privileges/owners_and_grants.story::a_former_owner_keeps_no_rights_on_columns`.

@@ -10,4 +10,4 @@ Found by the tester of the last fixes to waits, a model. It was a regression of 
 
 **Cost.** None for a commit or a read. Such a rename waits for open transactions that have found an index of its table, as in PostgreSQL.
 
-**Test.** `schema/an_index_is_not_found_on_a_column_that_is_being_swapped_out.py`.
+**Test.** `schema/concurrent_migrations::an_index_is_not_found_on_a_column_that_is_being_swapped_out`.

@@ -14,7 +14,7 @@ It rejects only those of the window's own query, as it does for `LIMIT`. An offs
 
 ## Tests
 
-`a_frames_offset_may_read_an_outer_column.py` and `keys_and_casts_that_postgresql_accepts_are_accepted.py` in `tests/bugs/queries`.
+`queries/window_functions::a_frames_offset_may_read_an_outer_column` and `queries/grouping::keys_and_casts_that_postgresql_accepts_are_accepted` in `tests/stories`.
 
 ## Attempts to break it
 

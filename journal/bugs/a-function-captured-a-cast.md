@@ -16,7 +16,7 @@ A stored view or index, also from an old backup, goes on calling what it did. No
 
 ## Tests
 
-`tests/bugs/access/no_function_captures_a_cast_that_is_written_as_a_call.py`, and for old backups `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
+`tests/stories/privileges/schema_usage.story::no_function_captures_a_cast_that_is_written_as_a_call`, and for old backups `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
 
 Each function of PostgreSQL 15's catalog was once given a rival with its parameters, and called. The rival is now chosen only over a polymorphic or variadic function, as in PostgreSQL, or where the call would otherwise fail because we lack the function.
 

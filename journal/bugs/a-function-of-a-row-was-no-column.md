@@ -18,4 +18,4 @@ Cost: as in PostgreSQL, a mistaken `t.count` is now an aggregate.
 
 ## Tests
 
-The scripts `calls_as_columns.sql` and `own_missing_forms.sql`.
+The scripts `tests/stories/queries/calls_as_columns.story` and `tests/stories/differences/own_missing_forms.story`.

@@ -22,4 +22,4 @@ A lock and a look at the newest catalog for a `GRANT` of a membership that exist
 
 ## Test
 
-`access/a_grant_of_a_membership_meets_an_open_revoke.py`, and `access/an_admins_grant_of_a_membership_meets_an_open_revoke.py`, which is marked.
+`privileges/roles::a_grant_of_a_membership_meets_an_open_revoke`, and `access/an_admins_grant_of_a_membership_meets_an_open_revoke.py`, which is marked.

@@ -16,4 +16,4 @@ Another kind fails with 42809. `ON TABLE` still takes a sequence, as in PostgreS
 
 ## Tests
 
-`tests/bugs/access/a_grant_on_a_sequence_opens_no_table.py`.
+`tests/stories/privileges/owners_and_grants.story::a_grant_on_a_sequence_opens_no_table`.

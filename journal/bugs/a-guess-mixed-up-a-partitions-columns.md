@@ -16,4 +16,4 @@ It moves them with the same function as the real planning.
 
 ## Tests
 
-`tests/bugs/queries/a_join_with_a_partition_of_another_column_order_is_planned.py`.
+`tests/stories/queries/joins_and_alternatives.story::a_join_with_a_partition_of_another_column_order_is_planned`.

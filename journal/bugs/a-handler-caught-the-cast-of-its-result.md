@@ -19,4 +19,4 @@ Cost: a `RETURN QUERY` under a handler is not lowered.
 
 ## Tests
 
-`queries/a_handler_does_not_catch_the_cast_of_its_functions_result.py`, and the script `routines_within.sql`.
+`routines/loops_and_handlers::a_handler_does_not_catch_the_cast_of_its_functions_result`, and the story `tests/stories/routines/routines_within.story`.

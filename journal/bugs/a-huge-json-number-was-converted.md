@@ -14,7 +14,7 @@ It only checks their syntax.
 
 ## Tests
 
-`tests/bugs/queries/a_huge_json_number_is_given_as_text.py`.
+`tests/stories/expressions/values_and_casts.story::a_huge_json_number_is_given_as_text`.
 
 ## Attempts to break it
 

@@ -14,18 +14,18 @@ So do we, for the types whose equal values can look different, and under groupin
 
 ## Tests
 
-`tests/bugs/queries/a_join_shows_the_column_of_using_that_needs_no_cast.py`.
+`tests/stories/queries/joins_and_alternatives.story::a_join_shows_the_column_of_using_that_needs_no_cast`.
 
 ## Attempts to break it
 
 A second review compared 1,400 queries and plans with PostgreSQL 15 and 782cca0b, over 13 types and domains, with grouping, `DISTINCT`, windows and locks. None that both ran was rejected or got a worse answer.
 
 A view of 782cca0b failed if it took the joined column and the left one for the same. Stored SQL that is rejected for that is now bound again with the left side's column
-(`tests/bugs/stored/a_stored_view_may_group_by_the_left_column_of_using.py`).
+(`tests/stories/views/stored_and_writable_views.story::a_stored_view_may_group_by_the_left_column_of_using`).
 
 Another review made 44 views with 782cca0b and read them after the upgrade, and again after renames. They had windows, grouping sets, correlated and lateral subqueries, recursion and locks. Rights, dependencies and a parameter were tried too.
 One gave a wrong answer: a rejected subquery left its `WITH` in sight, and the second binding read that in place of an outer one of the same name. Those names are now forgotten first
-(`tests/bugs/stored/a_stored_view_that_is_bound_again_reads_the_same_with_query.py`). A further reader checked that mend (0cf942af) by reading only, and found nothing.
+(`tests/stories/views/stored_and_writable_views.story::a_stored_view_that_is_bound_again_reads_the_same_with_query`). A further reader checked that mend (0cf942af) by reading only, and found nothing.
 
 A further reader compared 240 queries with PostgreSQL, and those that ran as views too. An inner `WITH` hid an outer one or a table, in a recursion or beside a volatile one, under four ways of joining.
 Each that PostgreSQL runs gave its rows. Twenty that it rejects for their grouping or order are run here.

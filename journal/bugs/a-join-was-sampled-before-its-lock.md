@@ -22,4 +22,4 @@ Nothing else was tried, and there is no cost.
 
 ## Test
 
-`tests/bugs/transactions/a_join_that_waited_for_a_change_of_its_table_goes_on.py`.
+`tests/stories/waits/rechecked_rows.story::a_join_that_waited_for_a_change_of_its_table_goes_on`.

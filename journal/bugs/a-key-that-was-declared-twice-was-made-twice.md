@@ -16,4 +16,4 @@ It merges equal primary and unique keys, as PostgreSQL does. So does `ADD COLUMN
 
 ## Test
 
-`constraints/a_key_that_is_declared_twice_is_one_constraint.py`, and the script `pending_checks.sql`.
+`constraints/declared_constraints::a_key_that_is_declared_twice_is_one_constraint`, and the story `tests/stories/constraints/pending_checks.story`.

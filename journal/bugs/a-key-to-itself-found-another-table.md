@@ -15,7 +15,7 @@ The table is put in the catalog first, and the name is looked up like any other.
 ## Tests
 
 - `a_new_tables_foreign_key_finds_the_table_as_any_name_would`, in crates/sql/session/tests/migrations.rs
-- tests/bugs/schema/a_new_tables_foreign_key_to_itself_refers_to_itself.py
+- tests/stories/foreign_keys/actions_and_checks.story::a_new_tables_foreign_key_to_itself_refers_to_itself
 
 ## Attempts to break it
 

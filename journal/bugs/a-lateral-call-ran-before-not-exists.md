@@ -16,4 +16,4 @@ A semi-join or an anti-join goes below each volatile input that it does not read
 
 ## Tests
 
-`tests/bugs/queries/a_lateral_call_is_not_made_for_rows_that_not_exists_rejects.py` and `tests/stories/volatile_functions/volatile_joins.story`.
+`tests/stories/volatile_functions/number_of_calls.story::a_lateral_call_is_not_made_for_rows_that_not_exists_rejects` and `tests/stories/volatile_functions/volatile_joins.story`.

@@ -16,4 +16,4 @@ A volatile filter stays with its side, which is then read once unless it is late
 
 ## Tests
 
-`tests/bugs/queries/a_subquerys_random_draw_is_not_made_again_by_a_left_join.py` and `tests/stories/volatile_functions/volatile_joins.story`.
+`tests/stories/volatile_functions/number_of_calls.story::a_subquerys_random_draw_is_not_made_again_by_a_left_join` and `tests/stories/volatile_functions/volatile_joins.story`.

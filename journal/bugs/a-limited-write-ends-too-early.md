@@ -16,4 +16,4 @@ We compared 13 writes under 36 readers with PostgreSQL 15: from a client, in `RE
 
 **Cost.** Such a write's rows are kept until it ends, as they were when it ran whole. Other statements test one field for each row that they return.
 
-**Tests.** In `queries/`: `a_write_under_a_limit_ends_after_the_rest_of_its_query.py`, `a_caught_write_with_overlapping_readers_returns_its_earlier_rows.py` and `any_reader_resumes_a_write.py`. 0.5 [applies it to every statement](../the-order-of-a-statements-steps.md), and to the left side of a loop join: see `a_joined_reader_takes_turns_with_its_write.py` and `a_write_in_with_lets_its_readers_error_come_first.py`.
+**Tests.** In `queries/`: `writes/writes_in_with::a_write_under_a_limit_ends_after_the_rest_of_its_query`, `writes/writes_in_with::a_caught_write_with_overlapping_readers_returns_its_earlier_rows` and `writes/writes_in_with::any_reader_resumes_a_write`. 0.5 [applies it to every statement](../the-order-of-a-statements-steps.md), and to the left side of a loop join: see `a_joined_reader_takes_turns_with_its_write.py` and `a_write_in_with_lets_its_readers_error_come_first.py`.

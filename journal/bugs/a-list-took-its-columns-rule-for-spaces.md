@@ -18,4 +18,4 @@ Cost: as in PostgreSQL, `ON CONFLICT … WHERE state IN (…)` may then get 42P1
 
 ## Test
 
-`stored/a_list_keeps_its_meaning_when_its_column_leaves_or_becomes_char.py`, and the script `retyped_literals.sql`, which has a mutant.
+`stored_sql/changed_columns_and_types::a_list_keeps_its_meaning_when_its_column_leaves_or_becomes_char`, and the story `tests/stories/stored_sql/retyped_literals.story`, which has a mutant.

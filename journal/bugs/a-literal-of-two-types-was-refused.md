@@ -14,10 +14,10 @@ Such a list is stored as one comparison for each item, and a `BETWEEN` as one fo
 
 ## Tests
 
-- tests/bugs/stored/a_view_may_read_one_literal_as_a_date_and_as_text.py
-- tests/bugs/stored/a_view_may_read_an_ambiguous_date_as_text_too.py
-- tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types.py
-- tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types_between_two_rows.py
+- tests/stories/views/stored_and_writable_views.story::a_view_may_read_one_literal_as_a_date_and_as_text
+- tests/stories/views/stored_and_writable_views.story::a_view_may_read_an_ambiguous_date_as_text_too
+- tests/stories/views/stored_and_writable_views.story::a_view_may_read_a_literal_in_a_row_as_two_types
+- tests/stories/views/stored_and_writable_views.story::a_view_may_read_a_literal_in_a_row_as_two_types_between_two_rows
 - tests/bugs/stored/a_row_between_two_rows_survives_a_dump.py
 - tests/stories/stored_sql/stored_changes.story
 

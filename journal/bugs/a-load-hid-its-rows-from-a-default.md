@@ -10,4 +10,4 @@ Found by the developer who fixed routines and domains, a model.
 
 **Cost.** Such a `COPY` has an ordinary transaction's limits, and writes each row before the function's next query.
 
-**Test.** `queries/rare_returns_and_drops_go_as_in_postgresql.py`
+**Test.** `routines/loops_and_handlers::rare_returns_and_drops_go_as_in_postgresql`

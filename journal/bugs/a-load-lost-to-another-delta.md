@@ -15,7 +15,7 @@ It first tries with its reads validated, as an ordinary commit does.
 ## Tests
 
 - `the_delta_of_a_load_passes_those_of_others`, in crates/sql/session/tests/loads.rs
-- tests/bugs/schema/a_large_transaction_that_adds_to_a_hot_counter_commits.py
+- tests/stories/schema/altered_tables.story::a_large_transaction_that_adds_to_a_hot_counter_commits
 
 ## Attempts to break it
 

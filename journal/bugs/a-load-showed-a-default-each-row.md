@@ -12,4 +12,4 @@ Found by a tester of the fixes, a model. It came with [an earlier fix](a-load-hi
 
 **Cost.** The memory of one buffer.
 
-**Tests.** `queries/a_short_load_shows_none_of_its_rows_to_a_stable_default.py` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`.
+**Tests.** `writes/copy::a_short_load_shows_none_of_its_rows_to_a_stable_default` and `queries/loads_cursors_and_caught_writes_stop_where_postgresqls_do.py`.

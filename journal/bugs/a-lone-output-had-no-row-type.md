@@ -14,7 +14,7 @@ Both give the fields (`Routine::row_type`), and a `RETURNS` that repeats the out
 
 ## Tests
 
-`a_function_with_one_output_of_a_row_type_takes_a_whole_row.py` and `a_lone_output_of_a_row_type_is_the_functions_result.py` in `tests/bugs/queries`.
+`routines/calls_and_results::a_function_with_one_output_of_a_row_type_takes_a_whole_row` and `routines/calls_and_results::a_lone_output_of_a_row_type_is_the_functions_result` in `tests/stories`.
 
 Some 1,300 functions in both languages were compared once with PostgreSQL 15. All that it runs give its answer.
 

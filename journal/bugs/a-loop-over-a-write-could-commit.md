@@ -18,4 +18,4 @@ The loop turns the end of a transaction into 55000.
 
 ## Test
 
-`tests/bugs/transactions/a_loop_over_a_write_cannot_end_its_transaction.py`.
+`tests/stories/routines/loops_and_handlers.story::a_loop_over_a_write_cannot_end_its_transaction`.

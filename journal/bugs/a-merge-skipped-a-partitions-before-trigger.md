@@ -16,4 +16,4 @@ It is given the operation's.
 
 ## Test
 
-`constraints/a_merge_fires_a_partitions_before_trigger_for_the_columns_of_all_its_clauses.py`.
+`partitions/constraints_and_triggers::a_merge_fires_a_partitions_before_trigger_for_the_columns_of_all_its_clauses`.

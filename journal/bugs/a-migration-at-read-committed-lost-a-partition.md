@@ -16,4 +16,4 @@ The transaction remembers the snapshot at which it gave up each guard. A change 
 
 ## Test
 
-`schema/a_migration_at_read_committed_keeps_a_partition_that_was_added_meanwhile.py`, and `a_migration_that_turns_to_a_copy_loses_no_partition` in the session's tests, with a mutant.
+`schema/concurrent_migrations::a_migration_at_read_committed_keeps_a_partition_that_was_added_meanwhile`, and `a_migration_that_turns_to_a_copy_loses_no_partition` in the session's tests, with a mutant.

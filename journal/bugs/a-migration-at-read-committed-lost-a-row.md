@@ -20,4 +20,4 @@ Costs: a migration that copies a busy table without `LOCK TABLE` gets 40001, eve
 
 ## Test
 
-`schema/a_migration_at_read_committed_keeps_a_row_that_was_acknowledged_meanwhile.py`, and `a_migration_that_turns_to_a_copy_loses_no_row` and `a_migration_minds_no_write_that_it_cannot_lose` in the session's tests, with a mutant. The former's first run failed because its case of very many reads made them one by one, and outlasted a story's step. It now makes them at once.
+`schema/concurrent_migrations::a_migration_at_read_committed_keeps_a_row_that_was_acknowledged_meanwhile`, and `a_migration_that_turns_to_a_copy_loses_no_row` and `a_migration_minds_no_write_that_it_cannot_lose` in the session's tests, with a mutant. The former's first run failed because its case of very many reads made them one by one, and outlasted a story's step. It now makes them at once.

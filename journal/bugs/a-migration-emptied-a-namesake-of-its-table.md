@@ -22,4 +22,4 @@ Two look-ups for each table that was read, at each change of schema that the tra
 
 ## Test
 
-`schema/a_migration_loses_no_write_to_a_table_that_was_replaced_meanwhile.py`, `a_migration_empties_no_namesake_of_the_table_that_it_has_copied`, and a mutant.
+`schema/concurrent_migrations::a_migration_loses_no_write_to_a_table_that_was_replaced_meanwhile`, `a_migration_empties_no_namesake_of_the_table_that_it_has_copied`, and a mutant.

@@ -18,4 +18,4 @@ To count `DROP INDEX` itself as taking something away was considered and not don
 
 ## Test
 
-`schema/a_migration_that_first_drops_an_index_keeps_a_row_that_was_acknowledged_meanwhile.py`, and two cases of `a_migration_that_turns_to_a_copy_loses_no_row` in the session's tests, with a mutant.
+`schema/concurrent_migrations::a_migration_that_first_drops_an_index_keeps_a_row_that_was_acknowledged_meanwhile`, and two cases of `a_migration_that_turns_to_a_copy_loses_no_row` in the session's tests, with a mutant.

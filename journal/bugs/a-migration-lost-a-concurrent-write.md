@@ -20,8 +20,8 @@ A new foreign key redefines its parent.
 - `a_migration_fails_if_what_it_has_read_of_its_table_is_written`, in crates/sql/session/tests/migrations.rs
 - `a_migration_minds_neither_what_it_has_not_read_nor_a_change_that_it_has_undone`, in crates/sql/session/tests/migrations.rs
 - `a_foreign_key_that_is_new_in_its_transaction_keeps_its_parents`, in crates/sql/session/tests/migrations.rs
-- tests/bugs/schema/a_migration_keeps_a_row_that_was_acknowledged_meanwhile.py
-- tests/bugs/schema/a_foreign_key_added_in_a_transaction_leaves_no_orphan.py
+- tests/stories/schema/concurrent_migrations.story::a_migration_keeps_a_row_that_was_acknowledged_meanwhile
+- tests/stories/schema/concurrent_migrations.story::a_foreign_key_added_in_a_transaction_leaves_no_orphan
 - `a_migration_still_minds_a_row_whose_lock_it_has_given_back`, in crates/sql/session/tests/migrations.rs
 
 ## Attempts to break it

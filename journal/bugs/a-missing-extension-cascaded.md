@@ -15,7 +15,7 @@ An extension depends on its schema, and what uses it goes with it. A missing ext
 
 ## Tests
 
-`tests/bugs/access/dropping_a_missing_extension_drops_nothing.py`.
+`tests/stories/privileges/owners_and_grants.story::dropping_a_missing_extension_drops_nothing`.
 
 ## Attempts to break it
 

@@ -18,4 +18,4 @@ Nothing else was tried. Cost: none.
 
 ## Tests
 
-`stored/a_select_into_that_finds_no_row_puts_no_null_in_a_domain.py`, and the script `old_values_of_domains.sql`, with a mutant.
+`domains/checks_and_casts::a_select_into_that_finds_no_row_puts_no_null_in_a_domain`, and the story `tests/stories/domains/old_values_of_domains.story`, with a mutant.

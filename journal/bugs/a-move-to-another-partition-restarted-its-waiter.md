@@ -22,4 +22,4 @@ PostgreSQL fails with 40001 here. That would have been simpler, but such stateme
 
 ## Test
 
-`tests/bugs/transactions/a_join_that_has_waited_for_a_moving_row_takes_no_new_rows.py`, and `crates/sql/session/tests/after_waits.rs`.
+`tests/stories/waits/rechecked_rows.story::a_join_that_has_waited_for_a_moving_row_takes_no_new_rows`, and `crates/sql/session/tests/after_waits.rs`.

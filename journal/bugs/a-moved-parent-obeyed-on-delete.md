@@ -16,4 +16,4 @@ The statement notes the new key of each such row, and `moves_of_parents` shows t
 
 ## Test
 
-`constraints/a_move_between_partitions_obeys_on_update_restrict.py`, and the script `moved_parents.sql`, which has a mutant.
+`partitions/constraints_and_triggers::a_move_between_partitions_obeys_on_update_restrict`, and the story `tests/stories/foreign_keys/moved_parents.story`, which has a mutant.

@@ -15,5 +15,5 @@ An upsert may give a change up after its triggers have run, so it gets 0A000 for
 
 ## Tests
 
-- [`a_row_that_moves_has_left_its_partition_before_the_next_ones_trigger_runs`](../../tests/bugs/constraints/a_row_that_moves_has_left_its_partition_before_the_next_ones_trigger_runs.py)
-- The session's script `partition_families.sql`, and `a_waiter_follows_a_row_that_a_trigger_has_found_gone`
+- [`a_row_that_moves_has_left_its_partition_before_the_next_ones_trigger_runs`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`, and `a_waiter_follows_a_row_that_a_trigger_has_found_gone`

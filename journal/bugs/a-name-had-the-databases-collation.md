@@ -14,7 +14,7 @@ Only columns of that type had the collation C.
 
 So has any `name` that is not made of text. Beside a column with another collation it gives way, where PostgreSQL fails, since such queries have worked. What was stored before version 9 keeps its meaning.
 
-It took three more tries to keep that collation through the folding of constants and the removal of casts. The fix's tester found the same gap (`queries/a_constant_name_keeps_its_collation_through_a_cast.py`).
+It took three more tries to keep that collation through the folding of constants and the removal of casts. The fix's tester found the same gap (`expressions/values_and_casts::a_constant_name_keeps_its_collation_through_a_cast`).
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`queries/a_name_orders_by_its_bytes_in_any_database.py`, and a mutant.
+`expressions/values_and_casts::a_name_orders_by_its_bytes_in_any_database`, and a mutant.

@@ -16,7 +16,7 @@ A new membership counts too, as does a new `INHERIT`. It does so whether or not 
 
 ## Tests
 
-`tests/bugs/access/a_restrictive_policy_binds_a_new_member_at_once.py`.
+`tests/stories/row_security/policies.story::a_restrictive_policy_binds_a_new_member_at_once`.
 
 ## Cost
 

@@ -28,4 +28,4 @@ Two copies of the catalog's maps for each change of schema, in a transaction bes
 
 ## Test
 
-`access/a_migration_as_its_own_new_role_goes_on_beside_a_strangers_revoke.py` and `access/a_transactions_own_grants_count_but_outlive_no_revoke.py`.
+`privileges/roles::a_migration_as_its_own_new_role_goes_on_beside_a_strangers_revoke` and `privileges/revokes_in_open_transactions::a_transactions_own_grants_count_but_outlive_no_revoke`.

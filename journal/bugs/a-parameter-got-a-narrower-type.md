@@ -15,7 +15,7 @@ Clauses are bound in PostgreSQL's order, and a row's values are coerced once all
 
 ## Tests
 
-`a_parameter_gets_the_type_that_postgresql_gives_it.py` in `tests/bugs/queries`.
+`prepared_statements/parameters::a_parameter_gets_the_type_that_postgresql_gives_it` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ All use `row_test`, which goes by the storage that the parent's key lies in.
 
 ## Test
 
-`constraints/a_child_finds_a_parent_whose_partition_has_made_its_index_a_primary_key.py`.
+`partitions/constraints_and_triggers::a_child_finds_a_parent_whose_partition_has_made_its_index_a_primary_key`.

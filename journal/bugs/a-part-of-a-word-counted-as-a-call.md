@@ -17,4 +17,4 @@ So a column or a comment with exactly the function's name still costs a 40001.
 
 ## Test
 
-`access/a_replaced_function_that_decides_no_rights_fails_nobody.py`, and `a_change_of_names_stops_only_those_who_lose_by_it` in the session's tests of roles.
+`privileges/revokes_in_open_transactions::a_replaced_function_that_decides_no_rights_fails_nobody`, and `a_change_of_names_stops_only_those_who_lose_by_it` in the session's tests of roles.

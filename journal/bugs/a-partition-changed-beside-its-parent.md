@@ -14,5 +14,5 @@ A change of anything that partitions inherit relies on the names of them all. Th
 
 ## Tests
 
-- [`a_partition_cannot_drop_not_null_while_its_parent_sets_it`](../../tests/bugs/constraints/a_partition_cannot_drop_not_null_while_its_parent_sets_it.py)
+- [`a_partition_cannot_drop_not_null_while_its_parent_sets_it`](../../tests/stories/partitions/constraints_and_triggers.story)
 - `a_partition_keeps_what_its_parent_is_coming_to_ask_of_it`, which forces both orders

@@ -21,4 +21,4 @@ One more fresh snapshot for a change that does nothing, if its transaction holds
 
 ## Test
 
-`schema/a_block_that_drops_a_default_meets_its_rival_on_a_partition.py`, and a mutant.
+`schema/concurrent_migrations::a_block_that_drops_a_default_meets_its_rival_on_a_partition`, and a mutant.

@@ -14,5 +14,5 @@ Both call `plan_rewrite`, and the values are kept for as long as the statement r
 
 ## Tests
 
-- [`old_rows_of_partitions_get_the_default_with_which_their_column_was_added`](../../tests/bugs/constraints/old_rows_of_partitions_get_the_default_with_which_their_column_was_added.py)
-- The session's script `partition_families.sql`
+- [`old_rows_of_partitions_get_the_default_with_which_their_column_was_added`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

@@ -18,4 +18,4 @@ The same find showed that a table which lacks its parent's check is attached, an
 
 ## Test
 
-`constraints/a_partitioned_tables_trigger_replaces_a_partitions_own.py`.
+`partitions/constraints_and_triggers::a_partitioned_tables_trigger_replaces_a_partitions_own`.

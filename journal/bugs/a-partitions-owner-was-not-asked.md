@@ -16,4 +16,4 @@ Columns are no longer so marked, and `authorize_partitions` judges what has been
 
 ## Tests
 
-`tests/bugs/access/changing_a_partitioned_table_needs_its_partitions_owner.py`, `tests/bugs/access/a_partitions_owner_is_asked_for_just_as_in_postgresql.py`.
+`tests/stories/privileges/owners_and_grants.story::changing_a_partitioned_table_needs_its_partitions_owner`, `tests/stories/privileges/owners_and_grants.story::a_partitions_owner_is_asked_for_just_as_in_postgresql`.

@@ -19,4 +19,4 @@ Cost: the last two now fail, as in PostgreSQL.
 
 ## Tests
 
-`queries/rare_calls_settings_and_view_columns_go_as_in_postgresql.py`, and the script `routines_within.sql`.
+`catalog/options_and_settings::rare_calls_settings_and_view_columns_go_as_in_postgresql`, and the story `tests/stories/routines/routines_within.story`.

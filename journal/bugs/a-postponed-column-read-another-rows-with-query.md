@@ -16,4 +16,4 @@ A column that reads a WITH query of its own input stays where it is.
 
 ## Tests
 
-`tests/bugs/queries/a_with_query_in_a_lateral_subquery_belongs_to_its_own_row.py` and `tests/stories/queries/queries.story`.
+`tests/stories/volatile_functions/number_of_calls.story::a_with_query_in_a_lateral_subquery_belongs_to_its_own_row` and `tests/stories/queries/queries.story`.

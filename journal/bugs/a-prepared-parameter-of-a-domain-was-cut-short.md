@@ -16,4 +16,4 @@ A prepared statement remembers those parameters, and gives them no type when it 
 
 ## Test
 
-`queries/a_prepared_parameter_of_a_domain_is_not_cut_short.py`.
+`domains/checks_and_casts::a_prepared_parameter_of_a_domain_is_not_cut_short`.

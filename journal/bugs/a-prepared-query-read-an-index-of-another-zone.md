@@ -14,7 +14,7 @@ A plan that is made under one zone and run under another uses no index that depe
 
 ## Tests
 
-- tests/bugs/stored/a_prepared_query_leaves_an_index_of_another_time_zone.py
+- tests/stories/prepared_statements/parameters.story::a_prepared_query_leaves_an_index_of_another_time_zone
 
 ## Attempts to break it
 

@@ -18,4 +18,4 @@ To treat them as literals of times are would have taken every statement with a l
 
 ## Test
 
-`queries/a_prepared_statement_keeps_its_member_of_an_enum_through_a_rename.py`, and the script `prepared_meanings.sql`.
+`prepared_statements/parameters::a_prepared_statement_keeps_its_member_of_an_enum_through_a_rename`, and the story `tests/stories/prepared_statements/prepared_meanings.story`.

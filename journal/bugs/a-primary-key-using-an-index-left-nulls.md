@@ -15,5 +15,5 @@ Among other things, each copy must have its original's kind, and a column that h
 
 ## Tests
 
-- [`a_primary_key_using_an_index_of_a_partitioned_table_admits_no_null`](../../tests/bugs/constraints/a_primary_key_using_an_index_of_a_partitioned_table_admits_no_null.py)
-- The session's script `partition_families.sql`
+- [`a_primary_key_using_an_index_of_a_partitioned_table_admits_no_null`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

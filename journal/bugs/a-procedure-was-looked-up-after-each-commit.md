@@ -18,4 +18,4 @@ Its later parts keep the plan with which it was called.
 
 ## Test
 
-`tests/bugs/transactions/a_procedure_goes_on_after_a_commit_whatever_it_has_set.py`.
+`tests/stories/routines/loops_and_handlers.story::a_procedure_goes_on_after_a_commit_whatever_it_has_set`.

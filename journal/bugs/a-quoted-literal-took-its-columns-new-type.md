@@ -22,4 +22,4 @@ Cost: as in PostgreSQL, a `text` column that such an expression compares with a 
 
 ## Test
 
-`stored/a_quoted_literal_keeps_its_type_when_its_column_gets_another.py`, and the script `retyped_literals.sql`, which has a mutant.
+`stored_sql/changed_columns_and_types::a_quoted_literal_keeps_its_type_when_its_column_gets_another`, and the story `tests/stories/stored_sql/retyped_literals.story`, which has a mutant.

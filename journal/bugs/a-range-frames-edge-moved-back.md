@@ -16,4 +16,4 @@ Each row goes by the furthest limit so far.
 
 ## Test
 
-`queries/a_range_frame_of_a_month_or_a_day_has_postgresqls_rows.py`.
+`queries/window_functions::a_range_frame_of_a_month_or_a_day_has_postgresqls_rows`.

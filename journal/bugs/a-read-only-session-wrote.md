@@ -22,4 +22,4 @@ The six other places that go back to before a transaction were read. Each begins
 
 ## Test
 
-`tests/bugs/transactions/a_read_only_session_commits_no_write.py`, and `a_statement_that_starts_afresh_keeps_its_transactions_mode` in `crates/sql/session/tests/snapshot_moves.rs`.
+`tests/stories/transactions/modes_and_savepoints.story::a_read_only_session_commits_no_write`, and `a_statement_that_starts_afresh_keeps_its_transactions_mode` in `crates/sql/session/tests/snapshot_moves.rs`.

@@ -14,7 +14,7 @@ Both follow C's (`real` and `is_blank` in `ddl/options.rs`).
 
 ## Tests
 
-`tests/bugs/queries/a_real_parameter_is_read_as_postgresql_reads_it.py`
+`tests/stories/prepared_statements/parameters.story::a_real_parameter_is_read_as_postgresql_reads_it`
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ While the query runs, the session sees the view as it was. Only the rows that ar
 
 ## Test
 
-`constraints/a_refresh_reads_the_views_old_rows.py`.
+`views/stored_and_writable_views::a_refresh_reads_the_views_old_rows`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`access/a_reload_goes_on_beside_an_unrelated_revoke.py`, and `access/a_reload_does_not_outlive_its_own_rights.py` for what must still fail.
+`privileges/revokes_in_open_transactions::a_reload_goes_on_beside_an_unrelated_revoke`, and `privileges/revokes_in_open_transactions::a_reload_does_not_outlive_its_own_rights` for what must still fail.

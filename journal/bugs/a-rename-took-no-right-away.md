@@ -21,4 +21,4 @@ Counting every rename would be simpler, but would fail transactions that lose no
 
 ## Test
 
-`access/a_rename_that_takes_a_right_away_stops_an_open_transactions_reads.py`, and `a_change_of_names_stops_only_those_who_lose_by_it` in the session's tests of roles.
+`privileges/revokes_in_open_transactions::a_rename_that_takes_a_right_away_stops_an_open_transactions_reads`, and `a_change_of_names_stops_only_those_who_lose_by_it` in the session's tests of roles.

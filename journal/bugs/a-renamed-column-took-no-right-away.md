@@ -16,4 +16,4 @@ A column of a table or a view that is renamed or dropped counts too, if a decidi
 
 ## Test
 
-`tests/bugs/access/a_renamed_column_stops_a_definers_reads_in_an_open_transaction.py`
+`tests/stories/privileges/revokes_in_open_transactions.story::a_renamed_column_stops_a_definers_reads_in_an_open_transaction`

@@ -15,7 +15,7 @@ PostgreSQL computes it from some row of the group. That could differ under group
 
 ## Tests
 
-`a_repeated_subquery_is_known_as_a_key.py` and `keys_and_casts_that_postgresql_accepts_are_accepted.py` in `tests/bugs/queries`.
+`queries/grouping::a_repeated_subquery_is_known_as_a_key` and `queries/grouping::keys_and_casts_that_postgresql_accepts_are_accepted` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ It sets the role that the session began with, or none if the right to that has b
 
 ## Tests
 
-`tests/bugs/access/resetting_the_session_user_brings_back_the_default_role.py`.
+`tests/stories/privileges/roles.story::resetting_the_session_user_brings_back_the_default_role`.

@@ -17,7 +17,7 @@ To accept every order would delete rows that PostgreSQL protects, so that is lef
 
 ## Tests
 
-`tests/bugs/queries/a_cascade_for_an_earlier_row_comes_before_a_restriction.py`. 5,000 random statements on up to three tables were compared with PostgreSQL 15 and 4f9b8974, with the rows that they leave.
+`tests/stories/foreign_keys/actions_and_checks.story::a_cascade_for_an_earlier_row_comes_before_a_restriction`. 5,000 random statements on up to three tables were compared with PostgreSQL 15 and 4f9b8974, with the rows that they leave.
 None that both run fails or leaves other rows. Of the 2,500 whose rows were inserted in the order of their keys, none that PostgreSQL runs fails.
 
 ## Attempts to break it

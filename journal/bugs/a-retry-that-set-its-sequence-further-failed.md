@@ -18,4 +18,4 @@ A sequence that the last run has really set is where its client wants it, and no
 
 ## Test
 
-`tests/bugs/transactions/a_retry_that_sets_its_sequence_further_on_succeeds.py`.
+`tests/stories/sequences/sequences.story::a_retry_that_sets_its_sequence_further_on_succeeds`.

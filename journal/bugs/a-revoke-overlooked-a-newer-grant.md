@@ -19,7 +19,7 @@ Names are matched in the statement's text, so no kind of statement has to rememb
 
 ## Test
 
-`tests/bugs/access/a_revoke_takes_a_right_that_is_newer_than_its_snapshot.py`
+`tests/stories/privileges/revokes_in_open_transactions.story::a_revoke_takes_a_right_that_is_newer_than_its_snapshot`
 
 ## Cost
 

@@ -18,8 +18,8 @@ A statement rewrites its table once, from the old row, and then looks at foreign
 
 - `the_commands_of_one_statement_compute_from_the_same_row`, in crates/sql/session/tests/migrations.rs
 - `a_rewrite_leaves_alone_what_it_was_not_asked_to_change`, in crates/sql/session/tests/migrations.rs
-- tests/bugs/schema/commands_of_one_alter_table_compute_from_the_same_row.py
-- tests/bugs/schema/a_new_columns_default_sees_the_rows_of_its_table.py
+- tests/stories/schema/altered_tables.story::commands_of_one_alter_table_compute_from_the_same_row
+- tests/stories/schema/altered_tables.story::a_new_columns_default_sees_the_rows_of_its_table
 
 ## Attempts to break it
 

@@ -18,9 +18,9 @@ It now needs proof that each cell, each index's keys, order and predicate, and e
 
 - `a_rewrite_is_skipped_only_if_nothing_would_come_out_otherwise`, in crates/sql/session/tests/migrations.rs
 - `a_counter_with_its_usual_checks_and_indexes_is_still_widened_in_one_commit`, in crates/sql/session/tests/migrations.rs
-- tests/bugs/schema/a_key_that_becomes_text_is_sorted_anew.py
-- tests/bugs/schema/a_cast_in_using_is_applied_when_a_column_is_widened.py
-- tests/bugs/stored/widening_a_column_rebuilds_its_expression_indexes.py
+- tests/stories/schema/altered_tables.story::a_key_that_becomes_text_is_sorted_anew
+- tests/stories/schema/altered_tables.story::a_cast_in_using_is_applied_when_a_column_is_widened
+- tests/stories/indexes/expressions_and_rebuilds.story::widening_a_column_rebuilds_its_expression_indexes
 
 ## Attempts to break it
 

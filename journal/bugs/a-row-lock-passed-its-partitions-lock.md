@@ -22,4 +22,4 @@ That is one more round trip, in such a database only.
 
 ## Test
 
-`tests/bugs/transactions/a_locked_partition_keeps_out_a_lock_by_way_of_its_table.py`.
+`tests/stories/waits/rechecked_rows.story::a_locked_partition_keeps_out_a_lock_by_way_of_its_table`.

@@ -14,5 +14,5 @@ The move gathers that deletion itself, and reports no change.
 
 ## Tests
 
-- [`a_row_that_a_trigger_keeps_out_of_its_new_partition_is_not_reported_as_updated`](../../tests/bugs/constraints/a_row_that_a_trigger_keeps_out_of_its_new_partition_is_not_reported_as_updated.py)
-- The session's script `partition_families.sql`
+- [`a_row_that_a_trigger_keeps_out_of_its_new_partition_is_not_reported_as_updated`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

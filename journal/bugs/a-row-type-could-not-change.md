@@ -16,8 +16,8 @@ A field of a whole row, as in `(t).name`, is stored as the column, and a `*` in 
 
 ## Tests
 
-- tests/bugs/stored/a_table_can_change_while_a_view_uses_its_row_type.py
-- tests/bugs/stored/a_view_follows_a_renamed_field_however_it_is_written.py
+- tests/stories/views/stored_and_writable_views.story::a_table_can_change_while_a_view_uses_its_row_type
+- tests/stories/views/stored_and_writable_views.story::a_view_follows_a_renamed_field_however_it_is_written
 - tests/stories/stored_sql/stored_changes.story
 
 ## Attempts to break it

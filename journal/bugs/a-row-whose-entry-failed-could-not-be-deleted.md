@@ -21,4 +21,4 @@ Cost: each such write reads the whole index once. Other writes do nothing new.
 
 ## Test
 
-`stored/a_row_can_be_deleted_after_its_search_configuration_is_dropped.py`, and the script `lost_entries.sql`, which has a mutant.
+`text_search/queries_and_configurations::a_row_can_be_deleted_after_its_search_configuration_is_dropped`, and the story `tests/stories/indexes/lost_entries.story`, which has a mutant.

@@ -16,4 +16,4 @@ One rule, `drops_from_own`, which the lookups and the final check of a statement
 
 ## Test
 
-`tests/bugs/access/a_schemas_owner_can_drop_what_is_in_it.py`, which also tries what she must still be refused.
+`tests/stories/privileges/owners_and_grants.story::a_schemas_owner_can_drop_what_is_in_it`, which also tries what she must still be refused.

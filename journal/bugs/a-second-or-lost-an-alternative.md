@@ -17,4 +17,4 @@ One range without bounds now means the whole index, so no guess decides which ro
 
 ## Tests
 
-`tests/bugs/queries/a_second_or_keeps_the_alternative_that_no_index_serves.py` and `tests/stories/plans/alternatives.story`.
+`tests/stories/queries/joins_and_alternatives.story::a_second_or_keeps_the_alternative_that_no_index_serves` and `tests/stories/plans/alternatives.story`.

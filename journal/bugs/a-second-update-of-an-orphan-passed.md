@@ -18,4 +18,4 @@ Costs: an update of a table with such a key is no short write, and a program tha
 
 ## Test
 
-`constraints/a_second_update_of_an_orphan_meets_its_foreign_key.py`, and the script `old_orphans.sql`.
+`foreign_keys/actions_and_checks::a_second_update_of_an_orphan_meets_its_foreign_key`, and the story `tests/stories/foreign_keys/old_orphans.story`.

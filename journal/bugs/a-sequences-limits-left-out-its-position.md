@@ -22,4 +22,4 @@ The first try counted the unused numbers of the thread's own block, and failed `
 
 ## Test
 
-`tests/bugs/transactions/a_sequences_new_limits_must_hold_its_position.py`.
+`tests/stories/sequences/sequences.story::a_sequences_new_limits_must_hold_its_position`.

@@ -14,7 +14,7 @@ Five places took every sequence that an identity column owns for its own.
 
 They all ask `Column::has_identity_from`.
 
-The first form of that fix broke `ALTER COLUMN id TYPE bigint`, as its tester found before it was merged. A change of type made a draft of the default, so no sequence was found, and none was widened. The default now stays, and a missing sequence is an error (`stored/a_widened_identity_column_widens_its_sequence.py`).
+The first form of that fix broke `ALTER COLUMN id TYPE bigint`, as its tester found before it was merged. A change of type made a draft of the default, so no sequence was found, and none was widened. The default now stays, and a missing sequence is an error (`sequences/sequences::a_widened_identity_column_widens_its_sequence`).
 
 ## Cost
 

@@ -14,7 +14,7 @@ A `nextval` that has to visit the stored position first confirms its snapshot. A
 
 ## Tests
 
-`a_slow_sequence_counts_on_beside_changes_of_schema.py` and `an_insert_whose_constant_fails_draws_no_number.py` in `tests/bugs/queries`.
+`sequences/sequences::a_slow_sequence_counts_on_beside_changes_of_schema` and `sequences/sequences::an_insert_whose_constant_fails_draws_no_number` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -21,10 +21,10 @@ Cost: such writes lose their deltas, as with a direct call.
 
 ## What the fix broke
 
-A tester of the fixes, a model, found that the refusal also hit a stable default, and a `COPY` under a stable trigger. A default's calls were not searched, and a `COPY` kept no past. Both are mended: `queries/a_stable_default_may_call_a_volatile_reader_of_its_table.py`.
-A tester, a model, also found that such a default saw no earlier row of an `INSERT … SELECT`. It had the same cause, and the same commit mended it: `queries/a_volatile_function_behind_a_stable_default_sees_earlier_rows.py`.
+A tester of the fixes, a model, found that the refusal also hit a stable default, and a `COPY` under a stable trigger. A default's calls were not searched, and a `COPY` kept no past. Both are mended: `writes/copy::a_stable_default_may_call_a_volatile_reader_of_its_table`.
+A tester, a model, also found that such a default saw no earlier row of an `INSERT … SELECT`. It had the same cause, and the same commit mended it: `writes/copy::a_volatile_function_behind_a_stable_default_sees_earlier_rows`.
 A `COPY` into a plain table [was mended later](a-load-hid-its-rows-from-a-default.md).
 
 ## Tests
 
-`queries/rare_calls_settings_and_view_columns_go_as_in_postgresql.py`, and the script `routines_within.sql`.
+`catalog/options_and_settings::rare_calls_settings_and_view_columns_go_as_in_postgresql`, and the story `tests/stories/routines/routines_within.story`.

@@ -19,4 +19,4 @@ Cost: such a block has the rows before it written one by one, as in a volatile f
 
 ## Tests
 
-`queries/a_stable_functions_handler_undoes_no_row_of_its_caller.py`, and the script `routines_within.sql`, which has a mutant.
+`routines/loops_and_handlers::a_stable_functions_handler_undoes_no_row_of_its_caller`, and the story `tests/stories/routines/routines_within.story`, which has a mutant.

@@ -24,4 +24,4 @@ It takes a round trip for each batch with new parents, and locks 262,144 of them
 
 ## Test
 
-`tests/bugs/transactions/a_staged_insert_holds_its_parents_at_read_committed.py`.
+`tests/stories/waits/rechecked_rows.story::a_staged_insert_holds_its_parents_at_read_committed`.

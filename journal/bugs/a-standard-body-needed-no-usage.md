@@ -17,4 +17,4 @@ Whatever resolves a draft asks for the author's right to name each relation, as 
 
 ## Tests
 
-`tests/bugs/access/a_standard_body_needs_usage_on_its_tables_schema.py`.
+`tests/stories/privileges/schema_usage.story::a_standard_body_needs_usage_on_its_tables_schema`.

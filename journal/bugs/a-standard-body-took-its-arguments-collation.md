@@ -16,4 +16,4 @@ Only a body in quotes is. One that 0.4.0 has stored counts as that, and so keeps
 
 ## Test
 
-`queries/a_standard_body_takes_no_collation_from_its_arguments.py`, and the script `collations_in_stored_sql.sql`.
+`routines/calls_and_results::a_standard_body_takes_no_collation_from_its_arguments`, and the story `tests/stories/collations/collations_in_stored_sql.story`.

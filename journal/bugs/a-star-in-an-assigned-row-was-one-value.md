@@ -14,7 +14,7 @@ A row with a star is bound first, as a subquery is.
 
 ## Tests
 
-`tests/bugs/queries/a_star_in_an_assigned_row_stands_for_its_columns.py`.
+`tests/stories/writes/assigned_rows.story::a_star_in_an_assigned_row_stands_for_its_columns`.
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ They count as cascaded. The check then runs over rows that its author may not re
 
 ## Tests
 
-`tests/bugs/access/a_domains_owner_can_constrain_it_although_another_role_uses_it.py`, `tests/bugs/access/a_failing_change_tells_nothing_of_anothers_rows.py`.
+`tests/stories/privileges/owners_and_grants.story::a_domains_owner_can_constrain_it_although_another_role_uses_it`, `tests/bugs/access/a_failing_change_tells_nothing_of_anothers_rows.py`.

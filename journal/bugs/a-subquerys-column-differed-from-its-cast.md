@@ -19,4 +19,4 @@ Cost: none.
 
 ## Tests
 
-The scripts `recast_keys.sql` and `own_missing_forms.sql`.
+The scripts `tests/stories/queries/recast_keys.story` and `tests/stories/differences/own_missing_forms.story`.

@@ -15,7 +15,7 @@ So do we (`as_row_of_columns` in `bind/row_type.rs`), and a view stores it that 
 
 ## Tests
 
-`tests/bugs/stored/a_table_can_change_under_any_use_of_its_row_type.py` and `a_whole_row_that_is_cast_follows_its_row_type.py`.
+`tests/stories/stored_sql/changed_columns_and_types.story::a_table_can_change_under_any_use_of_its_row_type` and `a_whole_row_that_is_cast_follows_its_row_type.py`.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ A statement with grouping sets keeps its literals.
 
 ## Tests
 
-`subtotals_keep_a_key_that_has_a_literal.py` in `tests/bugs/queries`.
+`queries/grouping::subtotals_keep_a_key_that_has_a_literal` in `tests/stories`.
 
 ## Attempts to break it
 

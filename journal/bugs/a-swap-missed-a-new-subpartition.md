@@ -21,4 +21,4 @@ Such a transaction gets 40001 if any member is changed before it commits.
 
 ## Test
 
-`schema/a_swap_by_renaming_misses_no_row_of_a_new_subpartition.py`, `a_swap_misses_no_row_in_a_partitions_new_storage`, and a mutant.
+`schema/concurrent_migrations::a_swap_by_renaming_misses_no_row_of_a_new_subpartition`, `a_swap_misses_no_row_in_a_partitions_new_storage`, and a mutant.

@@ -12,4 +12,4 @@ They are those of [the new subpartition](a-swap-missed-a-new-subpartition.md): `
 
 ## Test
 
-`schema/a_swap_by_renaming_misses_no_reload_of_a_partition.py`, `a_swap_misses_no_row_in_a_partitions_new_storage`, and a mutant.
+`schema/concurrent_migrations::a_swap_by_renaming_misses_no_reload_of_a_partition`, `a_swap_misses_no_row_in_a_partitions_new_storage`, and a mutant.

@@ -10,4 +10,4 @@ Found by the tester of [the fixes to swaps](a-swap-missed-a-new-subpartition.md)
 
 **Cost.** One note for each view that a statement reads. A transaction that has read a view can no longer move its snapshot past a change of it, and may get 40001 instead.
 
-**Test.** `schema/a_swap_of_a_view_misses_no_row_behind_a_replaced_inner_view.py`, its twin for PostgreSQL's READ COMMITTED, `a_swap_of_a_view_misses_no_turn_of_the_view_below`, and a mutant.
+**Test.** `schema/concurrent_migrations::a_swap_of_a_view_misses_no_row_behind_a_replaced_inner_view`, its twin for PostgreSQL's READ COMMITTED, `a_swap_of_a_view_misses_no_turn_of_the_view_below`, and a mutant.

@@ -20,4 +20,4 @@ Cost: such a transaction fails the open writers of the schema's tables with 4000
 
 ## Test
 
-`schema/a_migration_that_swaps_schemas_keeps_a_row_that_was_acknowledged_meanwhile.py`, and `a_migration_that_swaps_schemas_loses_no_row` in the session's tests, with a mutant.
+`schema/concurrent_migrations::a_migration_that_swaps_schemas_keeps_a_row_that_was_acknowledged_meanwhile`, and `a_migration_that_swaps_schemas_loses_no_row` in the session's tests, with a mutant.

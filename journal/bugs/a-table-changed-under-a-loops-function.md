@@ -15,12 +15,12 @@ In `FROM`, a function has ended at once, unless PostgreSQL would make it a part 
 
 ## Tests
 
-`doubtful_names_and_locks_are_judged_as_in_postgresql.py` and `a_loop_holds_the_tables_of_a_function_until_that_has_ended.py` in `tests/bugs/queries`.
+`expressions/rejected_statements::doubtful_names_and_locks_are_judged_as_in_postgresql` and `routines/loops_and_handlers::a_loop_holds_the_tables_of_a_function_until_that_has_ended` in `tests/stories`.
 
 ## Attempts to break it
 
 A second review compared 55 loops with PostgreSQL. One got 55006 that PostgreSQL runs, since a false condition leaves its call out. Nothing is now noted under a condition that reads no column
-(`a_loop_holds_no_table_of_a_function_that_is_left_out.py`).
+(`routines/loops_and_handlers::a_loop_holds_no_table_of_a_function_that_is_left_out`).
 The loops that only we run have all their function's rows already. Those over a `WITH` query [came later](rare-keys-records-and-loops-were-run.md).
 
 ## Cost

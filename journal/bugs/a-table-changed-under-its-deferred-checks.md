@@ -15,7 +15,7 @@ The transaction notes which tables have checks pending, and `SET CONSTRAINTS …
 
 ## Tests
 
-`ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` and `more_statements_that_postgresql_rejects_are_rejected.py` in `tests/bugs/queries`,
+`constraints/deferred_constraints::ambiguous_queries_and_changes_beside_deferred_checks_are_rejected` and `expressions/rejected_statements::more_statements_that_postgresql_rejects_are_rejected` in `tests/stories`,
 and `tests/stories/schema/tables_in_use.story`.
 
 ## Attempts to break it

@@ -16,9 +16,9 @@ A change is refused if it breaks any stored SQL, [except by a name in a function
 
 `tests/stories/stored_sql/own_stored_sql.story`, `what_an_index_calls_does_not_change_beside_its_creation` in `crates/sql/session/tests/schema_changes.rs`, and in `tests/bugs/stored`:
 
-- `a_table_stays_readable_when_a_function_behind_its_check_changes.py`
-- `replacing_a_function_conflicts_with_a_new_index_on_it.py`
-- `dropping_an_extension_conflicts_with_a_new_use_of_it.py`
+- `stored_sql/called_functions::a_table_stays_readable_when_a_function_behind_its_check_changes`
+- `indexes/expressions_and_rebuilds::replacing_a_function_conflicts_with_a_new_index_on_it`
+- `stored_sql/called_functions::dropping_an_extension_conflicts_with_a_new_use_of_it`
 
 It also mended `tests/bugs/limits/one_roles_broken_object_does_not_stop_others_changes_of_schema.py`.
 

@@ -18,4 +18,4 @@ Cost: a migration that relied on it fails, as in PostgreSQL. The changelog says 
 
 ## Tests
 
-`constraints/a_table_that_lacks_its_parents_check_is_not_attached.py`, `import/a_table_that_got_its_parents_check_is_attached_in_the_target.py`, and the script `judged_definitions.sql`.
+`partitions/constraints_and_triggers::a_table_that_lacks_its_parents_check_is_not_attached`, `import/a_table_that_got_its_parents_check_is_attached_in_the_target.py`, and the story `tests/stories/schema/judged_definitions.story`.

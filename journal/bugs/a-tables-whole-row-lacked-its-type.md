@@ -14,7 +14,7 @@ An expression that can only give the table's whole rows takes the table's type w
 
 ## Tests
 
-`tests/bugs/stored/a_tables_whole_row_has_its_type_in_an_index_and_beside_another_row.py`
+`tests/stories/indexes/expressions_and_rebuilds.story::a_tables_whole_row_has_its_type_in_an_index_and_beside_another_row`
 
 ## Attempts to break it
 

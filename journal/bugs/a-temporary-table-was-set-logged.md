@@ -17,7 +17,7 @@ It fails with 42P16, as does `SET UNLOGGED`.
 
 ## Tests
 
-`tests/bugs/queries/a_temporary_table_cannot_be_made_logged.py`
+`tests/stories/catalog/options_and_settings.story::a_temporary_table_cannot_be_made_logged`
 
 ## Attempts to break it
 

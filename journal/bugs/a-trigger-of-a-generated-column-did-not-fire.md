@@ -16,4 +16,4 @@ PostgreSQL counts every generated column as updated once the table has any `BEFO
 
 ## Test
 
-`queries/a_before_trigger_of_a_generated_column_fires_at_each_update.py`, and the script `triggers_of_generated_columns.sql`.
+`triggers/firing_order::a_before_trigger_of_a_generated_column_fires_at_each_update`, and the story `tests/stories/triggers/triggers_of_generated_columns.story`.

@@ -17,7 +17,7 @@ Both orders leave the same stored rows here, which are kept by their keys. So no
 
 ## Tests
 
-`tests/bugs/queries/a_row_that_a_trigger_has_rewritten_is_not_changed_again.py`.
+`tests/stories/triggers/firing_order.story::a_row_that_a_trigger_has_rewritten_is_not_changed_again`.
 
 880 combinations of triggers, earlier writes and statements were compared once with PostgreSQL 15. None that both had run fails.
 

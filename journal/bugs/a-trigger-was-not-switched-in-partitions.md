@@ -14,5 +14,5 @@ A copy keeps its own switch. `ENABLE`, `DISABLE` and `CREATE OR REPLACE` set it 
 
 ## Tests
 
-- [`enabling_a_partitioned_tables_trigger_enables_it_in_each_partition`](../../tests/bugs/constraints/enabling_a_partitioned_tables_trigger_enables_it_in_each_partition.py)
-- The session's script `partition_families.sql`
+- [`enabling_a_partitioned_tables_trigger_enables_it_in_each_partition`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

@@ -14,7 +14,7 @@ Each lookup says whether it is among relations or among types.
 
 ## Tests
 
-- tests/bugs/stored/a_type_hides_no_table_that_is_later_on_the_search_path.py
+- tests/stories/stored_sql/changed_columns_and_types.story::a_type_hides_no_table_that_is_later_on_the_search_path
 - tests/stories/stored_sql/stored_changes.story
 
 ## Attempts to break it

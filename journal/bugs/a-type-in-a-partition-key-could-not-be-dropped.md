@@ -14,4 +14,4 @@ As in PostgreSQL, the partitioned table as a whole depends on the type. It is dr
 
 ## Test
 
-"An upsert beside another write, and the type of a key", in the session's script `partitions.sql`.
+"An upsert beside another write, and the type of a key", in the session's script `tests/stories/partitions/partitions.story`.

@@ -18,4 +18,4 @@ Cost: as for a bare `tsquery`, a foreign key to such a key is refused with 0A000
 
 ## Test
 
-`constraints/a_unique_array_of_text_queries_admits_no_equal_one.py`, and the script `text_queries_within.sql`, which has a mutant.
+`text_search/queries_and_configurations::a_unique_array_of_text_queries_admits_no_equal_one`, and the story `tests/stories/text_search/text_queries_within.story`, which has a mutant.

@@ -18,4 +18,4 @@ Costs: a new variant in the catalog. A foreign key to such an index is refused w
 
 ## Test
 
-`constraints/a_unique_text_query_admits_no_equal_one.py`, and the script `text_queries.sql`.
+`text_search/queries_and_configurations::a_unique_text_query_admits_no_equal_one`, and the story `tests/stories/text_search/text_queries.story`.

@@ -18,4 +18,4 @@ The other cases of `queries/odd_rows_in_routines_are_taken_as_in_postgresql.py` 
 
 ## Test
 
-The script `composite_variables.sql`. Its first form gave the variable a bare string, which only PostgreSQL rejects, like the last case of the marked test.
+The script `tests/stories/routines/composite_variables.story`. Its first form gave the variable a bare string, which only PostgreSQL rejects, like the last case of the marked test.

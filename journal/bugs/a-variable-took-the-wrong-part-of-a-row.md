@@ -16,7 +16,7 @@ An element is assigned as `:=` does it. A query's row is spread over any lone va
 
 ## Tests
 
-`foreach_gives_its_variable_each_row_whole.py` and `a_variable_declared_like_a_composite_column_takes_a_row.py` in `tests/bugs/queries`.
+`routines/loops_and_handlers::foreach_gives_its_variable_each_row_whole` and `routines/loops_and_handlers::a_variable_declared_like_a_composite_column_takes_a_row` in `tests/stories`.
 
 14 kinds of assignment to 9 kinds of variable were compared once with PostgreSQL 15.
 

@@ -14,7 +14,7 @@ Each column of such a call that the view names is noted as a field of the row ty
 
 ## Tests
 
-`tests/bugs/stored/a_cascade_reaches_a_view_through_a_call_in_from.py`, whose case has moved unchanged from `a_table_can_change_under_any_use_of_its_row_type.py`,
+`tests/stories/views/stored_and_writable_views.story::a_cascade_reaches_a_view_through_a_call_in_from`, whose case has moved unchanged from `stored_sql/changed_columns_and_types::a_table_can_change_under_any_use_of_its_row_type`,
 and the end of `tests/stories/stored_sql/stored_changes.story`.
 
 ## Attempts to break it

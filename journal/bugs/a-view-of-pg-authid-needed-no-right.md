@@ -18,4 +18,4 @@ The check of the current role stays, so a superuser's view still shows no verifi
 
 ## Test
 
-`access/an_ordinary_roles_view_shows_no_verifier.py`, and `a_view_of_verifiers_needs_its_owners_right` in the session's tests of roles.
+`privileges/owners_and_grants::an_ordinary_roles_view_shows_no_verifier`, and `a_view_of_verifiers_needs_its_owners_right` in the session's tests of roles.

@@ -16,4 +16,4 @@ It passes over the lock, as PostgreSQL does.
 
 ## Test
 
-`queries/a_view_that_locks_its_rows_can_be_written.py`, and the script `locking_views.sql`.
+`views/stored_and_writable_views::a_view_that_locks_its_rows_can_be_written`, and the story `tests/stories/views/locking_views.story`.

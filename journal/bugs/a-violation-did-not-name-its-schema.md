@@ -16,4 +16,4 @@ The errors were given only the table's own name.
 
 ## Test
 
-`constraints/a_violation_names_its_tables_schema.py`.
+`constraints/declared_constraints::a_violation_names_its_tables_schema`.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`queries/one_volatile_call_serves_a_lists_constants.py`.
+`volatile_functions/number_of_calls::one_volatile_call_serves_a_lists_constants`.

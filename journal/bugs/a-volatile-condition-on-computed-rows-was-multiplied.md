@@ -16,10 +16,10 @@ Its answers were remembered by a table's key, and such rows have none.
 
 To number all rows by a window function was considered. It would keep conditions from reaching indexes, and give a row another number if a second run had another order.
 
-A `LATERAL` source, a system table, a full join, and `INTERSECT ALL`, `EXCEPT ALL` or a recursive `UNION ALL` are still tested for each joined row, as the query is written. `queries/a_volatile_condition_on_recursive_rows_is_not_multiplied_by_a_join.py` shows that.
+A `LATERAL` source, a system table, a full join, and `INTERSECT ALL`, `EXCEPT ALL` or a recursive `UNION ALL` are still tested for each joined row, as the query is written. `volatile_functions/number_of_calls::a_volatile_condition_on_recursive_rows_is_not_multiplied_by_a_join` shows that.
 
 The script first failed for a plain `UNION` and `INTERSECT`. PostgreSQL tests each branch's rows there, and we only the result's, which is fewer calls. Those two cases now have a `LIMIT`, under which it does as we do.
 
 ## Test
 
-`queries/a_volatile_condition_on_computed_rows_is_not_multiplied_by_a_join.py`, and the script `computed_rows.sql`.
+`volatile_functions/number_of_calls::a_volatile_condition_on_computed_rows_is_not_multiplied_by_a_join`, and the story `tests/stories/volatile_functions/computed_rows.story`.

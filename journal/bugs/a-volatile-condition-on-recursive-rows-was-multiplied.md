@@ -18,4 +18,4 @@ That had been rejected for all rows, since it keeps conditions from indexes. Of 
 
 ## Test
 
-`queries/a_volatile_condition_on_recursive_rows_is_not_multiplied_by_a_join.py`, and the script `computed_rows.sql`.
+`volatile_functions/number_of_calls::a_volatile_condition_on_recursive_rows_is_not_multiplied_by_a_join`, and the story `tests/stories/volatile_functions/computed_rows.story`.

@@ -16,4 +16,4 @@ Returned rows are [counted](a-volatile-condition-on-recursive-rows-was-multiplie
 
 ## Test
 
-`queries/a_volatile_condition_on_returned_or_unnested_rows_is_not_multiplied_by_a_join.py`, and the script `computed_rows.sql`.
+`volatile_functions/number_of_calls::a_volatile_condition_on_returned_or_unnested_rows_is_not_multiplied_by_a_join`, and the story `tests/stories/volatile_functions/computed_rows.story`.

@@ -20,4 +20,4 @@ Cost: memory for an answer to each pair that is tested. A condition in `WHERE` t
 
 ## Test
 
-The script `computed_rows.sql`.
+The script `tests/stories/volatile_functions/computed_rows.story`.

@@ -17,7 +17,7 @@ Pushing it into the scan was rejected: where the other table narrows the join, t
 
 ## Tests
 
-`tests/bugs/queries/a_volatile_condition_on_one_table_is_not_run_for_each_joined_row.py` and `tests/stories/volatile_functions/volatile_joins.story`.
+`tests/stories/volatile_functions/number_of_calls.story::a_volatile_condition_on_one_table_is_not_run_for_each_joined_row` and `tests/stories/volatile_functions/volatile_joins.story`.
 
 ## Cost
 

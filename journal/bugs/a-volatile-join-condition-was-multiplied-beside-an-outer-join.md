@@ -16,4 +16,4 @@ An order was charged once for each ticket if its join was a left one, lay under 
 
 ## Test
 
-`queries/a_volatile_join_condition_beside_an_outer_join_or_in_a_merge_is_not_multiplied.py`.
+`volatile_functions/number_of_calls::a_volatile_join_condition_beside_an_outer_join_or_in_a_merge_is_not_multiplied`.

@@ -22,4 +22,4 @@ To lock all partitions in advance would make every insert wait for a change of a
 
 ## Test
 
-`tests/bugs/transactions/a_writer_that_waited_for_a_partitions_change_goes_on.py`, and `crates/sql/session/tests/after_waits.rs`.
+`tests/stories/waits/rechecked_rows.story::a_writer_that_waited_for_a_partitions_change_goes_on`, and `crates/sql/session/tests/after_waits.rs`.

@@ -22,4 +22,4 @@ In a transaction block, `nextval` of that sequence now waits for the migration.
 
 ## Test
 
-`tests/bugs/transactions/a_rolled_back_widening_of_an_identity_undoes_its_setval.py`.
+`tests/stories/sequences/sequences.story::a_rolled_back_widening_of_an_identity_undoes_its_setval`.

@@ -14,7 +14,7 @@ Only the defaults that are used are bound. A write asks for the functions of the
 
 ## Tests
 
-- tests/bugs/stored/a_write_needs_no_right_to_a_function_that_it_does_not_call.py
+- tests/stories/privileges/owners_and_grants.story::a_write_needs_no_right_to_a_function_that_it_does_not_call
 - tests/stories/stored_sql/stored_changes.story
 
 ## Attempts to break it

@@ -16,4 +16,4 @@ A view that is a write's target named no table whose key could tell its rows apa
 
 ## Test
 
-`queries/a_write_through_a_view_tests_a_volatile_condition_once_for_a_row.py`.
+`volatile_functions/number_of_calls::a_write_through_a_view_tests_a_volatile_condition_once_for_a_row`.

@@ -18,4 +18,4 @@ Cost: none.
 
 ## Tests
 
-`queries/a_write_to_a_transition_table_spares_its_namesake.py`, and the script `routines_within.sql`.
+`triggers/firing_order::a_write_to_a_transition_table_spares_its_namesake`, and the story `tests/stories/routines/routines_within.story`.

@@ -18,8 +18,8 @@ If a parent leaves children behind, or takes another's key, all actions are take
 
 ## Tests
 
-`an_after_triggers_condition_is_tested_as_the_row_changes.py` and `a_trigger_named_before_ri_fires_before_a_cascade.py` in
-`tests/bugs/queries`, with `a_trigger_and_a_cascade_take_turns_row_by_row.py`. `triggers.story` and `volatile.story` in `tests/stories`.
+`triggers/firing_order::an_after_triggers_condition_is_tested_as_the_row_changes` and `foreign_keys/actions_and_checks::a_trigger_named_before_ri_fires_before_a_cascade` in
+`tests/stories`, with `foreign_keys/actions_and_checks::a_trigger_and_a_cascade_take_turns_row_by_row`. `triggers.story` and `volatile.story` in `tests/stories`.
 
 ## Attempts to break it
 

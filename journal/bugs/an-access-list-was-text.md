@@ -20,7 +20,7 @@ And no text here can hold a zero byte, so it is missing from a stored or selecte
 
 ## Tests
 
-`tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py`, and the script `access_lists.sql` with PostgreSQL 15's answers.
+`tests/stories/expressions/rejected_statements.story::a_few_rare_values_have_postgresqls_type_and_length`, and the story `tests/stories/privileges/access_lists.story` with PostgreSQL 15's answers.
 The comparison of all casts with PostgreSQL's no longer excuses either case.
 
 ## Cost
@@ -36,4 +36,4 @@ Twelve uses of lists agreed with PostgreSQL 15, except in the order of the items
 ## The length
 
 `octet_length` of the cast gave 0. The binder knows the chain of casts, so it now gives PostgreSQL 18's count for an empty value: the zero byte, and a whole length of padding for each cast.
-The last statement of `text_search.sql` has the four cases.
+The last statement of `tests/stories/text_search/text_search.story` has the four cases.

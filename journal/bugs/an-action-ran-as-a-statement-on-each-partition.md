@@ -14,8 +14,8 @@ Each partition has a copy of the key, and `act` took the table of the copy for t
 
 `Declared::of` finds the key that is no copy. Its table gives the owner, the defaults, the triggers for the statement and the transition tables, and its oid gives the key's turn.
 
-At first a cascade's rows also stayed in the transition table of a partition that the statement had named. The tester of the fix found that (`constraints/a_cascade_adds_nothing_to_a_partitions_transition_table.py`).
+At first a cascade's rows also stayed in the transition table of a partition that the statement had named. The tester of the fix found that (`partitions/constraints_and_triggers::a_cascade_adds_nothing_to_a_partitions_transition_table`).
 
 ## Test
 
-`constraints/a_cascade_fills_a_partitioned_tables_transition_tables.py`, `constraints/set_default_gives_the_default_of_the_partitioned_table.py` and `constraints/set_null_fires_the_statement_triggers_of_a_partitioned_table_alone.py`.
+`partitions/constraints_and_triggers::a_cascade_fills_a_partitioned_tables_transition_tables`, `partitions/constraints_and_triggers::set_default_gives_the_default_of_the_partitioned_table` and `partitions/constraints_and_triggers::set_null_fires_the_statement_triggers_of_a_partitioned_table_alone`.

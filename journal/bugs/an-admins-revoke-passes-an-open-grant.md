@@ -21,7 +21,7 @@ An admin's `GRANT` that changes a membership locks a key for that group and memb
 
 A superuser and an admin still do not wait for each other here, so between those two the `REVOKE` counts as the earlier.
 That is no bug: it fits a serial order, and the member stays in PostgreSQL too, whichever of the two grants. Version 15 does not wait, and 18 waits but still leaves the member.
-`access/a_superuser_and_an_admin_pass_each_others_open_membership.py` holds here and on 15.
+`privileges/roles::a_superuser_and_an_admin_pass_each_others_open_membership` holds here and on 15.
 
 ## Cost
 
@@ -29,4 +29,4 @@ A lock and a look at the newest schema for an admin's `GRANT` of a role, and for
 
 ## Test
 
-`access/an_admins_revoke_meets_an_open_membership.py` and `access/each_way_to_end_a_membership_meets_an_open_grant.py`.
+`privileges/roles::an_admins_revoke_meets_an_open_membership` and `privileges/roles::each_way_to_end_a_membership_meets_an_open_grant`.

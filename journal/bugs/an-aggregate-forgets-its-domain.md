@@ -25,7 +25,7 @@ Any value but NULL is still tested. Only a check that is not immutable could tel
 
 ## Tests
 
-`tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py`, and the script `domains_of_results.sql` with PostgreSQL 15's answers.
+`tests/stories/expressions/rejected_statements.story::a_few_rare_values_have_postgresqls_type_and_length`, and the story `tests/stories/domains/domains_of_results.story` with PostgreSQL 15's answers.
 
 ## Cost
 

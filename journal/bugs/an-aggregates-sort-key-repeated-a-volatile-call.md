@@ -16,4 +16,4 @@ It reads the slot in which the value has been computed. The first try did that o
 
 ## Test
 
-The script `computed_rows.sql`.
+The script `tests/stories/volatile_functions/computed_rows.story`.

@@ -14,7 +14,7 @@ Values do not carry their types. A record's field was compared with its type onl
 
 ## Tests
 
-`tests/bugs/queries/records_do_not_take_an_array_of_dates_for_one_of_times.py`.
+`tests/stories/types/records.story::records_do_not_take_an_array_of_dates_for_one_of_times`.
 
 ## Attempts to break it
 

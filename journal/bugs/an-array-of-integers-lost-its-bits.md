@@ -14,7 +14,7 @@ The elements of an `ARRAY[…]` that is cast to bits get their length together w
 
 ## Tests
 
-`tests/bugs/queries/an_array_of_integers_keeps_its_bits_in_a_cast.py`, which also has nested arrays, a domain, literals and an empty array.
+`tests/stories/expressions/values_and_casts.story::an_array_of_integers_keeps_its_bits_in_a_cast`, which also has nested arrays, a domain, literals and an empty array.
 
 ## Attempts to break it
 

@@ -18,4 +18,4 @@ Cost: none.
 
 ## Tests
 
-`queries/a_function_with_a_default_hides_one_in_a_later_schema.py`, and the script `routines_within.sql`.
+`queries/name_resolution::a_function_with_a_default_hides_one_in_a_later_schema`, and the story `tests/stories/routines/routines_within.story`.

@@ -16,4 +16,4 @@ They are ranked by their schema's place on the path. Within that schema the user
 
 ## Tests
 
-`tests/bugs/queries/an_extension_does_not_hide_a_users_function_before_it.py`.
+`tests/stories/queries/name_resolution.story::an_extension_does_not_hide_a_users_function_before_it`.

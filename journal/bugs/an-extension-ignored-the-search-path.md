@@ -14,7 +14,7 @@ It also asks for the schema. Three things are spared: stored SQL, the body of a 
 
 ## Tests
 
-`tests/bugs/queries/an_extensions_functions_are_found_by_the_search_path.py` and `tests/bugs/stored/a_dump_restores_what_a_statement_may_no_longer_say.py`.
+`tests/stories/queries/name_resolution.story::an_extensions_functions_are_found_by_the_search_path` and `tests/stories/stored_sql/restored_definitions.story::a_dump_restores_what_a_statement_may_no_longer_say`.
 
 ## Attempts to break it
 

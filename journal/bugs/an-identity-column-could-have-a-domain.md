@@ -18,4 +18,4 @@ Cost: a column that 0.4.0 has made so must get its base type before its identity
 
 ## Tests
 
-`schema/an_identity_column_cannot_have_a_domain.py`.
+`sequences/sequences::an_identity_column_cannot_have_a_domain`.

@@ -18,4 +18,4 @@ Cost: the work grows with the square of an expression's size, once for each chan
 
 ## Test
 
-The script `retyped_literals.sql`.
+The script `tests/stories/stored_sql/retyped_literals.story`.

@@ -26,7 +26,7 @@ That showed another bug: a row with such a value could not be updated in any col
 ## Tests
 
 - `tests/bugs/import/an_import_copies_rows_that_have_outlived_their_check.py`, `…_have_outlived_their_domains_check.py` and `…_passed_their_check_in_another_time_zone.py`
-- `tests/bugs/stored/an_update_does_not_test_a_domain_that_it_leaves_alone.py`
+- `tests/stories/domains/checks_and_casts.story::an_update_does_not_test_a_domain_that_it_leaves_alone`
 
 ## Cost
 

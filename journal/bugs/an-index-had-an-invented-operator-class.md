@@ -16,7 +16,7 @@ An older index whose method has no class for its type shows that of a B-tree, wh
 
 ## Tests
 
-`tests/bugs/queries/an_index_has_its_real_operator_class_in_the_catalog.py`, and the script `operator_classes.sql`, which has PostgreSQL's answers for 34 types under four methods.
+`tests/stories/expressions/values_and_casts.story::an_index_has_its_real_operator_class_in_the_catalog`, and the story `tests/stories/indexes/operator_classes.story`, which has PostgreSQL's answers for 34 types under four methods.
 The script's first run failed twice by its own fault: one query lacked `ORDER BY`, and one compared the text of expressions, which we print without added casts.
 
 The first version of the fix broke `pg_dump` wherever `btree_gin` was installed, since `pg_depend` did not say that its classes belong to it. `a_dump_keeps_the_operator_classes_of_its_indexes.py` guards that.

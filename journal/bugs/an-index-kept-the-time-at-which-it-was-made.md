@@ -18,4 +18,4 @@ Costs: those queries use another index or a scan. An old unique one [refuses the
 
 ## Test
 
-`stored/a_partial_index_that_asks_for_the_time_has_a_new_row.py`, and the script `indexes_of_changed_types.sql`, which has a mutant.
+`indexes/expressions_and_rebuilds::a_partial_index_that_asks_for_the_time_has_a_new_row`, and the story `tests/stories/indexes/indexes_of_changed_types.story`, which has a mutant.

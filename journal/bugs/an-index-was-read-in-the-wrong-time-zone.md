@@ -16,7 +16,7 @@ Converted SQL has no author's settings, and its ranges of times stay text, so it
 
 ## Tests
 
-`own_stored_sql.sql`, and `a_restored_schema_means_what_it_did_to_its_writers` in tests/bugs/stored.
+`tests/stories/stored_sql/own_stored_sql.story`, and `a_restored_schema_means_what_it_did_to_its_writers` in tests/bugs/stored.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ Only its oid counts (`takes_a_name` in `ddl/access.rs`).
 
 ## Tests
 
-`tests/bugs/access/replacing_an_index_needs_create_on_the_schema.py`.
+`tests/stories/privileges/owners_and_grants.story::replacing_an_index_needs_create_on_the_schema`.
 
 ## Attempts to break it
 

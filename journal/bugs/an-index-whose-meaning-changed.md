@@ -16,9 +16,9 @@ Every change of schema binds again the indexes that it could affect, and refills
 
 `tests/stories/stored_sql/own_stored_sql.story`, and in `tests/bugs/stored`:
 
-- `reindex_rebuilds_an_index.py`
-- `reindex_rebuilds_an_index_whose_function_was_replaced.py`
-- `a_delete_in_another_time_zone_removes_its_own_index_entry.py`
+- `indexes/expressions_and_rebuilds::reindex_rebuilds_an_index`
+- `indexes/expressions_and_rebuilds::reindex_rebuilds_an_index_whose_function_was_replaced`
+- `indexes/expressions_and_rebuilds::a_delete_in_another_time_zone_removes_its_own_index_entry`
 
 ## Attempts to break it
 

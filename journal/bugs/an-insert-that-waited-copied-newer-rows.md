@@ -22,4 +22,4 @@ As in PostgreSQL, `INSERT … WHERE NOT EXISTS` now gets 23505 if it loses such 
 
 ## Test
 
-`tests/bugs/transactions/an_insert_that_has_waited_for_a_key_keeps_its_snapshot.py`, and `crates/sql/session/tests/after_waits.rs`.
+`tests/stories/waits/rechecked_rows.story::an_insert_that_has_waited_for_a_key_keeps_its_snapshot`, and `crates/sql/session/tests/after_waits.rs`.

@@ -18,4 +18,4 @@ Cost: a second lookup for each value, under such keys only.
 
 ## Test
 
-`constraints/a_detach_does_not_mind_an_old_orphan_under_a_key_that_is_not_valid.py`, and the script `old_orphans.sql`, which has a mutant.
+`partitions/constraints_and_triggers::a_detach_does_not_mind_an_old_orphan_under_a_key_that_is_not_valid`, and the story `tests/stories/foreign_keys/old_orphans.story`, which has a mutant.

@@ -16,4 +16,4 @@ Two alternatives that share an index are read as one part. The second's ranges w
 
 ## Tests
 
-`tests/bugs/queries/an_or_over_two_indexes_finds_the_rows_of_every_alternative.py` and `tests/stories/plans/alternatives.story`.
+`tests/stories/queries/joins_and_alternatives.story::an_or_over_two_indexes_finds_the_rows_of_every_alternative` and `tests/stories/plans/alternatives.story`.

@@ -16,4 +16,4 @@ A reader puts off the keys of a long list, and fetches some 4 MB of rows at a ti
 
 ## Tests
 
-`tests/bugs/queries/an_or_over_wide_rows_gives_each_row_once.py` and `tests/stories/plans/alternatives.story`.
+`tests/stories/queries/joins_and_alternatives.story::an_or_over_wide_rows_gives_each_row_once` and `tests/stories/plans/alternatives.story`.

@@ -14,7 +14,7 @@ It applies only to the query's own columns.
 
 ## Tests
 
-`tests/bugs/queries/a_subquery_groups_by_a_widened_outer_column.py`.
+`tests/stories/queries/grouping.story::a_subquery_groups_by_a_widened_outer_column`.
 
 ## Attempts to break it
 

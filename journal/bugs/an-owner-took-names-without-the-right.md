@@ -14,7 +14,7 @@ It also asks if the change takes a name (`takes_a_name` in `ddl/access.rs`). Ren
 
 ## Tests
 
-`tests/bugs/access/a_new_index_or_name_needs_the_right_to_create.py`.
+`tests/stories/privileges/owners_and_grants.story::a_new_index_or_name_needs_the_right_to_create`.
 
 ## Attempts to break it
 

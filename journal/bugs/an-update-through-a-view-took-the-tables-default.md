@@ -14,7 +14,7 @@ An update settles it at the view.
 
 ## Tests
 
-`tests/bugs/queries/an_update_through_a_view_takes_the_views_default.py`.
+`tests/stories/views/stored_and_writable_views.story::an_update_through_a_view_takes_the_views_default`.
 
 ## Attempts to break it
 

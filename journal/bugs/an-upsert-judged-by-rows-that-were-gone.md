@@ -15,6 +15,6 @@ Writing them before each search would have been simpler, but a statement without
 
 ## Tests
 
-- [`an_upsert_is_not_excluded_by_a_row_that_its_statement_has_removed`](../../tests/bugs/constraints/an_upsert_is_not_excluded_by_a_row_that_its_statement_has_removed.py)
-- [`an_upsert_takes_a_key_that_a_trigger_has_just_freed`](../../tests/bugs/constraints/an_upsert_takes_a_key_that_a_trigger_has_just_freed.py)
-- The session's script `upsert_conflicts.sql`
+- [`an_upsert_is_not_excluded_by_a_row_that_its_statement_has_removed`](../../tests/stories/writes/upserts.story)
+- [`an_upsert_takes_a_key_that_a_trigger_has_just_freed`](../../tests/stories/writes/upserts.story)
+- The session's script `tests/stories/writes/upsert_conflicts.story`

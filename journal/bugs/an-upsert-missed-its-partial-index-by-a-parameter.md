@@ -16,4 +16,4 @@ Such an upsert keeps its condition, and each run picks the indexes whose predica
 
 ## Test
 
-`constraints/an_upsert_finds_its_partial_index_by_a_parameter.py`, and the script `prepared_meanings.sql`.
+`writes/upserts::an_upsert_finds_its_partial_index_by_a_parameter`, and the story `tests/stories/prepared_statements/prepared_meanings.story`.

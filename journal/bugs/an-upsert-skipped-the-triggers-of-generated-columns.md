@@ -16,4 +16,4 @@ PostgreSQL 15, whose version Ledgerline reports, counts every generated column a
 
 ## Test
 
-`queries/an_upsert_fires_the_triggers_of_generated_columns_as_in_postgresql.py`.
+`writes/upserts::an_upsert_fires_the_triggers_of_generated_columns_as_in_postgresql`.

@@ -14,5 +14,5 @@ Only a complete index is adopted. The check of families fails any change after w
 
 ## Tests
 
-- [`an_attached_table_with_an_unfinished_index_gets_its_parents_unique_constraint`](../../tests/bugs/constraints/an_attached_table_with_an_unfinished_index_gets_its_parents_unique_constraint.py)
-- The session's script `partition_families.sql`
+- [`an_attached_table_with_an_unfinished_index_gets_its_parents_unique_constraint`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

@@ -25,4 +25,4 @@ Each such entry costs a read and an attempt. **Still 40001 without an overlap:**
 
 ## Test
 
-`tests/bugs/constraints/bookings_that_do_not_overlap_both_commit.py`, and `crates/sql/session/tests/exclusions.rs`.
+`tests/stories/constraints/bookings.story::bookings_that_do_not_overlap_both_commit`, and `crates/sql/session/tests/exclusions.rs`.

@@ -22,7 +22,7 @@ A stored view that now fails is bound again with its casts as written.
 
 ## Tests
 
-`two_outputs_that_are_alike_are_two_keys_of_a_rollup.py`, `a_key_is_found_within_a_cast_to_a_length.py` and `branches_of_one_domain_are_not_grouped_by_its_base_type.py` in `tests/bugs/queries`.
+`queries/grouping::two_outputs_that_are_alike_are_two_keys_of_a_rollup`, `queries/grouping::a_key_is_found_within_a_cast_to_a_length` and `domains/checks_and_casts::branches_of_one_domain_are_not_grouped_by_its_base_type` in `tests/stories`.
 Some 40,000 groupings were compared with PostgreSQL 15 and 4f9b8974. None that both run is rejected. Six views that 4f9b8974 made kept their rows and types. Two kinds that both releases reject wrongly are marked in `a_rare_spelling_of_a_key_is_grouped.py`.
 
 ## Totals that still differ
@@ -37,7 +37,7 @@ PostgreSQL 15 simplifies expressions before it looks for the keys in them, and s
 
 A second review compared 2,800 groupings with repeated outputs, parameters, casts, `DISTINCT` and windows. None that 4f9b8974 and PostgreSQL both run is rejected.
 Of 416 views that 4f9b8974 had stored, and of 350 tried through its dump and a new one, only those with [an older bug](an-array-of-integers-lost-its-bits.md) changed their rows.
-The case that `own_differences.sql` had for the refusal is now the last of `two_outputs_that_are_alike_are_two_keys_of_a_rollup.py`. That is as strict: it demands the exact rows, holds on PostgreSQL, and fails on 4f9b8974.
+The case that `tests/stories/differences/own_differences.story` had for the refusal is now the last of `queries/grouping::two_outputs_that_are_alike_are_two_keys_of_a_rollup`. That is as strict: it demands the exact rows, holds on PostgreSQL, and fails on 4f9b8974.
 
 ## Cost
 

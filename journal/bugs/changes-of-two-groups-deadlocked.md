@@ -21,4 +21,4 @@ One more lock for a superuser's change of a membership.
 
 ## Test
 
-`access/changes_of_two_groups_members_do_not_deadlock.py`.
+`privileges/roles::changes_of_two_groups_members_do_not_deadlock`.

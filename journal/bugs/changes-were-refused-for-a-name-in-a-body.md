@@ -15,7 +15,7 @@ of schema relies on the names in its bodies, so two changes cannot mend it betwe
 
 ## Tests
 
-- tests/bugs/stored/a_function_behind_a_check_can_be_dropped_and_made_again.py
+- tests/stories/stored_sql/called_functions.story::a_function_behind_a_check_can_be_dropped_and_made_again
 - tests/stories/stored_sql/stored_changes.story, and own_stored_sql.sql beside it
 - `two_changes_do_not_mend_an_index_between_them`, in crates/sql/session/tests/schema_changes.rs
 

@@ -14,12 +14,12 @@ The decoder looked for the marker before either ending, and counted the newline 
 
 ## Tests
 
-`tests/bugs/queries/copy_rejects_an_end_marker_with_another_ending.py`. Each pair of endings was compared once with PostgreSQL 15, as text and CSV, whole and byte by byte.
+`tests/stories/writes/copy.story::copy_rejects_an_end_marker_with_another_ending`. Each pair of endings was compared once with PostgreSQL 15, as text and CSV, whole and byte by byte.
 
 ## Attempts to break it
 
 A second review compared 20 files with PostgreSQL 15, as text, CSV and CSV with a header, whole and byte by byte, and four scripts of psql's. All endings agreed.
-But in text a `\.` that ended nothing was loaded as a dot. It now fails with 22P04 (`copy_takes_no_end_marker_for_data.py`). So does one at the end of a longer line, where PostgreSQL 15 silently drops all later rows.
+But in text a `\.` that ended nothing was loaded as a dot. It now fails with 22P04 (`writes/copy::copy_takes_no_end_marker_for_data`). So does one at the end of a longer line, where PostgreSQL 15 silently drops all later rows.
 
 ## Cost
 

@@ -18,4 +18,4 @@ Cost: none.
 
 ## Tests
 
-`queries/create_table_as_takes_no_variable_for_a_column.py`, and the script `routines_within.sql`.
+`routines/loops_and_handlers::create_table_as_takes_no_variable_for_a_column`, and the story `tests/stories/routines/routines_within.story`.

@@ -14,7 +14,7 @@ Its items are bound one by one.
 
 ## Tests
 
-`tests/bugs/queries/default_may_stand_beside_a_star_in_an_assigned_row.py`.
+`tests/stories/writes/assigned_rows.story::default_may_stand_beside_a_star_in_an_assigned_row`.
 
 ## Attempts to break it
 

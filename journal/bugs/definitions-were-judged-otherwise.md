@@ -22,4 +22,4 @@ A migration that 0.4.0 took and PostgreSQL rejects for the first, second or fift
 
 ## Tests
 
-`stored/a_replaced_view_keeps_its_columns_domains.py`, and the scripts `judged_definitions.sql` and `own_missing_forms.sql`.
+`domains/checks_and_casts::a_replaced_view_keeps_its_columns_domains`, and the stories `tests/stories/schema/judged_definitions.story` and `tests/stories/differences/own_missing_forms.story`.

@@ -19,7 +19,7 @@ Views that were stored before go on working.
 
 ## Tests
 
-`tests/bugs/queries/ambiguous_fields_and_locks_on_missing_rows_are_rejected.py`. Its cases came unchanged from `doubtful_names_and_locks_are_judged_as_in_postgresql.py`.
+`tests/stories/expressions/rejected_statements.story::ambiguous_fields_and_locks_on_missing_rows_are_rejected`. Its cases came unchanged from `expressions/rejected_statements::doubtful_names_and_locks_are_judged_as_in_postgresql`.
 
 ## Attempts to break it
 
@@ -27,7 +27,7 @@ A second review compared some 250 locking queries, 64 quoted names and 17 fields
 A few that PostgreSQL rejects were run, with the right rows. One whose outer condition is `IN` with a subquery is [now rejected](unlike-records-and-rare-casts-and-locks-were-run.md).
 
 A dump of 782cca0b no longer restored if one of its views broke the new rules. Definitions that are made with an empty search path, as a dump's are, are now spared by all of them
-(`tests/bugs/stored/a_dump_restores_views_that_are_now_rejected.py`).
+(`tests/stories/stored_sql/restored_definitions.story::a_dump_restores_views_that_are_now_rejected`).
 
 ## Cost
 

@@ -14,5 +14,5 @@ That takes `CASCADE`, which now also reaches what depends on the copies.
 
 ## Tests
 
-- [`dropping_a_parents_index_takes_no_partitions_primary_key`](../../tests/bugs/constraints/dropping_a_parents_index_takes_no_partitions_primary_key.py)
-- The session's script `partition_families.sql`
+- [`dropping_a_parents_index_takes_no_partitions_primary_key`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

@@ -20,4 +20,4 @@ The first try missed `DISTINCT`, whose keys had no sort keys, and `IS DISTINCT F
 
 ## Test
 
-`queries/equal_text_queries_fall_into_one_group.py`, and the script `text_queries.sql`. Queries within rows and arrays are still open: `queries/equal_text_queries_are_equal_within_rows_and_arrays.py`.
+`text_search/queries_and_configurations::equal_text_queries_fall_into_one_group`, and the story `tests/stories/text_search/text_queries.story`. Queries within rows and arrays are still open: `text_search/queries_and_configurations::equal_text_queries_are_equal_within_rows_and_arrays`.

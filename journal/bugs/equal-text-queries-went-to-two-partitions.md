@@ -16,4 +16,4 @@ A new table with such a key is refused with 0A000. To route without the marks wo
 
 ## Test
 
-`constraints/equal_text_queries_share_a_partition.py`.
+`text_search/queries_and_configurations::equal_text_queries_share_a_partition`.

@@ -18,4 +18,4 @@ Cost: none.
 
 ## Tests
 
-`queries/found_and_row_count_outlast_what_does_not_set_them.py`.
+`routines/loops_and_handlers::found_and_row_count_outlast_what_does_not_set_them`.

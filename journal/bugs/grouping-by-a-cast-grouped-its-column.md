@@ -15,8 +15,8 @@ Within a larger expression the column still counts as its cast, since PostgreSQL
 
 ## Tests
 
-`grouping_by_a_cast_does_not_group_its_column.py` and `keys_and_casts_that_postgresql_accepts_are_accepted.py` in `tests/bugs/queries`,
-and `tests/bugs/stored/a_dump_restores_views_that_group_by_a_cast_or_cast_a_record.py`.
+`queries/grouping::grouping_by_a_cast_does_not_group_its_column` and `queries/grouping::keys_and_casts_that_postgresql_accepts_are_accepted` in `tests/stories`,
+and `tests/stories/stored_sql/restored_definitions.story::a_dump_restores_views_that_group_by_a_cast_or_cast_a_record`.
 
 Some 650 groupings by casts and by columns of `USING` were compared once with PostgreSQL 15. None that both had run was rejected.
 

@@ -19,14 +19,14 @@ A cast that changes no value left no trace, so a column looked like its cast. An
 
 ## Tests
 
-`a_rollup_tells_a_column_from_its_cast.py`, `a_rollup_makes_a_subquery_that_is_its_key_null.py` and `grouping_knows_a_key_however_it_is_used.py` in `tests/bugs/queries`.
+`queries/grouping::a_rollup_tells_a_column_from_its_cast`, `queries/grouping::a_rollup_makes_a_subquery_that_is_its_key_null` and `queries/grouping::grouping_knows_a_key_however_it_is_used` in `tests/stories`.
 
 2,198 queries were compared once with PostgreSQL 15. None that it runs was rejected, 4 were refused, and 157 that it rejects were run. 29 differed because of what its planner does:
 it merges two casts in a row, as in `v::text::varchar`, and so misses a key, and it drops an `ORDER BY` on a key that it takes for a constant.
 
 ## Attempts to break it
 
-A second review compared 11,000 queries with PostgreSQL 15 and 782cca0b, with windows, domains, collations, `USING` and views. These are now mended (`grouping_knows_a_key_in_a_window_and_behind_two_casts.py`):
+A second review compared 11,000 queries with PostgreSQL 15 and 782cca0b, with windows, domains, collations, `USING` and views. These are now mended (`queries/grouping::grouping_knows_a_key_in_a_window_and_behind_two_casts`):
 
 - A window that was ordered or partitioned by a key with a subquery computed its own copy, and so ranked the total wrongly. One that was ordered by a key with `COLLATE` missed that key.
 - Two casts in a row between `text` and `varchar` now count as one, as in PostgreSQL.

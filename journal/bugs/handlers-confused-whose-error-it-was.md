@@ -18,4 +18,4 @@ RAISE marks its errors. A handler sees those, and no other 40001 or refusal.
 
 ## Test
 
-`tests/bugs/transactions/a_handler_catches_no_40001_that_the_gateway_raises.py`, `tests/bugs/transactions/a_handler_catches_a_routines_own_feature_not_supported.py`.
+`tests/stories/routines/loops_and_handlers.story::a_handler_catches_no_40001_that_the_gateway_raises`, `tests/stories/routines/loops_and_handlers.story::a_handler_catches_a_routines_own_feature_not_supported`.

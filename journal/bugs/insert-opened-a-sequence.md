@@ -15,7 +15,7 @@ As in PostgreSQL, it is waived only for the default of an identity column.
 ## Tests
 
 `only_an_identity_column_draws_without_a_privilege` in `crates/sql/session/tests/roles.rs`.
-`tests/bugs/access/drawing_from_a_sequence_takes_its_privilege.py`.
+`tests/stories/privileges/owners_and_grants.story::drawing_from_a_sequence_takes_its_privilege`.
 
 ## Attempts to break it
 

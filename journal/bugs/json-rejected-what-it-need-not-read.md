@@ -14,7 +14,7 @@ It checks only their syntax. Taking such a value apart, or making `jsonb` of it,
 
 ## Tests
 
-`tests/bugs/queries/json_takes_whatever_has_the_right_syntax.py`.
+`tests/stories/expressions/values_and_casts.story::json_takes_whatever_has_the_right_syntax`.
 
 ## Attempts to break it
 

@@ -20,14 +20,14 @@ PostgreSQL goes by the order in which the keys were made, which an import or sev
 
 ## Tests
 
-`no_trigger_fires_after_a_row_has_broken_a_key.py` and `a_key_that_is_broken_in_the_middle_fails_a_cascade.py` in `tests/bugs/queries`, and `tests/stories/writes/several_writes.story`.
+`no_trigger_fires_after_a_row_has_broken_a_key.py` and `foreign_keys/actions_and_checks::a_key_that_is_broken_in_the_middle_fails_a_cascade` in `tests/bugs/queries` and `tests/stories`, and `tests/stories/writes/several_writes.story`.
 
 ## Attempts to break it
 
 A second review tried 5,000 random cascades against PostgreSQL, cascades of 8,000 rows and of 500 levels, and triggers that lock a row or undo their write. None failed that PostgreSQL accepts.
 
 For a while, a row counted as changed if it had been written at all since the statement or the parent's action began. Another review found valid work that this failed: a tree whose trigger sets a flag
-that the parent already has. PostgreSQL comes to the parent first, which was stored first, and we come to whichever key sorts first (`a_trigger_may_touch_a_row_that_postgresql_changes_first.py`).
+that the parent already has. PostgreSQL comes to the parent first, which was stored first, and we come to whichever key sorts first (`triggers/firing_order::a_trigger_may_touch_a_row_that_postgresql_changes_first`).
 We do not know PostgreSQL's order, and a row with equal values loses nothing. So only values count again, unless [the row's own trigger has rewritten it](a-trigger-rewrote-its-own-row.md).
 `a_cascade_fails_where_postgresqls_does.py` is open.
 

@@ -15,7 +15,7 @@ A sort fails with 42804 if its first key has records whose first fields differ i
 
 ## Tests
 
-`tests/bugs/queries/later_syntax_and_unlike_records_are_rejected.py`.
+`tests/stories/types/records.story::later_syntax_and_unlike_records_are_rejected`.
 
 ## Attempts to break it
 

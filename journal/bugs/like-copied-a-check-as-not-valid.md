@@ -14,8 +14,8 @@ The flag was copied.
 
 The copy is valid.
 
-The other cases of `stored/a_replaced_view_keeps_its_columns_domains.py` were [mended later](definitions-were-judged-otherwise.md).
+The other cases of `domains/checks_and_casts::a_replaced_view_keeps_its_columns_domains` were [mended later](definitions-were-judged-otherwise.md).
 
 ## Test
 
-The end of the script `old_orphans.sql`.
+The end of the story `tests/stories/foreign_keys/old_orphans.story`.

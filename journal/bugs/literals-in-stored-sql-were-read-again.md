@@ -17,9 +17,9 @@ Only plain dates and times were pinned, by a search of the text, and labels were
 `tests/stories/stored_sql/stored_sql.story`, and in `tests/bugs/stored`:
 
 - `a_range_literal_is_read_when_postgresql_reads_it.py`
-- `a_range_of_times_in_an_index_means_the_same_in_every_session.py`
+- `indexes/expressions_and_rebuilds::a_range_of_times_in_an_index_means_the_same_in_every_session`
 - `a_rewrite_beside_writers_reads_its_literals_in_its_own_session.py`
-- `renaming_a_label_keeps_the_meaning_of_indexes_and_defaults.py`
+- `indexes/expressions_and_rebuilds::renaming_a_label_keeps_the_meaning_of_indexes_and_defaults`
 
 ## Attempts to break it
 

@@ -15,7 +15,7 @@ A template remembers the types that its literals were read as. If a later plan w
 ## Tests
 
 - `a_write_that_has_waited_for_a_change_of_type_reads_its_literals_again`, in crates/sql/session/tests/migrations.rs
-- tests/bugs/schema/a_write_that_waited_for_a_change_of_type_stores_the_right_value.py
+- tests/stories/schema/concurrent_migrations.story::a_write_that_waited_for_a_change_of_type_stores_the_right_value
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ Only the relation that the statement named was looked at.
 
 ## Tests
 
-`tests/bugs/access/locking_a_view_needs_the_right_on_its_table.py`.
+`tests/stories/privileges/owners_and_grants.story::locking_a_view_needs_the_right_on_its_table`.

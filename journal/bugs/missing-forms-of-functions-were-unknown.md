@@ -18,4 +18,4 @@ Each function and operator in PostgreSQL 15's catalog was called with its own ty
 
 ## Test
 
-The script `own_missing_forms.sql`.
+The script `tests/stories/differences/own_missing_forms.story`.

@@ -16,4 +16,4 @@ The runs are counted without the marks too.
 
 ## Test
 
-`queries/mode_counts_equal_text_queries_as_one.py`.
+`text_search/queries_and_configurations::mode_counts_equal_text_queries_as_one`.

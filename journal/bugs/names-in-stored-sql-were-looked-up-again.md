@@ -16,17 +16,17 @@ Stored SQL was bare text. It was bound again at each use, along another search p
 
 `tests/stories/stored_sql/stored_sql.story`, `scripts/fuzz-stored-sql`, and in `tests/bugs/stored`:
 
-- `a_stored_call_of_a_built_in_function_stays_that_function.py`
-- `stored_sql_calls_the_functions_that_its_author_meant.py`
-- `stored_text_calls_the_function_that_its_author_meant.py`
-- `renaming_a_column_leaves_fields_of_the_same_name_alone.py`
-- `renaming_a_column_leaves_literals_and_keywords_alone.py`
-- `a_whole_row_in_a_check_or_an_index_outlasts_changes_of_columns.py`
-- `a_view_keeps_its_columns_when_an_earlier_one_is_dropped.py`
-- `a_view_keeps_its_columns_when_another_is_dropped.py`
-- `a_view_sees_no_column_of_the_query_that_uses_it.py`
+- `stored_sql/called_functions::a_stored_call_of_a_built_in_function_stays_that_function`
+- `stored_sql/called_functions::stored_sql_calls_the_functions_that_its_author_meant`
+- `stored_sql/called_functions::stored_text_calls_the_function_that_its_author_meant`
+- `stored_sql/changed_columns_and_types::renaming_a_column_leaves_fields_of_the_same_name_alone`
+- `stored_sql/changed_columns_and_types::renaming_a_column_leaves_literals_and_keywords_alone`
+- `indexes/expressions_and_rebuilds::a_whole_row_in_a_check_or_an_index_outlasts_changes_of_columns`
+- `views/stored_and_writable_views::a_view_keeps_its_columns_when_an_earlier_one_is_dropped`
+- `views/stored_and_writable_views::a_view_keeps_its_columns_when_another_is_dropped`
+- `views/stored_and_writable_views::a_view_sees_no_column_of_the_query_that_uses_it`
 - `a_permanent_table_cannot_come_to_depend_on_a_temporary_type.py`
-- `temporary_objects_of_another_session_block_no_change_of_schema.py`
+- `stored_sql/changed_columns_and_types::temporary_objects_of_another_session_block_no_change_of_schema`
 
 ## Attempts to break it
 

@@ -16,8 +16,8 @@ CONSTRAINTS` takes the schema that it names, or the first of the path that has t
 
 ## Tests
 
-`a_long_name_in_a_search_path_finds_its_schema.py`, `a_search_path_can_put_pg_catalog_last.py` and
-`set_constraints_defers_only_the_schema_that_it_names.py` in `tests/bugs/queries`.
+`queries/name_resolution::a_long_name_in_a_search_path_finds_its_schema`, `queries/name_resolution::a_search_path_can_put_pg_catalog_last` and
+`constraints/deferred_constraints::set_constraints_defers_only_the_schema_that_it_names` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ A comparison with all of up to 100 constants is spelt out, on either side of a p
 
 ## Test
 
-`tests/bugs/constraints/an_upsert_finds_a_not_in_index_by_its_inequalities.py`
+`tests/stories/writes/upserts.story::an_upsert_finds_a_not_in_index_by_its_inequalities`

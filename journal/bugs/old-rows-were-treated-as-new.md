@@ -18,8 +18,8 @@ only those that it adds, and tests only what is validated. So the last commit of
 
 - `a_rewrite_leaves_alone_what_it_was_not_asked_to_change`, in crates/sql/session/tests/migrations.rs
 - `a_check_is_not_called_valid_over_rows_that_were_rewritten_after_its_scan`, in the same file
-- tests/bugs/schema/a_generated_key_keeps_its_value_while_its_sources_do.py
-- tests/bugs/schema/a_rewrite_leaves_constraints_that_are_not_valid_alone.py
+- tests/stories/schema/altered_tables.story::a_generated_key_keeps_its_value_while_its_sources_do
+- tests/stories/schema/altered_tables.story::a_rewrite_leaves_constraints_that_are_not_valid_alone
 
 ## Attempts to break it
 

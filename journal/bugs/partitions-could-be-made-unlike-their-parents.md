@@ -14,6 +14,6 @@ The check of families compares generated columns, the names of checks, the defer
 
 ## Tests
 
-- [`changes_of_partitions_that_postgresql_rejects_are_rejected`](../../tests/bugs/constraints/changes_of_partitions_that_postgresql_rejects_are_rejected.py)
-- [`a_table_that_cannot_be_a_partition_is_not_attached`](../../tests/bugs/constraints/a_table_that_cannot_be_a_partition_is_not_attached.py)
-- The session's script `partition_families.sql`
+- [`changes_of_partitions_that_postgresql_rejects_are_rejected`](../../tests/stories/partitions/constraints_and_triggers.story)
+- [`a_table_that_cannot_be_a_partition_is_not_attached`](../../tests/stories/partitions/constraints_and_triggers.story)
+- The session's script `tests/stories/partitions/partition_families.story`

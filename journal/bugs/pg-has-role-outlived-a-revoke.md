@@ -16,7 +16,7 @@ All their answers pass through one function, which gives the newest catalog's if
 
 ## Test
 
-`tests/bugs/access/a_revoke_stops_a_policy_or_a_mask_that_asks_for_the_right.py`
+`tests/stories/row_security/policies.story::a_revoke_stops_a_policy_or_a_mask_that_asks_for_the_right`
 
-A tester of the fix found four more ways: `row_security_active`, `pg_auth_members`, a table that was made anew, and a swapped column that a definer gets through another function. They are closed too: `access/a_lost_right_closes_every_mask_in_an_open_transaction.py`.
-The next found `information_schema`, and `pg_auth_members` through a definer: `access/a_lost_right_closes_a_mask_that_reads_the_catalog.py`.
+A tester of the fix found four more ways: `row_security_active`, `pg_auth_members`, a table that was made anew, and a swapped column that a definer gets through another function. They are closed too: `privileges/revokes_in_open_transactions::a_lost_right_closes_every_mask_in_an_open_transaction`.
+The next found `information_schema`, and `pg_auth_members` through a definer: `privileges/revokes_in_open_transactions::a_lost_right_closes_a_mask_that_reads_the_catalog`.

@@ -14,12 +14,12 @@ The wait is taken out. The view shows what has been committed, and a transaction
 
 ## Tests
 
-`tests/bugs/queries/pg_sequences_waits_for_no_open_change.py`. It replaces the two tests that asked for the wait, and demands the exact value beside a change, within it, and after its commit or rollback.
+`tests/stories/sequences/sequences.story::pg_sequences_waits_for_no_open_change`. It replaces the two tests that asked for the wait, and demands the exact value beside a change, within it, and after its commit or rollback.
 
 ## Attempts to break it
 
 A second review checked the replacement. The documents of 95cb781 already said that a plain query never waits. The first test had no other case left, and those that it once had are in
-`a_failing_constant_draws_no_number_and_temporary_sequences_are_private.py`. The second one's other cases asked only that some readers do not wait.
+`sequences/sequences::a_failing_constant_draws_no_number_and_temporary_sequences_are_private`. The second one's other cases asked only that some readers do not wait.
 
 ## Cost
 

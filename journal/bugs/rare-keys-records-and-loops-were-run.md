@@ -29,7 +29,7 @@ Stored views and those of a dump are spared. What is left is open, with the reas
 
 ## Tests
 
-`rare_records_keys_and_loops_are_judged_as_in_postgresql.py`, `a_rollup_takes_a_cast_to_its_own_length_for_the_column.py`, `a_column_is_grouped_only_through_the_cast_that_is_a_key.py` and `a_record_gets_a_row_type_only_where_it_has_one_in_postgresql.py` in `tests/bugs/queries`.
+`types/records::rare_records_keys_and_loops_are_judged_as_in_postgresql`, `queries/grouping::a_rollup_takes_a_cast_to_its_own_length_for_the_column`, `queries/grouping::a_column_is_grouped_only_through_the_cast_that_is_a_key` and `types/records::a_record_gets_a_row_type_only_where_it_has_one_in_postgresql` in `tests/stories`.
 
 Some 75,000 groupings, with each of PostgreSQL's functions and operators, 11,000 uses of records and 1,200 loops were compared with PostgreSQL 15 and 4f9b8974.
 The first drafts rejected a few that both run: casts to a length, casts written as calls, and columns of `USING`. The last rejected none.

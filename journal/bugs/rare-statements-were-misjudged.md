@@ -19,8 +19,8 @@ Each now has PostgreSQL's rule. The domains of `information_schema` are refused.
 
 ## Tests
 
-`rare_statements_get_an_answer_or_a_refusal.py`, `more_statements_that_postgresql_rejects_are_rejected.py` and `ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` in
-`tests/bugs/queries`, and `tests/stories/expressions/rare_forms.story`. Two cases of the second were [fixed later](later-syntax-was-accepted.md), and have moved unchanged to `later_syntax_and_unlike_records_are_rejected.py`.
+`expressions/rejected_statements::rare_statements_get_an_answer_or_a_refusal`, `expressions/rejected_statements::more_statements_that_postgresql_rejects_are_rejected` and `constraints/deferred_constraints::ambiguous_queries_and_changes_beside_deferred_checks_are_rejected` in
+`tests/stories`, and `tests/stories/expressions/rare_forms.story`. Two cases of the second were [fixed later](later-syntax-was-accepted.md), and have moved unchanged to `types/records::later_syntax_and_unlike_records_are_rejected`.
 
 ## Attempts to break it
 

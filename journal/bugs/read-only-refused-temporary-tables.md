@@ -18,4 +18,4 @@ Statements, COPY and sequence functions may write in the session's temporary sch
 
 ## Test
 
-`tests/bugs/transactions/a_read_only_transaction_may_write_its_temporary_tables.py`.
+`tests/stories/transactions/modes_and_savepoints.story::a_read_only_transaction_may_write_its_temporary_tables`.

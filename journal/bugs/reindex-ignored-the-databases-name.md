@@ -14,7 +14,7 @@ Any other name is refused with 0A000, as in PostgreSQL. So it is for `REINDEX SY
 
 ## Tests
 
-`tests/bugs/schema/reindex_of_another_database_is_refused.py`.
+`tests/stories/indexes/expressions_and_rebuilds.story::reindex_of_another_database_is_refused`.
 
 ## Attempts to break it
 

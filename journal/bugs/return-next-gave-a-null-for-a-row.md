@@ -14,7 +14,7 @@ The value was passed on as it was. PostgreSQL keeps such a set as a table.
 
 ## Tests
 
-`tests/bugs/queries/return_next_makes_a_row_of_a_null.py`.
+`tests/stories/routines/loops_and_handlers.story::return_next_makes_a_row_of_a_null`.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ It tries both, and the view hides their rows.
 
 ## Tests
 
-`tests/bugs/queries/a_failing_constant_draws_no_number_and_temporary_sequences_are_private.py`.
+`tests/stories/sequences/sequences.story::a_failing_constant_draws_no_number_and_temporary_sequences_are_private`.
 
 ## Attempts to break it
 

@@ -16,7 +16,7 @@ They are bound for nobody in particular. Each statement that stores rows asks fo
 
 In `tests/bugs/stored`:
 
-- `rights_do_not_depend_on_who_used_a_table_first.py`
+- `privileges/owners_and_grants::rights_do_not_depend_on_who_used_a_table_first`
 
 ## Attempts to break it
 

@@ -16,4 +16,4 @@ An expression with a subquery, a FROM or a WHERE sets it. That goes by the synta
 
 ## Test
 
-`queries/row_count_follows_an_expression_with_a_subquery.py`.
+`routines/loops_and_handlers::row_count_follows_an_expression_with_a_subquery`.

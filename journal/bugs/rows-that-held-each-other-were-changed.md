@@ -20,7 +20,7 @@ Rows that a change of schema has rewritten do not count as written, since Postgr
 
 ## Tests
 
-`parents_that_hold_each_other_are_not_deleted_together.py`, `new_rows_that_refer_to_each_other_are_not_renumbered_together.py` and `rows_that_pass_their_keys_in_some_order_are_changed_together.py` in `tests/bugs/queries`.
+`foreign_keys/actions_and_checks::parents_that_hold_each_other_are_not_deleted_together`, `foreign_keys/actions_and_checks::new_rows_that_refer_to_each_other_are_not_renumbered_together` and `foreign_keys/actions_and_checks::rows_that_pass_their_keys_in_some_order_are_changed_together` in `tests/stories`.
 
 7,500 random schemas, rows and statements were compared once with PostgreSQL 15. 138 more now fail as there, and none that both had run.
 

@@ -15,6 +15,6 @@ Mending the one `retain` would have left two records that must agree. The commit
 
 ## Tests
 
-- [`a_deferred_unique_constraint_holds_after_set_constraints`](../../tests/bugs/constraints/a_deferred_unique_constraint_holds_after_set_constraints.py)
-- [`a_routine_that_defers_constraints_twice_leaves_no_duplicate`](../../tests/bugs/constraints/a_routine_that_defers_constraints_twice_leaves_no_duplicate.py)
-- The session's script `pending_checks.sql`
+- [`a_deferred_unique_constraint_holds_after_set_constraints`](../../tests/stories/constraints/deferred_constraints.story)
+- [`a_routine_that_defers_constraints_twice_leaves_no_duplicate`](../../tests/stories/constraints/deferred_constraints.story)
+- The session's script `tests/stories/constraints/pending_checks.story`

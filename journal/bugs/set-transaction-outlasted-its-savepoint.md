@@ -18,4 +18,4 @@ It gets 25001 inside a savepoint too.
 
 ## Test
 
-`tests/bugs/transactions/set_transaction_in_a_savepoint_does_not_outlast_it.py`.
+`tests/stories/transactions/modes_and_savepoints.story::set_transaction_in_a_savepoint_does_not_outlast_it`.

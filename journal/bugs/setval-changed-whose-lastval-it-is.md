@@ -18,4 +18,4 @@ Only `nextval` does.
 
 ## Test
 
-`tests/bugs/transactions/lastval_is_of_the_sequence_that_nextval_used_last.py`.
+`tests/stories/sequences/sequences.story::lastval_is_of_the_sequence_that_nextval_used_last`.

@@ -23,7 +23,7 @@ Uniqueness is also judged before each write that nobody reads, unless a write th
 
 ## Tests
 
-`each_write_of_a_with_ends_with_its_own_statement_triggers.py` and `the_writes_of_a_with_come_in_postgresqls_order.py` in `tests/bugs/queries`, and `tests/stories/writes/several_writes.story`.
+`writes/writes_in_with::each_write_of_a_with_ends_with_its_own_statement_triggers` and `writes/writes_in_with::the_writes_of_a_with_come_in_postgresqls_order` in `tests/stories`, and `tests/stories/writes/several_writes.story`.
 
 ## Attempts to break it
 

@@ -26,7 +26,7 @@ A [sort](later-syntax-was-accepted.md), or [grouping by them alone](unlike-recor
 
 ## Tests
 
-`admitted_small_differences_are_mended_or_refused.py` and `names_that_postgresql_rejects_are_rejected.py` in `tests/bugs/queries`.
+`expressions/rejected_statements::admitted_small_differences_are_mended_or_refused` and `expressions/rejected_statements::names_that_postgresql_rejects_are_rejected` in `tests/stories`.
 `catalog.story`, `dates_and_times.story`, `rejections.story` and `own_differences.story` in `tests/stories`, and
 `a_databases_locale_orders_the_strings_within_jsonb` in `crates/sql/session/tests/databases.rs`.
 
@@ -34,14 +34,14 @@ A [sort](later-syntax-was-accepted.md), or [grouping by them alone](unlike-recor
 
 The test of hostile statements found that the refusal also hit a recursive `UNION` whose records nest ever deeper, which PostgreSQL runs. A recursive one is no longer refused.
 
-A second review found 23 more queries that it refused, and that PostgreSQL and 95cb781 run: see `records_that_differ_in_a_later_field_are_compared.py`.
+A second review found 23 more queries that it refused, and that PostgreSQL and 95cb781 run: see `types/records::records_that_differ_in_a_later_field_are_compared`.
 It now applies only if no earlier field can tell the records apart, and not to a bare NULL or a `CASE` that decides alike for all rows. It still hits records
 of which one shape happens never to occur. So that nothing that now runs takes a number for a date, fields that are kept as integers are compared with their type's category.
 Prepared statements with `'now'` agreed with PostgreSQL, but for one that is prepared in the transaction that creates its table.
 
 A third put each pair of fifteen kinds of value into a later field, under `UNION` and a join. Nothing that PostgreSQL runs was refused or answered otherwise, and no number equalled a date.
 But within a category a date could equal a time or another day's timestamp, and one enum's label another's, where PostgreSQL fails. Dates, times and enums are now compared with their very type
-(`records_do_not_take_a_date_for_a_time.py`), so such records are unequal.
+(`types/records::records_do_not_take_a_date_for_a_time`), so such records are unequal.
 
 A fourth put pairs of dates, timestamps, enums, domains, nulls and bare literals through `=`, `IN`, `DISTINCT`, joins, `GROUP BY` and `UNION`, and tried composite columns, ranges and functions that return records.
 No answer changed where PostgreSQL gives one. Where it fails with 42804, a `timestamp` field no longer equals a `timestamptz` field of the same reading in UTC.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`queries/every_setting_of_the_planner_is_accepted.py`.
+`catalog/options_and_settings::every_setting_of_the_planner_is_accepted`.

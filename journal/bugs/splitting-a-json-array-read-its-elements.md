@@ -14,7 +14,7 @@ Those two check only its syntax. Functions and operators that may need an elemen
 
 ## Tests
 
-`tests/bugs/queries/a_json_array_is_split_whatever_its_elements_are.py`.
+`tests/stories/expressions/values_and_casts.story::a_json_array_is_split_whatever_its_elements_are`.
 
 ## Attempts to break it
 

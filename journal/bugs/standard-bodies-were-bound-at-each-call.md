@@ -22,7 +22,7 @@ The first version also looked for the index of an `ON CONFLICT (…)` when the b
 
 ## Tests
 
-`tests/bugs/queries/a_standard_body_keeps_its_meaning_through_a_rename.py`, `tests/bugs/access/a_standard_body_ignores_its_callers_search_path.py` and `tests/stories/routines/standard_bodies.story`.
+`tests/stories/routines/calls_and_results.story::a_standard_body_keeps_its_meaning_through_a_rename`, `tests/stories/privileges/schema_usage.story::a_standard_body_ignores_its_callers_search_path` and `tests/stories/routines/standard_bodies.story`.
 
 ## Cost
 

@@ -12,8 +12,8 @@ Every use of the column was cast back to `text`. That is right for `=`, but `cit
 
 ## Fix
 
-A `text` column before LIKE or `~` gets no cast. The tester of this fix showed that SIMILAR TO had been missed. It is now stored as the `~` that it stands for (`tests/bugs/stored/a_similar_to_check_ignores_case_once_its_column_is_citext.py`).
+A `text` column before LIKE or `~` gets no cast. The tester of this fix showed that SIMILAR TO had been missed. It is now stored as the `~` that it stands for (`tests/stories/stored_sql/changed_columns_and_types.story::a_similar_to_check_ignores_case_once_its_column_is_citext`).
 
 ## Tests
 
-`tests/bugs/queries/a_stored_pattern_ignores_case_once_its_column_is_citext.py`.
+`tests/stories/stored_sql/changed_columns_and_types.story::a_stored_pattern_ignores_case_once_its_column_is_citext`.

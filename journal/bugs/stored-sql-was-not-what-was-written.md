@@ -16,4 +16,4 @@ Stored SQL is the text of libpg_query's deparser, and nothing checked it. It wri
 
 ## Tests
 
-`stored_sql_means_what_was_written.py` and `a_policy_means_what_was_written.py` in `tests/bugs/queries`.
+`stored_sql/changed_columns_and_types::stored_sql_means_what_was_written` and `row_security/policies::a_policy_means_what_was_written` in `tests/stories`.

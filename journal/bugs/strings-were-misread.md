@@ -15,7 +15,7 @@ Only a quote that begins a name quotes it, and only the spaces around it are dro
 
 ## Tests
 
-`tests/bugs/queries/names_and_values_in_strings_are_read_as_in_postgresql.py`.
+`tests/stories/expressions/values_and_casts.story::names_and_values_in_strings_are_read_as_in_postgresql`.
 
 ## Attempts to break it
 

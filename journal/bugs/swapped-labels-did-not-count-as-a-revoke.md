@@ -18,7 +18,7 @@ A composite type's own fields cannot be renamed. Domains' checks and publication
 
 ## Tests
 
-`tests/bugs/access/renamed_labels_fields_and_sequences_count_as_a_revoke.py`, and `tests/bugs/feed/filters_and_domains_keep_their_members_when_labels_are_swapped.py`, which held before.
+`tests/stories/privileges/revokes_in_open_transactions.story::renamed_labels_fields_and_sequences_count_as_a_revoke`, and `tests/bugs/feed/filters_and_domains_keep_their_members_when_labels_are_swapped.py`, which held before.
 
 ## Cost
 

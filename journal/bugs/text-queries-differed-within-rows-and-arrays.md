@@ -22,4 +22,4 @@ Costs: such a comparison uses no index. A record whose fields the binder does no
 
 ## Test
 
-`queries/equal_text_queries_are_equal_within_rows_and_arrays.py`, and the script `text_queries_within.sql`.
+`text_search/queries_and_configurations::equal_text_queries_are_equal_within_rows_and_arrays`, and the story `tests/stories/text_search/text_queries_within.story`.

@@ -15,7 +15,7 @@ Nothing told the sequence of an identity from any other that a column owns. Labe
 
 ## Tests
 
-`tests/bugs/queries/the_catalogs_describe_sequences_and_indexes_as_postgresqls_do.py`.
+`tests/stories/sequences/sequences.story::the_catalogs_describe_sequences_and_indexes_as_postgresqls_do`.
 
 ## Attempts to break it
 

@@ -14,6 +14,6 @@ The commit leaves the modes alone, and tells the checks that everything is due. 
 
 ## Tests
 
-- [`a_commit_checks_all_constraints_although_a_trigger_defers_them`](../../tests/bugs/constraints/a_commit_checks_all_constraints_although_a_trigger_defers_them.py)
-- [`constraints_stay_deferred_while_a_deferred_trigger_runs`](../../tests/bugs/constraints/constraints_stay_deferred_while_a_deferred_trigger_runs.py)
-- The session's script `pending_checks.sql`
+- [`a_commit_checks_all_constraints_although_a_trigger_defers_them`](../../tests/stories/constraints/deferred_constraints.story)
+- [`constraints_stay_deferred_while_a_deferred_trigger_runs`](../../tests/stories/constraints/deferred_constraints.story)
+- The session's script `tests/stories/constraints/pending_checks.story`

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`queries/the_default_search_configuration_outlasts_a_new_search_path.py`.
+`text_search/queries_and_configurations::the_default_search_configuration_outlasts_a_new_search_path`.

@@ -25,7 +25,7 @@ conditions.
 
 `a_session_lasts_no_longer_than_its_right_to_be_who_it_is`, `a_snapshot_from_before_a_role_does_not_make_it_a_superuser` and
 `the_founder_owns_only_what_it_has_made_or_been_given` in `crates/sql/session/tests/roles.rs`.
-`an_ordinary_role_cannot_make_itself_a_superuser.py` and `a_dropped_roles_session_gains_no_rights.py` in `tests/bugs/access`.
+`an_ordinary_role_cannot_make_itself_a_superuser.py` and `privileges/roles::a_dropped_roles_session_gains_no_rights` in `tests/bugs/access` and `tests/stories`.
 
 ## Attempts to break it
 

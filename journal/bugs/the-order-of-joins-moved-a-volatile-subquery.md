@@ -16,4 +16,4 @@ It waits for every input that is written before it. A later one goes ahead only 
 
 ## Tests
 
-`tests/bugs/queries/reordering_a_join_does_not_move_a_volatile_lateral_subquery.py` and `tests/stories/volatile_functions/volatile_joins.story`.
+`tests/stories/volatile_functions/number_of_calls.story::reordering_a_join_does_not_move_a_volatile_lateral_subquery` and `tests/stories/volatile_functions/volatile_joins.story`.

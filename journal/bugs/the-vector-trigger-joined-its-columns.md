@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`queries/the_vector_trigger_reads_each_of_its_columns.py`.
+`text_search/queries_and_configurations::the_vector_trigger_reads_each_of_its_columns`.

@@ -11,4 +11,4 @@ French ones such as `l'avion` kept their article. The parser splits words at apo
 
 A copy of the empty cast, in a table, a subquery's column or the result of `CASE`, is an ordinary empty string. So is the cast itself in `= ANY (array)`.
 
-The tests are the last statements of `text_search.sql`, `own_letters.sql`, and `copy_needs_the_header_that_it_is_to_check` in `session.rs`.
+The tests are the last statements of `tests/stories/text_search/text_search.story`, `tests/stories/collations/own_letters.story`, and `copy_needs_the_header_that_it_is_to_check` in `session.rs`.

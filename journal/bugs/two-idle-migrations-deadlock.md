@@ -27,4 +27,4 @@ None.
 
 ## Test
 
-`schema/two_migrations_that_find_their_indexes_in_another_order_do_not_deadlock.py` and `schema/idle_changes_that_keep_no_lock_in_postgresql_do_not_deadlock.py`.
+`schema/concurrent_migrations::two_migrations_that_find_their_indexes_in_another_order_do_not_deadlock` and `schema/concurrent_migrations::idle_changes_that_keep_no_lock_in_postgresql_do_not_deadlock`.

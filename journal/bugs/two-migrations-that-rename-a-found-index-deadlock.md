@@ -24,4 +24,4 @@ None.
 
 ## Tests
 
-`schema/two_migrations_that_find_an_index_and_rename_it_do_not_deadlock.py`, `schema/an_index_is_not_found_on_a_table_that_is_being_swapped_out.py` and `schema/a_found_index_holds_up_its_drop_but_no_rename.py`.
+`schema/concurrent_migrations::two_migrations_that_find_an_index_and_rename_it_do_not_deadlock`, `schema/concurrent_migrations::an_index_is_not_found_on_a_table_that_is_being_swapped_out` and `schema/concurrent_migrations::a_found_index_holds_up_its_drop_but_no_rename`.

@@ -20,4 +20,4 @@ A round trip for such a `REVOKE` that finds nothing to do.
 
 ## Test
 
-`access/a_revoke_meets_a_schemas_new_default_privilege_and_an_open_membership.py`.
+`privileges/roles::a_revoke_meets_a_schemas_new_default_privilege_and_an_open_membership`.

@@ -14,7 +14,7 @@ Both ask as PostgreSQL does.
 
 ## Tests
 
-`tests/bugs/access/replacing_a_view_and_reindexing_a_database_need_their_rights.py`.
+`tests/stories/privileges/owners_and_grants.story::replacing_a_view_and_reindexing_a_database_need_their_rights`.
 
 ## Attempts to break it
 

@@ -18,8 +18,8 @@ A new check may not call the first two, since they now have to wait. In one that
 
 ## Tests
 
-`tests/bugs/queries/the_sizes_of_a_tablespace_and_of_the_notification_queue_are_told.py` and `tests/bugs/access/no_function_captures_a_call_for_a_size.py`.
-`tests/bugs/stored/a_dump_restores_a_check_that_asks_for_a_size.py` covers such checks.
+`tests/stories/catalog/options_and_settings.story::the_sizes_of_a_tablespace_and_of_the_notification_queue_are_told` and `tests/stories/privileges/schema_usage.story::no_function_captures_a_call_for_a_size`.
+`tests/stories/stored_sql/restored_definitions.story::a_dump_restores_a_check_that_asks_for_a_size` covers such checks.
 
 ## Attempts to break it
 

@@ -20,14 +20,14 @@ Unlike records are still grouped, each with its equals. A check of a lone key wa
 
 ## Tests
 
-`unlike_records_and_rare_casts_and_locks_are_rejected.py` and `keys_and_casts_that_postgresql_accepts_are_accepted.py` in `tests/bugs/queries`,
-and `tests/bugs/stored/a_dump_restores_views_that_group_by_a_cast_or_cast_a_record.py`.
+`types/records::unlike_records_and_rare_casts_and_locks_are_rejected` and `queries/grouping::keys_and_casts_that_postgresql_accepts_are_accepted` in `tests/stories`,
+and `tests/stories/stored_sql/restored_definitions.story::a_dump_restores_views_that_group_by_a_cast_or_cast_a_record`.
 
 ## Attempts to break it
 
-A second review compared some 100 casts and groupings of records with PostgreSQL. The rule for casts now covers arrays too (`an_array_of_records_is_cast_only_where_it_is_spelt_out.py`).
+A second review compared some 100 casts and groupings of records with PostgreSQL. The rule for casts now covers arrays too (`types/records::an_array_of_records_is_cast_only_where_it_is_spelt_out`).
 The casts that only we run convert each field as those of a `ROW(…)` do, or fail. Those and the groupings [came later](rare-keys-records-and-loops-were-run.md).
-The false failures are mended: `unlike_records_fail_no_grouping_that_postgresql_leaves_out.py` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
+The false failures are mended: `queries/grouping::unlike_records_fail_no_grouping_that_postgresql_leaves_out` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
 Another review checked that the case of the undone check has moved unchanged to the marked test, and that this test holds on PostgreSQL.
 A view that casts a record of unknown shape did not restore there, and failed here once its type got a column. [That is mended](views-were-accepted-that-postgresql-rejects.md).
 

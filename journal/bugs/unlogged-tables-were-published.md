@@ -15,7 +15,7 @@ A sequence gets the option from the table that makes it, and with that table's `
 
 ## Tests
 
-`tests/bugs/queries/unlogged_tables_and_sequences_are_shown_as_in_postgresql.py` and `tests/bugs/feed/an_unlogged_table_is_not_sent.py`.
+`tests/stories/sequences/sequences.story::unlogged_tables_and_sequences_are_shown_as_in_postgresql` and `tests/bugs/feed/an_unlogged_table_is_not_sent.py`.
 
 ## Attempts to break it
 

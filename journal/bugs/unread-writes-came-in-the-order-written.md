@@ -14,7 +14,7 @@ So do we.
 
 ## Tests
 
-`tests/bugs/queries/the_unread_writes_of_a_with_come_last_first.py`. Its case came unchanged from `the_writes_of_a_with_come_in_postgresqls_order.py`.
+`tests/stories/writes/writes_in_with.story::the_unread_writes_of_a_with_come_last_first`. Its case came unchanged from `writes/writes_in_with::the_writes_of_a_with_come_in_postgresqls_order`.
 
 ## Attempts to break it
 

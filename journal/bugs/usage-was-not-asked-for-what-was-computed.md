@@ -16,7 +16,7 @@ Tasks that run after the commit are asked for like the others. Making a check th
 
 ## Tests
 
-In `tests/bugs/access`: `a_rewrite_needs_no_usage_for_what_it_leaves_alone.py` and `a_change_of_a_table_needs_usage_for_all_that_it_computes.py`.
+In `tests/stories`: `privileges/schema_usage::a_rewrite_needs_no_usage_for_what_it_leaves_alone` and `privileges/schema_usage::a_change_of_a_table_needs_usage_for_all_that_it_computes`.
 
 ## Attempts to break it
 

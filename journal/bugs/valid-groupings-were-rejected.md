@@ -15,7 +15,7 @@ A query that is rejected is bound again with the sides that PostgreSQL shows (`R
 
 ## Tests
 
-`tests/bugs/queries/a_key_may_be_the_right_side_of_using_or_repeat_its_length.py` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
+`tests/stories/queries/grouping.story::a_key_may_be_the_right_side_of_using_or_repeat_its_length` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
 
 ## Attempts to break it
 

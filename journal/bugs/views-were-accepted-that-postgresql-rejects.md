@@ -18,14 +18,14 @@ Stored views and those of a dump are spared. Other operands, and records that ar
 
 ## Tests
 
-`tests/bugs/stored/a_view_that_postgresql_rejects_spoils_no_dump.py` and `tests/bugs/queries/a_functions_record_is_not_cast_and_an_operand_needs_its_key.py`.
+`tests/stories/stored_sql/restored_definitions.story::a_view_that_postgresql_rejects_spoils_no_dump` and `tests/stories/types/records.story::a_functions_record_is_not_cast_and_an_operand_needs_its_key`.
 
 Some 2,000 casts and groupings were compared once with PostgreSQL 15. None that both had run is rejected.
 
 ## Attempts to break it
 
 A second review compared some 1,900 casts and groupings with PostgreSQL and eaac8eb4: subqueries, branches, arrays, aggregates, unions, parameters, `USING`, and `EXECUTE` in routines and triggers.
-One kind of valid SQL had come to fail: `coalesce(NEW, OLD)::t` in a trigger's `WHEN`, where a whole row is a `record` here. Such an expression of a table is now spared: `tests/bugs/stored/a_tables_own_expression_may_cast_its_whole_row.py`.
+One kind of valid SQL had come to fail: `coalesce(NEW, OLD)::t` in a trigger's `WHEN`, where a whole row is a `record` here. Such an expression of a table is now spared: `tests/stories/stored_sql/changed_columns_and_types.story::a_tables_own_expression_may_cast_its_whole_row`.
 A backup and a dump that eaac8eb4 made of the three views restore, and give the same rows. The three moved cases are unchanged, hold on PostgreSQL and fail on eaac8eb4.
 
 Another review tried eleven such casts in checks, conditions of triggers and indexes, and then renamed, added and dropped columns and renamed the table. All that were accepted went on as in PostgreSQL.

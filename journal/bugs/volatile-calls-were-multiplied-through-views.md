@@ -16,4 +16,4 @@ The tables below a view or a subquery count too, unless it groups or has an oute
 
 ## Test
 
-`queries/volatile_calls_through_views_and_repeated_readers_are_not_multiplied.py`. Computed rows have a test of their own, `queries/a_volatile_condition_on_computed_rows_is_not_multiplied_by_a_join.py`.
+`volatile_functions/number_of_calls::volatile_calls_through_views_and_repeated_readers_are_not_multiplied`. Computed rows have a test of their own, `volatile_functions/number_of_calls::a_volatile_condition_on_computed_rows_is_not_multiplied_by_a_join`.

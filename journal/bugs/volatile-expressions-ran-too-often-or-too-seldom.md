@@ -25,7 +25,7 @@ both, or is volatile and has a collation.
 ## Tests
 
 `tests/stories/volatile_functions/volatile.story` counts the calls of a function in some seventy positions, and those of `set_config` in triggers' conditions, against PostgreSQL's counts. Eight
-reproductions in `tests/bugs/queries`, such as `a_subquery_that_sets_several_columns_runs_once_for_a_row.py`.
+reproductions in `tests/stories`, such as `volatile_functions/number_of_calls::a_subquery_that_sets_several_columns_runs_once_for_a_row`.
 
 ## Attempts to break it
 
@@ -36,18 +36,18 @@ A volatile key of grouping sets is still refused, as it was on 95cb781.
 
 A third tried the grouping sets in twenty more queries. In a subquery they were made too seldom, which
 `grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query. They also found
-`a_window_function_computes_its_argument_when_it_needs_it.py` and `a_null_test_that_a_constant_decides_calls_nothing.py`. A window function now computes
+`queries/window_functions::a_window_function_computes_its_argument_when_it_needs_it` and `volatile_functions/number_of_calls::a_null_test_that_a_constant_decides_calls_nothing`. A window function now computes
 a volatile argument at each use and a frame's offset once, and a row's `IS NULL` goes field by field.
 
-Two window functions took their turns one after the other, as `two_window_functions_take_turns_row_by_row.py` shows. If any is volatile, those of one window now
+Two window functions took their turns one after the other, as `queries/window_functions::two_window_functions_take_turns_row_by_row` shows. If any is volatile, those of one window now
 share an operator, which goes row by row and takes the aggregates last. Those of a named window also share its frame's offsets
-(`the_functions_of_a_window_share_its_offsets_and_turns.py`). The order among different windows is the plan's to choose.
+(`queries/window_functions::the_functions_of_a_window_share_its_offsets_and_turns`). The order among different windows is the plan's to choose.
 
 A fourth compared the answers and the counts of calls of 48 queries with PostgreSQL's: repeated aggregates and window functions in `ORDER BY`, grouping sets in scalar, array and
 recursive subqueries, comparisons of rows, and mixed functions over frames of each kind. Three met the refusals above. Under grouping sets the counts agree, though PostgreSQL may sort before it calls.
 A window without rows computes no offset, where PostgreSQL computes one. Two windows that are written out alike did not share a volatile offset
-(`windows_that_are_written_alike_share_a_volatile_offset.py`). A window without a name is now the first that is written like it, named or not.
-An offset with a subquery is shared too (`a_window_shares_an_offset_that_is_a_subquery.py`).
+(`volatile_functions/number_of_calls::windows_that_are_written_alike_share_a_volatile_offset`). A window without a name is now the first that is written like it, named or not.
+An offset with a subquery is shared too (`queries/window_functions::a_window_shares_an_offset_that_is_a_subquery`).
 
 A fifth compared some 550 queries with PostgreSQL: windows that differ only in a literal or a parameter, prepared and repeated statements with other values, and subqueries as offsets of `RANGE` under `ROLLUP`.
 None that had been right went wrong. Two different windows may compute their volatile offsets in another order than PostgreSQL's, as they did before.

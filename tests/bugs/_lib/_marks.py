@@ -32,19 +32,21 @@ class Reproduction:
 class MarkedStory:
     """A step of a story that has a variant `--[bug]>`, and the comment with a class that is last before it."""
 
-    def __init__(self, path, severity, summary):
-        self.path, self.severity, self.summary = path, severity, summary
+    def __init__(self, path, story, severity, summary):
+        self.path, self.name, self.severity, self.summary = path, f"{path.parent.name}/{story}", severity, summary
 
 
 def marked_stories():
     found = []
     for path in sorted((HOME.parent / "stories").glob("*/*.story")):
         for part in re.split(r"^(?==== |-- S[1-5]: )", path.read_text(encoding="utf-8"), flags=re.MULTILINE):
+            if heading := re.match(r"=== (.*)", part):
+                story = heading[1]
             if re.search(r"^--\[([\w-]+,)*bug[],]", part, re.MULTILINE):
                 opening = re.match(r"-- (S[1-5]): (.*)", part)
                 if not opening:
                     sys.exit(f"{path}: a known bug needs a comment with its class before it, such as `-- S2: what goes wrong.`")
-                found.append(MarkedStory(path, *opening.groups()))
+                found.append(MarkedStory(path, story, *opening.groups()))
     return found
 
 
