@@ -34,7 +34,7 @@ Only the last was built. The others were rejected on paper.
 | Lock the parent's existence key, as under PostgreSQL's READ COMMITTED | A round trip for each checker with a parent |
 | No lock: `FOR UPDATE` touches the existence key, and the child fails at commit | Every child that meets `FOR UPDATE` gets 40001, where PostgreSQL waits. A long `COPY` or the validation of a foreign key would never finish beside an application that locks parents |
 | No lock: the child commits if its reads are unchanged, as a delta does | Equal to a serial order, but `FOR UPDATE` then misses a child whose `INSERT` had returned |
-| **A key of its own, asked for beside the read, and checked at commit in any case** | Waits as PostgreSQL does where a round trip is being paid anyway, and falls back on the option above where none is |
+| **A key of its own, asked for beside the read, and checked at commit in any case** | Waits as PostgreSQL does where a round trip is being paid anyway, and falls back on one of the two options above where none is |
 
 Three details each cost a wrong first guess:
 
@@ -43,8 +43,13 @@ Three details each cost a wrong first guess:
 - **The table's id comes last in the key.** A forecast makes a key of parameters and a constant ending. With the id first, no checkout with a foreign key would have been checked early.
 - **A checker forgets a mark differently.** It keeps one hash for each forgotten change, and a popular parent is marked all the time. So a slow child would have failed for its siblings. Marks of sharers now leave another hash, which counts only against exclusive access.
 
-A child whose early check has been granted counts as holding the lock, and fails if `FOR UPDATE` gets in after all. We first counted a check that was still unanswered too.
-Beside one client that kept locking the parent, 191 of 1,167 children then got 40001 in four seconds, and none of 1,025 once that was mended. One run of each, on a busy machine.
+**A child that has had no answer** cannot tell whether a `FOR UPDATE` came before its statement or after. We tried three rules:
+
+| rule | |
+|---|---|
+| Fail it, deferred keys and autocommit statements included | Beside one client that kept locking the parent, 191 of 1,167 children got 40001 in four seconds. One run, on a busy machine |
+| Let it commit if its reads are unchanged | No 40001. But on a busy machine `FOR UPDATE` overtook the request in 3 of 6,756 cells of the matrix, and missed a child whose `INSERT` had returned |
+| **Fail it only if its client was told before the commit, and then have the table's children wait for their answers for 10 s** | The rule holds, and the round trip is paid only where parents are being locked |
 
 A staged load leaves no marks, since a million of them would push everything else out of the checkers' history. It changes its table's storage, so a transaction that has locked a parent validates the definitions of all the tables that it has read.
 

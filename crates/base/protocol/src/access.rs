@@ -16,6 +16,8 @@ pub enum LockMode {
     UpdateParent,
     /// What a new child takes on its parent: it shares the row's parent lock, and leaves the row itself free.
     Child,
+    /// The same for a child of which its client hears only with the commit, so that the lock may date from then.
+    ChildAtCommit,
     /// The commit fails if the key changes first.
     Share,
     /// `FOR SHARE`: as `Share`, and whoever locks the row exclusively either sees the commit or fails.
@@ -31,7 +33,7 @@ impl LockMode {
         match self {
             LockMode::Write | LockMode::Update | LockMode::UpdateParent => QueueMode::Exclusive,
             LockMode::Share | LockMode::ShareAndMark | LockMode::SharedWrite => QueueMode::Share,
-            LockMode::SharedUpdate | LockMode::Child => QueueMode::Add,
+            LockMode::SharedUpdate | LockMode::Child | LockMode::ChildAtCommit => QueueMode::Add,
         }
     }
 }

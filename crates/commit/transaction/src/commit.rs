@@ -74,6 +74,7 @@ impl Transaction {
             self.leave_lanes(&self.lanes());
             match error {
                 Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
+                Error::Conflict(key) if key.is_parent_lock() => self.note_delta_met_lock(&key.locked_row()),
                 _ => {}
             }
         })?;

@@ -97,8 +97,8 @@ impl Transaction {
     /// [`LockMode::Child`] waits only for what has been [requested ahead](Self::request_locks_ahead), and never fails for
     /// [`Wait::No`]. Its commit waits for the rest.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        if mode == LockMode::Child {
-            return self.share_parents(keys, wait).await;
+        if matches!(mode, LockMode::Child | LockMode::ChildAtCommit) {
+            return self.share_parents(keys, mode, wait).await;
         }
         let earlier = self.deltas_to_queue_for(keys);
         if !earlier.is_empty() && !keys.is_empty() && wait != Wait::No {
@@ -370,7 +370,9 @@ impl Transaction {
                 state.writes.touch(key);
                 state.schema.guards_all = true;
             }
-            LockMode::Child => unreachable!("{key:?} is a row, and a child shares only its parent lock"),
+            LockMode::Child | LockMode::ChildAtCommit => {
+                unreachable!("{key:?} is a row, and a child shares only its parent lock")
+            }
             LockMode::Share => self.require_while_locked(key.clone(), None),
             LockMode::ShareAndMark => self.require_while_locked(key.clone(), Some(Sharing::Row)),
             LockMode::SharedUpdate => self.state().writes.touch_shared(key),

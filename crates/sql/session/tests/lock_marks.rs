@@ -108,8 +108,28 @@ fn a_child_that_is_rolled_back_gives_its_parent_up() {
 
 /// The row of such a parent is known only once its entry has been read, and the child does not wait for a further reply.
 #[test]
-fn a_child_that_has_not_waited_commits_after_for_update_only_if_its_reads_stand() {
-    let setup = format!("{ORDERS}; CREATE TABLE notes (code int REFERENCES orders (code))");
+fn a_child_that_has_had_no_answer_fails_beside_for_update_and_the_next_one_waits() {
+    tell(
+        &format!("{ORDERS}; CREATE TABLE notes (code int REFERENCES orders (code))"),
+        "
+        a BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE; INSERT INTO work VALUES (1)
+        b BEGIN; INSERT INTO notes VALUES (1)
+        b COMMIT                                                => …
+        a COMMIT
+        b …                                                     => ERROR 40001
+        a BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE; INSERT INTO work VALUES (2)
+        b BEGIN
+        b INSERT INTO notes VALUES (1)                          => …
+        a COMMIT
+        b …                                                     => INSERT 0 1
+        b COMMIT",
+    );
+}
+
+#[test]
+fn a_deferred_child_commits_after_for_update_only_if_its_reads_stand() {
+    let setup =
+        format!("{ORDERS}; CREATE TABLE notes (code int REFERENCES orders (code) INITIALLY DEFERRED)");
     for (read, outcome) in [("lines", "COMMIT"), ("work", "ERROR 40001")] {
         let story = format!(
             "

@@ -106,6 +106,12 @@ impl Transaction {
         Ok(())
     }
 
+    /// Whether a delta or a child has lately found a row of this one's table locked.
+    pub(super) fn has_met_lock_near(&self, row: &Key) -> bool {
+        let now = self.database.now();
+        self.database.crossings(|it| !it.locked.is_empty() && it.mode_for(row, now).is_some())
+    }
+
     pub(crate) fn note_delta_met_lock(&self, key: &Key) {
         let now = self.database.now();
         self.database.crossings(|Crossings { locked, .. }| {

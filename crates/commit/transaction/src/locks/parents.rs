@@ -4,7 +4,7 @@
 //! key, and each one's commit leaves a mark there. `FOR UPDATE` takes it exclusively, before the row.
 //!
 //! A child pays no round trip for it. It asks for the key beside the read of its parent, as a hint, and waits for the
-//! reply only if it had to wait for storage anyway. One that runs alone, or whose checkers have been
+//! reply only if it had to wait for storage anyway, or if children have lately met such locks. One that runs alone, or whose checkers have been
 //! [asked ahead](crate::commit), does not ask at all.
 //!
 //! Invariant: of a child and a `FOR UPDATE` of its parent that both commit, the later has seen the earlier's commit. The
@@ -15,7 +15,7 @@ use super::request::PendingRequest;
 use super::{MOST_LOCKS_OF_BULK_WORK, by_partition};
 use crate::state::State;
 use crate::state::buffer::{Read, Sharing, Target, Write};
-use crate::{Result, Transaction, Wait};
+use crate::{LockMode, Result, Transaction, Wait};
 use protocol::message::check::{LockLeaseId, Question, QueueMode, Reply, WaitLimit};
 use protocol::row::Columns;
 use protocol::{Key, Node, rarely};
@@ -48,6 +48,11 @@ impl State {
         keys.dedup();
         keys
     }
+
+    /// Whether the commit already depends on this parent lock. A [turn](super::turn) holds keys too, but exclusively.
+    fn has_shared(&self, key: &Key) -> bool {
+        self.queue_entries.is_hint(key) && self.queue_entries.has_only(key, Some(SHARED))
+    }
 }
 
 /// The keys that `FOR UPDATE` takes for rows that may have children.
@@ -65,7 +70,8 @@ impl Transaction {
         }
         let is_wanted = |key: &&Key| {
             let has_entry = self.state().queue_entries.checker_of(key).is_some();
-            !has_entry && self.is_granted_early(key).is_none()
+            !has_entry
+                && self.is_granted_early(key).is_none_or(|is_granted| !is_granted && self.is_contested(key))
         };
         let wanted: SmallVec<[&Key; 2]> = keys.iter().filter(is_wanted).collect();
         let mut rest = &wanted[..];
@@ -86,10 +92,12 @@ impl Transaction {
 
     /// Has the commit depend on the parent locks of `rows`, and leave its marks there. If one is known to be taken, it
     /// waits and fails as [`Self::lock`] does, unless it may not `wait`.
-    pub(super) async fn share_parents(&self, rows: &[Key], wait: Wait) -> Result<()> {
-        let keys = self.state().parent_locks_for(rows);
+    pub(super) async fn share_parents(&self, rows: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        let (mut keys, mut refused) = (self.state().parent_locks_for(rows), Vec::new());
+        // A load comes to the same parents in each of its batches.
+        keys.retain(|key| !self.state().has_shared(key));
         if !self.state().queue_entries.for_parents.is_empty() {
-            rarely(|| self.hear_of_parent_locks(&keys, wait)).await;
+            refused = rarely(|| self.hear_of_parent_locks(&keys, wait)).await;
         }
         let is_taken = |key: &&Key| {
             let queue_entries = &self.state().queue_entries;
@@ -101,13 +109,8 @@ impl Transaction {
         }
         for key in keys {
             self.state().queue_entries.raise(&key, Standing::Hint, SHARED);
-            let is_granted =
-                self.state().queue_entries.lease_id_of(&key).is_some_and(|it| it != LockLeaseId::default());
-            let sharing = if is_granted || self.is_granted_early(&key) == Some(true) {
-                Sharing::FromNow
-            } else {
-                Sharing::AtCommit
-            };
+            let is_late = mode == LockMode::ChildAtCommit || refused.binary_search(&key).is_ok();
+            let sharing = if is_late { Sharing::AtCommit } else { Sharing::FromNow };
             let read = Read::new(Target::Key(key), Columns::NONE, true);
             self.state().reads.push(Read { is_of_lock: true, sharing: Some(sharing), ..read });
         }
@@ -116,22 +119,41 @@ impl Transaction {
 
     /// Looks at the replies to the requests for any of the `wanted` keys, and holds all but those that it is to wait for.
     /// A key that it holds with no lease id may only be queued for, which the commit then finds out.
-    async fn hear_of_parent_locks(&self, wanted: &[Key], wait: Wait) {
+    /// Returns, in order, those of which an exclusive holder is known to have come first.
+    async fn hear_of_parent_locks(&self, wanted: &[Key], wait: Wait) -> Vec<Key> {
+        let mut refused = Vec::new();
         let is_due = |it: &mut Requested| it.keys.iter().any(|key| wanted.binary_search(key).is_ok());
         let due = Vec::from_iter(self.state().queue_entries.for_parents.extract_if(.., is_due));
         for Requested { keys, mut pending, round_trips } in due {
             // The reply has travelled beside storage's, and so is about as near.
-            let reply = match round_trips < self.round_trips() {
+            let reply = match round_trips < self.round_trips()
+                || wait == Wait::No
+                || self.is_contested(&keys[0])
+            {
                 true => pending.reply_within(&self.database, self.database.config().ask_again_after).await,
                 false => futures_util::FutureExt::now_or_never(pending.reply()),
             };
             let lease_id = match reply {
                 Some(Reply::Granted(lease_id)) => lease_id,
-                Some(Reply::Blocked { .. } | Reply::Changed(_)) if wait != Wait::No => continue,
+                Some(Reply::Blocked { .. } | Reply::Changed(_)) => {
+                    self.note_delta_met_lock(&keys[0].locked_row());
+                    if wait != Wait::No {
+                        continue;
+                    }
+                    refused.extend_from_slice(&keys);
+                    LockLeaseId::default()
+                }
                 _ => LockLeaseId::default(),
             };
             keys.iter().for_each(|key| self.state().hold(key, SHARED, lease_id));
         }
+        refused.sort_unstable();
+        refused
+    }
+
+    /// Whether the answer about `key` is worth a round trip, since a child that goes on without it would probably fail.
+    fn is_contested(&self, key: &Key) -> bool {
+        self.has_met_lock_near(&key.locked_row())
     }
 
     /// See [`Grants::is_granted_early`](crate::commit::grants::Grants::is_granted_early). The intent of such a check holds

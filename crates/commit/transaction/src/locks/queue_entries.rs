@@ -315,6 +315,10 @@ impl QueueEntries {
         self.by_key.get(key).is_some_and(|entry| entry.is(Standing::Lock))
     }
 
+    pub fn is_hint(&self, key: &Key) -> bool {
+        self.by_key.get(key).is_some_and(|entry| entry.is(Standing::Hint))
+    }
+
     pub fn has_locks(&self) -> bool {
         self.locks > 0
     }

@@ -434,9 +434,10 @@ pub struct Read {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
     Row,
-    /// A parent lock that has been granted. Whoever takes it afterwards has not seen the child, and so fails the commit.
+    /// A parent lock that the client takes for granted. Whoever may have had it since has not seen the child, and so
+    /// fails the commit.
     FromNow,
-    /// A parent lock that was not waited for. The commit passes an exclusive holder if nothing that was read has changed.
+    /// A parent lock that dates only from the commit. The commit passes an exclusive holder if nothing that was read has changed.
     AtCommit,
 }
 

@@ -64,6 +64,6 @@ impl Execution<'_> {
         }
         // These constraints have been dropped.
         unmatched.into_iter().for_each(|constraint| context.discharge(constraint));
-        foreign::check_put_off(context, self.transaction, &keys).await
+        foreign::check_put_off(context, self.transaction, &keys, is_ending).await
     }
 }

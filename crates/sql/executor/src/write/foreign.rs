@@ -345,6 +345,7 @@ pub(super) async fn check_put_off(
     context: &Context,
     transaction: &Transaction,
     constraints: &[(&Rc<Table>, &ForeignKey)],
+    is_ending: bool,
 ) -> Outcome<()> {
     let oids = BTreeSet::from_iter(constraints.iter().map(|(_, key)| key.oid));
     let obligations: Vec<_> = context.pending(|it| oids.contains(&it.constraint).then(|| it.clone()));
@@ -387,7 +388,10 @@ pub(super) async fn check_put_off(
             let (_, rows) = children(context, transaction, child, key, &mixed).await?;
             keys.extend(rows.iter().map(|row| key_of(&key.columns, row)));
         }
-        let protection = Protection::of_write(context, side, Some(wait));
+        let mut protection = Protection::of_write(context, side, Some(wait));
+        if let Protection::Shared { is_ending: own, .. } = &mut protection {
+            *own |= is_ending;
+        }
         verify_with(context, transaction, child, key, side, keys, protection).await?;
     }
     oids.into_iter().for_each(|constraint| context.discharge(constraint));
@@ -412,14 +416,19 @@ enum Protection {
     /// With a `wait`, each is locked too.
     EachParent { wait: Option<Wait> },
     /// For a write in a database that locks no keys. It [shares](sharing) the lock of each parent that has a new child.
-    Shared { side: Side, wait: Option<Wait> },
+    /// If the transaction `is_ending`, its client hears nothing more before the commit.
+    Shared { side: Side, wait: Option<Wait>, is_ending: bool },
     /// The commit already fails if anything in the parents' index changes.
     WholeIndex,
 }
 
 impl Protection {
     fn of_write(context: &Context, side: Side, wait: Option<Wait>) -> Protection {
-        if context.locks_keys() { Protection::EachParent { wait } } else { Protection::Shared { side, wait } }
+        if context.locks_keys() {
+            Protection::EachParent { wait }
+        } else {
+            Protection::Shared { side, wait, is_ending: context.is_alone.get() }
+        }
     }
 }
 
@@ -564,7 +573,7 @@ async fn verify_with(
     // The error tells that there is no such parent, and a savepoint lets the transaction act on that.
     transaction.get(&parent_keys(context, key, [&values])?, Columns::NONE).await?;
     if let Protection::EachParent { wait: Some(wait) }
-    | Protection::Shared { side: Side::Parent, wait: Some(wait) } = protection
+    | Protection::Shared { side: Side::Parent, wait: Some(wait), .. } = protection
     {
         // Somebody may be about to delete it.
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
@@ -587,12 +596,13 @@ async fn find_parents(
     parents: &[Key],
     protection: Protection,
 ) -> Outcome<Vec<Option<bytes::Bytes>>> {
-    let Protection::Shared { side: Side::Child, wait } = protection else {
+    let Protection::Shared { side: Side::Child, wait, is_ending } = protection else {
         return read_parents(context, transaction, key, parents, protection).await;
     };
     sharing::request_ahead(context, transaction, key, parents);
     let found = read_parents(context, transaction, key, parents, protection).await?;
-    sharing::lock(context, transaction, key, (parents, &found), wait).await?;
+    let mode = if is_ending { LockMode::ChildAtCommit } else { LockMode::Child };
+    sharing::lock(context, transaction, key, (parents, &found), mode, wait).await?;
     Ok(found)
 }
 

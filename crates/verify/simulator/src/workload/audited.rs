@@ -457,7 +457,9 @@ impl<'a> Audited<'a> {
         match mode {
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
-            LockMode::UpdateParent | LockMode::Child => unreachable!("only SQL has foreign keys"),
+            LockMode::UpdateParent | LockMode::Child | LockMode::ChildAtCommit => {
+                unreachable!("only SQL has foreign keys")
+            }
             LockMode::Share | LockMode::ShareAndMark => {
                 let place = self.conduct.borrow().reads.len();
                 self.conduct.borrow_mut().reads_of_shared_rows.push(place);

@@ -48,11 +48,12 @@ pub(super) async fn lock(
     transaction: &Transaction,
     key: &ForeignKey,
     (parents, found): (&[Key], &[Option<bytes::Bytes>]),
+    mode: LockMode,
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let wait = wait.unwrap_or(Wait::No);
     if names_rows(context, key) {
-        return Ok(transaction.lock(parents, LockMode::Child, wait).await?);
+        return Ok(transaction.lock(parents, mode, wait).await?);
     }
     let (is_row, mut rows) = (row_test(&context.catalog(), key), Vec::new());
     for (parent, stored) in governor::paced(parents).zip(found) {
@@ -63,5 +64,5 @@ pub(super) async fn lock(
         }
     }
     request(context, transaction, &rows);
-    Ok(transaction.lock(&rows, LockMode::Child, wait).await?)
+    Ok(transaction.lock(&rows, mode, wait).await?)
 }
