@@ -171,6 +171,11 @@ impl Process {
         self.metrics.get(Report::OUT_OF_TOUCH) == Some(&1)
     }
 
+    /// If it is a replica: it has not had to rejoin for a restart of its machine.
+    pub fn has_lasted(&self) -> bool {
+        self.state != Condition::Rejoining || self.was_out_of_touch()
+    }
+
     /// It is rejoining, and damage has cut its log short of this term and index.
     pub fn end_before_damage(&self) -> Option<(u64, u64)> {
         let metric = |name| self.metrics.get(name).copied();
@@ -180,9 +185,7 @@ impl Process {
     /// It knows how far the sequencer had got, and not just from a disk.
     pub fn remembers_cuts(&self) -> bool {
         match self.role {
-            Role::Sequencer => {
-                self.epoch.is_some() && self.group.is_some() && self.state != Condition::Rejoining
-            }
+            Role::Sequencer => self.epoch.is_some() && self.group.is_some() && self.has_lasted(),
             Role::Router => self.metrics.get(Report::SEEN_EPOCH) > Some(&0),
             Role::Gateway | Role::Checker | Role::Journal | Role::Storage => false,
         }

@@ -64,7 +64,8 @@ impl Evidence<'_> {
                  {ADVICE}. To give up whatever commits that part has, add --accept-damage"
             );
         }
-        if let Some(Process { node, machine, .. }) = waiting.iter().find(|it| it.was_out_of_touch()) {
+        if let Some(Process { node, machine, .. }) = waiting.iter().find(|it| self.doubts_a_running_peer(it))
+        {
             ensure!(
                 risks.trust_disks,
                 "{node} on {machine} has been out of touch, so it cannot tell whether its peer was put back to a snapshot \
@@ -89,6 +90,12 @@ impl Evidence<'_> {
             _ => it.node == replica.node || it.group.is_some() && it.group == replica.group,
         };
         self.processes.iter().filter(move |it| is_fellow(it) && !it.has_forgotten())
+    }
+
+    /// A peer that has rebooted has kept no memory, and is judged like any disk that may be an image.
+    fn doubts_a_running_peer(&self, replica: &Process) -> bool {
+        let mut peers = self.fellows(replica).filter(|it| it.node != replica.node && it.group.is_some());
+        replica.was_out_of_touch() && peers.any(|it| it.pid.is_some() && it.has_lasted())
     }
 
     /// The end of the log with which the group would go on.
