@@ -24,4 +24,4 @@ Cost: an import of a domain whose check reads the clock needs an upgraded cluste
 
 ## Tests
 
-`domains/checks_and_casts::a_value_that_is_older_than_its_domains_check_can_be_read`, `backup/a_domains_unvalidated_check_stays_so_under_0_4_0.py`, and the story `tests/stories/domains/old_values_of_domains.story`, which has a mutant.
+`domains/checks_and_casts::a_value_that_is_older_than_its_domains_check_can_be_read`, and the story `tests/stories/domains/old_values_of_domains.story`, which has a mutant.

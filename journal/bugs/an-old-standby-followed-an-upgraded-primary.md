@@ -10,4 +10,4 @@ Found by the tester of the operator's tools, a model.
 
 **Cost.** It is a change of the stored form, by a few bytes in each segment. Those from before `ledgerline upgrade` are as they were.
 
-**Test.** `backup/a_standby_of_0_4_0_that_says_it_is_current_can_be_promoted.py`.
+**Test.** `backup/a_standby_of_the_last_release_that_says_it_is_current_can_be_promoted.py`.

@@ -4,13 +4,16 @@ So an ordinary role makes itself a superuser by a definer's function, and a `DEL
 
 Promise: D82, D296.
 Cause: such a body is a string, and was bound like any in quotes.
-Here the routines are made in 0.4.0's recorded directory, which stores them as that release did until it is upgraded.
+LEDGERLINE_0_4_0 names the binary of 0.4.0, which makes the routines.
 """
+# Slow set: takes long.
+import rig
 from _roles import *
 
+this = rig.BINARY
 with scratch() as folder:
-    subprocess.run(["tar", "-xf", Path(__file__).resolve().parents[2] / "directories/0.4-stopped.tar.xz"], cwd=folder, check=True)
-    with Cluster(folder / "data", gateways=None, journals=None, subscribers=None, checkers=None) as c:
+    rig.BINARY = os.environ["LEDGERLINE_0_4_0"]
+    with Cluster(folder / "data") as c:
         Session(c.url).must("CREATE DATABASE old", "CREATE USER mallory")
         admin = Session(c.url, dbname="old")
         admin.must(
@@ -22,6 +25,9 @@ with scratch() as folder:
             "CREATE PROCEDURE forget(cart int) BEGIN ATOMIC DELETE FROM carts WHERE cart = forget.cart; END",
             "CREATE FUNCTION quoted() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM accounts'",
             "ALTER FUNCTION is_taken SECURITY DEFINER", "ALTER FUNCTION total SECURITY DEFINER SET search_path = public")
+    rig.BINARY = this
+    with Cluster(folder / "data") as c:
+        admin = Session(c.url, dbname="old")
         assert admin("SELECT bool_and(prosrc <> '') FROM pg_proc WHERE proname IN ('is_taken', 'forget')")
         c.do("upgrade", "--rights-reviewed").check_returncode()
 

@@ -52,7 +52,7 @@ with scratch() as folder:
         assert between.healthy()
         between.do("upgrade").check_returncode()
     rig.BINARY = this
-    review(folder / "direct", 8)
+    review(folder / "direct", 9)
     review(folder / "by_0_4_1", 9)
     restore = ledgerline("restore", "--dir", folder / "copy", "--from", folder / "archive")
     expect_all(("how a restore ends", restore.returncode, 0), ("the rights that it names", named(restore.stdout), sorted(KEPT)))

@@ -39,13 +39,12 @@ with scratch() as folder:
     rig.BINARY = os.environ["LEDGERLINE_0_4_0"]
     with Cluster(data, **SMALL) as c:
         Session(c.url).must("CREATE TABLE tickets (id int PRIMARY KEY, seat int UNIQUE, history text)")
-    rig.BINARY = BINARY
-    with Cluster(data, **SMALL) as c:
-        assert c.healthy()
-        if os.environ.get("CONTROL"):
-            upgrade()
-        with following(c, archive):
+        with following(c, archive, binary=rig.BINARY):
             time.sleep(2)
+    rig.BINARY = BINARY
+    if os.environ.get("CONTROL"):
+        with Cluster(data, **SMALL) as c:
+            upgrade()
     shutil.copytree(data, copy, ignore=shutil.ignore_patterns(".s.*"))
 
     with Cluster(data, **SMALL) as c:

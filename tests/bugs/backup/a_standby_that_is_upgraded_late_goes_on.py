@@ -1,6 +1,6 @@
-"""S4: A standby at version 8 follows its upgraded primary. It should stop without sealing the backup, and go on once it is upgraded too.
+"""S4: A standby at the older version follows its upgraded primary. It should stop without sealing the backup, and go on once it is upgraded too.
 
-Promise: D144. Cause: see journal/bugs/a-standby-took-forms-beyond-its-version.md. LEDGERLINE_0_4_0 names the binary of 0.4.0.
+Promise: D144. Cause: see journal/bugs/a-standby-took-forms-beyond-its-version.md. LEDGERLINE_0_4_1 names the binary of 0.4.1.
 """
 # Slow set: takes long.
 import rig
@@ -8,7 +8,7 @@ from _machines import answer_at
 from _standby import Pair
 from rig import *
 
-this, before, small = rig.BINARY, os.environ["LEDGERLINE_0_4_0"], dict(gateways=1, journals=1, checkers=1)
+this, before, small = rig.BINARY, os.environ["LEDGERLINE_0_4_1"], dict(gateways=1, journals=1, checkers=1)
 with scratch() as folder:
     rig.BINARY = before
     with Cluster(folder / "primary", **small) as primary, Cluster(folder / "standby", **small):

@@ -1,11 +1,11 @@
-"""S4: A standby at version 8 takes in its upgraded primary's new forms. Once promoted it says that it can still go back, and 0.4.0 then starts on it and serves nothing.
+"""S4: A standby at the older version takes in its upgraded primary's new forms. Once promoted it says that it can still go back, and the last release then starts on it and serves nothing.
 
 Promise: D144 (an upgrade can be undone until `ledgerline upgrade`; after it the old release is refused), and the invariant of
 crates/base/protocol/src/format.rs, that no process writes a form that is newer than its cluster's version.
 Cause: `restore --follow` (crates/operate/backup/src/standby.rs) compares the backup's format only with its own binary's, and never with its cluster's version.
 docs/upgrade.md does not mention standbys. Nothing is lost: the new binary serves it again.
-It holds if the standby refuses to follow, or has the new version, or is served by 0.4.0.
-Seen 3 of 3 times. It needs both releases. With CONTROL=1 the primary is not upgraded. LEDGERLINE_0_4_0 names the binary of 0.4.0.
+It holds if the standby refuses to follow, or has the new version, or is served by the last release.
+Seen 3 of 3 times. It needs both releases. With CONTROL=1 the primary is not upgraded. LEDGERLINE_0_4_1 names the binary of 0.4.1.
 """
 # Slow set: takes long.
 import rig
@@ -13,7 +13,7 @@ from _machines import answer_at
 from _standby import Pair
 from rig import *
 
-this, before, small = rig.BINARY, os.environ["LEDGERLINE_0_4_0"], dict(gateways=1, journals=1, checkers=1)
+this, before, small = rig.BINARY, os.environ["LEDGERLINE_0_4_1"], dict(gateways=1, journals=1, checkers=1)
 with scratch() as folder:
     rig.BINARY = before
     with Cluster(folder / "primary", **small) as primary, Cluster(folder / "standby", **small):
@@ -32,9 +32,9 @@ with scratch() as folder:
         is_promoted = both.promote().returncode == 0
         status = standby.status()
         print(is_promoted, status["cluster_version"], status["warnings"])
-    if is_promoted and status["cluster_version"] == 8:
+    if is_promoted and status["cluster_version"] == 9:
         cases = []
-        for name, rig.BINARY in [("0.4.0", before), ("this release", this)]:
+        for name, rig.BINARY in [("0.4.1", before), ("this release", this)]:
             try:
                 with Cluster(folder / "standby", **small) as standby:
                     cases.append((f"orders under {name}", answer_at(standby.url, "SELECT count(*) FROM orders"), 1))

@@ -1,11 +1,10 @@
-"""S5: During a rolling upgrade from 0.4.0, transactions that ask for their id wait 2 s and get 40001, "timed out waiting for a checker", at gateways that are not restarted.
+"""S5: During a rolling upgrade, transactions that ask for their id wait 2 s and get 40001, "timed out waiting for a checker", at gateways that are not restarted.
 
-It comes when the machine of the working checker is restarted, even if all machines already run the new binary, until `ledgerline upgrade`.
+The first round of restarts replaces 0.4.1, whose binary LEDGERLINE_0_4_1 names, and the second has no process of it to blame.
 
 Promise: D382 (no request fails during a rolling upgrade).
 Cause: the id takes a lock by a `Question::Pick` (crates/commit/transaction/src/locks/picking.rs), which is never put to a stopped checker's successor.
 From version 9 on a planned stop no longer shows it, but a kill does.
-0.4.0 has it too, in any rolling restart of its machines. With CONTROL=1 `upgrade` comes before the restarts.
 """
 # Slow set: takes long, depends on a race.
 import itertools
@@ -30,16 +29,10 @@ def order(url):
         time.sleep(0.1)
 
 
-rig.BINARY = _machines.BINARY = os.environ["LEDGERLINE_0_4_0"]
+rig.BINARY = _machines.BINARY = os.environ["LEDGERLINE_0_4_1"]
 with fleet(THREE[0], f"gateway = 1, {THREE[1]}", THREE[2], tuning=["--gateway-threads=1"]) as f:
     Session(f[0].url).must("CREATE TABLE orders (id int PRIMARY KEY)")
     rig.BINARY = _machines.BINARY = NEW
-    # So that no process of the old release is to blame.
-    cut_power(f)
-    start(f.machines)
-    assert f.healthy()
-    if os.environ.get("CONTROL"):
-        f[0].do("upgrade").check_returncode()
     clients = [meanwhile(order, f[number % 2].url) for number in range(4)]
     for machine in 2 * f.machines:
         time.sleep(1.5)

@@ -28,7 +28,9 @@ pub struct ClusterVersion(u16);
 
 impl ClusterVersion {
     /// The oldest at which this release can run beside others. An older cluster is stopped whole, and opens at this one.
-    pub const OLDEST: ClusterVersion = ClusterVersion(8);
+    ///
+    /// So a version says what may be written, and not what has been: no step of an upgrade may be skipped for it.
+    pub const OLDEST: ClusterVersion = Self::V9;
     /// That of a new cluster, and the one to which `ledgerline upgrade` raises an old one.
     pub const NEWEST: ClusterVersion = Self::V10;
 

@@ -119,10 +119,7 @@ impl Generation {
 
     /// The one that begins at `epoch`. Two starts from one image use the same epochs, and neither may take the other's
     /// entries for its own. So the name has a part of `lot`, which the sequencer's leader has drawn.
-    pub fn new(epoch: Epoch, lot: u32, version: crate::ClusterVersion) -> Generation {
-        if version < crate::ClusterVersion::V9 {
-            return Generation(epoch.0);
-        }
+    pub fn new(epoch: Epoch, lot: u32) -> Generation {
         Generation(
             Self::FIRST_WITH_LOT + (epoch.0 << Self::LOT_BITS) + u64::from(lot % (1 << Self::LOT_BITS)),
         )

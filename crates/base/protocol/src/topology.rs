@@ -82,7 +82,7 @@ pub struct Topology {
     /// The slot and the place of each backup for whose standby the cluster is [sealed](Standing::Sealed). From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub sealed_for: BTreeMap<String, String>,
-    /// The storage nodes whose disks are down to their reserve. Empty before [`ClusterVersion::V9`].
+    /// The storage nodes whose disks are down to their reserve.
     #[serde(default, skip_serializing_if = "is_default")]
     pub full_disks: Vec<NodeId>,
     /// After a start of the whole cluster: the nodes that have yet to show the sequencer their newest cut. Any of

@@ -85,6 +85,12 @@ impl Hello {
         })
     }
 
+    /// Tools and switches offer all that their release speaks, so only a node's greeting tells its cluster's version.
+    fn protocols_on_offer(self) -> Protocols {
+        let is_of_node = !self.from.is_visitor() && ![self.from, self.to].contains(&Hello::SWITCH);
+        if is_of_node && self.protocols.is_outdated() { self.protocols.in_use() } else { self.protocols }
+    }
+
     /// Checks that `theirs` answers this greeting.
     fn expect(self, theirs: Hello) -> io::Result<()> {
         let names = |called: NodeId, node: NodeId| called == node || called == Hello::ANYONE;
@@ -93,7 +99,7 @@ impl Hello {
         let name = Topology::name_of(self.cluster);
         let is_namesake = name == Topology::name_of(theirs.cluster);
         let is_stranger = theirs.cluster != self.cluster && !(is_search && is_namesake);
-        self.protocols.meet(theirs.protocols)?;
+        self.protocols.meet(theirs.protocols_on_offer())?;
         if is_stranger && is_namesake && [self.cluster, theirs.cluster].contains(&name) {
             Err(io::Error::other("one of us has yet to join the cluster"))
         } else if is_stranger {

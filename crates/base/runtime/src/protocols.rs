@@ -33,6 +33,17 @@ impl Protocols {
         Protocols { oldest: oldest.into(), newest: u16::from(oldest) + u16::from(more) }
     }
 
+    /// Whether these are of a node whose cluster has a version before [`ClusterVersion::OLDEST`]. Its release may know a
+    /// later one, but it does not yet do what we count on.
+    pub fn is_outdated(self) -> bool {
+        self.oldest < ClusterVersion::OLDEST.protocol()
+    }
+
+    /// Only the one that they use now, if they are a node's.
+    pub fn in_use(self) -> Protocols {
+        Protocols { newest: self.oldest, ..self }
+    }
+
     /// Fails unless the two have a protocol in common.
     pub fn meet(self, theirs: Protocols) -> io::Result<()> {
         match self.oldest <= theirs.newest && theirs.oldest <= self.newest {

@@ -15,8 +15,8 @@ use crate::lock_table::tables;
 use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
 use protocol::message::cut::ToSequencer;
 use protocol::{
-    ClusterVersion, Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Role, Succession, Time,
-    Topology, TransactionId, limits, timing,
+    Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Role, Succession, Time, Topology,
+    TransactionId, limits, timing,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -73,8 +73,7 @@ impl Checker {
     }
 
     pub(crate) fn can_leave(&self) -> bool {
-        let topology = self.subscriber.topology();
-        topology.cluster_version >= ClusterVersion::V9 && topology.nodes_in(Role::Checker).count() > 1
+        self.subscriber.topology().nodes_in(Role::Checker).count() > 1
     }
 
     /// Returns when to call again. A standby says it too, so that it is given nothing in its last moments.

@@ -220,8 +220,7 @@ impl Outlet {
             }
             self.counters.slices += 1;
             let session = cursor.tail.session;
-            let digest =
-                stretch.digests.last().copied().filter(|_| self.cluster_version >= ClusterVersion::V9);
+            let digest = stretch.digests.last().copied();
             let message = match digest {
                 _ if self.cluster_version >= ClusterVersion::V10 => {
                     let digests = stretch.slice_digests(cursor.last_digest, group);

@@ -57,9 +57,8 @@ impl Reporter {
         let report =
             ToSequencer::Committed { journal, position, term_follows: self.term_follows, sequencer_term };
         let has_news = std::mem::take(&mut self.has_news);
-        let sends_digests = topology.cluster_version >= ClusterVersion::V9 && !self.digests.is_empty();
         let send = |replica: NodeId, context: &mut Context| {
-            if sends_digests {
+            if !self.digests.is_empty() {
                 context.send(replica, ToSequencer::Digests(journal, self.digests.clone()));
             }
             context.send(replica, report.clone());

@@ -145,9 +145,9 @@ impl Rig {
     fn heard(&mut self) -> Vec<String> {
         self.run(50);
         let describe = |message| match message {
-            Message::FromJournal(FromJournal::Slice { slice, .. }) if !slice.entries.is_empty() => {
-                Some(keys(&slice) + if slice.unfinished { "+" } else { "" })
-            }
+            Message::FromJournal(
+                FromJournal::SliceWithDigest { slice, .. } | FromJournal::Slice { slice, .. },
+            ) if !slice.entries.is_empty() => Some(keys(&slice) + if slice.unfinished { "+" } else { "" }),
             Message::FromJournal(FromJournal::Trimmed { .. }) => Some("trimmed".into()),
             Message::AppendReply(AppendReply::Durable { number, .. }) => Some(format!("durable {number}")),
             Message::AppendReply(AppendReply::Refused { number, .. }) => Some(format!("refused {number}")),
@@ -187,7 +187,7 @@ fn a_slice_that_runs_ahead_of_its_quorum_is_not_called_committed() {
     (rig.replicas[1], rig.replicas[2]) = (None, None);
     rig.append(0, 1, "a");
     rig.run(3);
-    let Some(Message::FromJournal(FromJournal::Slice { slice, .. })) = rig.received.last() else {
+    let Some(Message::FromJournal(FromJournal::SliceWithDigest { slice, .. })) = rig.received.last() else {
         panic!("expected a slice, not {:?}", rig.received);
     };
     assert!(slice.committed < slice.through, "{slice:?}");
@@ -414,7 +414,9 @@ fn a_cut_that_ends_an_earlier_term_is_served_as_committed() {
     rig.received.clear();
     rig.run(50);
     let slices = Vec::from_iter(rig.received.iter().filter_map(|message| match message {
-        Message::FromJournal(FromJournal::Slice { slice, .. }) => Some(slice),
+        Message::FromJournal(
+            FromJournal::SliceWithDigest { slice, .. } | FromJournal::Slice { slice, .. },
+        ) => Some(slice),
         _ => None,
     }));
     assert!(slices.last().is_some_and(|it| it.through.term > rig.term), "{slices:?}");

@@ -7,9 +7,7 @@ use crate::Config;
 use crate::run::Run;
 use flow::credit;
 use protocol::message::stream::{Batch, FromRouter, Place, Stride, Subscribe};
-use protocol::{
-    Ancestry, ClusterVersion, Context, CutId, Epoch, KeyRange, NodeId, Relation, Time, Topology, limits,
-};
+use protocol::{Ancestry, Context, CutId, Epoch, KeyRange, NodeId, Relation, Time, Topology, limits};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -171,8 +169,7 @@ impl Sessions {
             self.cursors.iter_mut().partition(|(_, cursor)| cursor.is_storage);
         for (&(node, session), cursor) in others.into_iter().chain(storage) {
             // Our first batch would take the place of its proof, and only the sequencer's leader can judge that.
-            let awaits_leader = topology.cluster_version >= ClusterVersion::V9
-                && cursor.unchecked.is_some_and(|seen| ancestry.is_too_old(seen));
+            let awaits_leader = cursor.unchecked.is_some_and(|seen| ancestry.is_too_old(seen));
             match cursor.unchecked.map(|seen| ancestry.relation_of(seen)) {
                 Some(Relation::Diverged) => continue,
                 Some(Relation::Ahead) | None => {}

@@ -19,8 +19,8 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
 use protocol::message::stream::Progress;
 use protocol::message::tail::{BatchDigest, Trim};
 use protocol::{
-    ClusterVersion, Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner,
-    Position, RangeMap, Relation, Role, Time, Topology, timing,
+    Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap,
+    Relation, Role, Time, Topology, timing,
 };
 use rand::Rng;
 use std::sync::Arc;
@@ -149,7 +149,7 @@ impl Leader {
             return;
         }
         self.roll_call.hear(router, &self.proposed.topology);
-        if !known.is_empty() && self.proposed.topology.cluster_version >= ClusterVersion::V9 {
+        if !known.is_empty() {
             context.send(router, FromSequencer::KnownCuts(known));
         }
         holdings
@@ -362,7 +362,7 @@ impl Leader {
         // What was once durable stays trimmable, even if a replica has since lost its disk.
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
         self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
-        if topology.cluster_version >= ClusterVersion::V9 && self.next_topology.is_none() {
+        if self.next_topology.is_none() {
             for (node, epoch) in
                 self.retention.take_stragglers(topology, self.verdict.unneeded, &self.config, cut.epoch)
             {

@@ -46,8 +46,8 @@ use protocol::message::detour::Detour;
 use protocol::message::replication::Body;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    ClusterVersion, Context, CutsSeen, Detours, Difference, Epoch, Era, Fatal, Message, Node, NodeId,
-    Position, Report, Time, Topology, limits,
+    Context, CutsSeen, Detours, Difference, Epoch, Era, Fatal, Message, Node, NodeId, Position, Report, Time,
+    Topology, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -170,7 +170,6 @@ impl Sequencer {
     fn owes_roll_call(&self) -> bool {
         self.is_cold
             && self.config.calls_roll
-            && self.topology.cluster_version >= ClusterVersion::V9
             && !self.is_vouched_for
             && Era::of(self.group.term()) <= self.topology.era()
     }
@@ -182,7 +181,6 @@ impl Sequencer {
     /// It goes ahead of each answer by which `peer` can rejoin.
     fn vouch(&self, peer: NodeId, body: &Body, context: &mut Context) {
         if matches!(body, Body::Probe { .. } | Body::Status { .. })
-            && self.topology.cluster_version >= ClusterVersion::V9
             && self.group.has_rejoined()
             && !self.owes_roll_call()
         {

@@ -1,7 +1,7 @@
 //! Changes of topology: which are allowed, and what the sequencer fills in.
 
 use protocol::message::cut::Cut;
-use protocol::{ClusterVersion, Epoch, Generation, NodeId, Role, Slot, Standing, Timeline, Topology, limits};
+use protocol::{Epoch, Generation, NodeId, Role, Slot, Standing, Timeline, Topology, limits};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A proposal that is older than this many changes of slots is refused.
@@ -112,12 +112,7 @@ fn unseals(next: &Topology, current: &Topology) -> bool {
 
 /// Brings [`Topology::cold_starts`] up to date, once `next` has been stamped.
 pub fn list_starts(next: &mut Topology, current: &Topology, is_cold: bool) {
-    let is_listed = |topology: &Topology| topology.cluster_version >= ClusterVersion::V9;
-    // The upgrade stands for the starts before it, which nobody has listed.
-    let start = match is_listed(current) {
-        true => is_cold.then_some(next.timeline),
-        false => is_listed(next).then_some(Timeline { since: next.since, ..next.timeline }),
-    };
+    let start = is_cold.then_some(next.timeline);
     let is_unread = |start: &Timeline| next.slots.values().any(|slot| slot.after < start.since);
     let all = current.cold_starts.iter().copied().chain(start);
     next.cold_starts = all.filter(is_unread).collect();
@@ -131,10 +126,9 @@ pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch:
     next.past_eras.extend(&current.past_eras);
     (next.timeline, next.since) = (timeline, epoch);
     next.spent = current.highest_ids();
-    let is_recorded = unseals(next, current) && current.cluster_version >= ClusterVersion::V9;
-    next.unsealed = if is_recorded { epoch } else { current.unsealed };
+    next.unsealed = if unseals(next, current) { epoch } else { current.unsealed };
     next.generation = match voids_entries || begins_generation(next, current) {
-        true => Generation::new(epoch, timeline.nonce, current.cluster_version),
+        true => Generation::new(epoch, timeline.nonce),
         false => current.generation,
     };
     for (name, slot) in &mut next.slots {
@@ -157,11 +151,7 @@ mod tests {
 
     #[test]
     fn two_starts_from_one_image_share_no_generation() {
-        let image = Topology {
-            cluster_version: protocol::ClusterVersion::V9,
-            generation: Generation(70),
-            ..Topology::empty(1)
-        };
+        let image = Topology { generation: Generation(70), ..Topology::empty(1) };
         let start = |nonce, epoch| {
             let mut next = image.clone();
             stamp(&mut next, &image, Timeline { term: 3, since: Epoch(99), nonce }, Epoch(epoch), true);

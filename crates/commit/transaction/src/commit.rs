@@ -236,7 +236,7 @@ impl Transaction {
             let holdings = state.holdings(&topology);
             let change_list = state.change_list(id, &topology, self.database.now(), config.row_piece_bytes);
             let changes = state.changes(
-                (id, topology.cluster_version),
+                id,
                 &read_write_sets,
                 &holdings,
                 (self.database.receipt_key(), &change_list),

@@ -699,8 +699,6 @@ impl Node for Database {
         parts.stream.subscriber.check_history()?;
         parts.now = context.now;
         parts.waker.get_or_insert_with(|| context.waker.clone());
-        parts.attempts.unacknowledged.is_in_force =
-            parts.stream.topology().cluster_version >= protocol::ClusterVersion::V9;
         parts.stream.advance(&mut parts.attempts, context);
         parts.reads.timeline = parts.stream.subscriber.seen().timeline();
         let present = parts.stream.present(context.now).unwrap_or_default();

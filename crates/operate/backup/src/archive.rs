@@ -8,7 +8,6 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode};
-use protocol::ClusterVersion;
 use std::cell::Cell;
 use std::fmt;
 use std::fs::File;
@@ -135,7 +134,7 @@ impl Archive {
             }
             _ => bail!("{self} is neither a directory nor s3://BUCKET/PREFIX"),
         };
-        let format = ClusterVersion::OLDEST.format().into();
+        let format = crate::format::OLDEST_WRITTEN_FORMAT.into();
         Ok(Store {
             objects,
             objects_for_writes,

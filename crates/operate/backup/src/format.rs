@@ -54,6 +54,8 @@ pub(crate) const MANIFEST: &str = "manifest.json";
 pub(crate) const SUPERSEDED: &str = "another run has started this backup afresh";
 /// That of release 0.3. The backups of 0.1 and 0.2 have another layout, which `legacy` reads.
 const OLDEST_FORMAT: u16 = 6;
+/// That of release 0.4.0. A standby is upgraded before its primary, which must still be able to read the seal and the heir.
+pub(crate) const OLDEST_WRITTEN_FORMAT: u16 = 8;
 /// From this format on, a continuous backup always says how far its segments go.
 const FIRST_FORMAT_WITH_REACH: u16 = 7;
 /// From this format on, a segment names its own. So a standby of release 0.4.0, which reads only segments, stops there.

@@ -61,9 +61,7 @@ async fn seal_if(
     let seal = |topology: &mut Topology| {
         if topology.slots.contains_key(slot) && may(topology) {
             topology.standing = Standing::Sealed;
-            if topology.cluster_version >= ClusterVersion::V9 {
-                topology.sealed_for.insert(slot.to_owned(), archive.to_string());
-            }
+            topology.sealed_for.insert(slot.to_owned(), archive.to_string());
         }
     };
     let after = change_topology(database, seal).await?;
@@ -315,7 +313,7 @@ fn backups(topology: &Topology) -> BTreeMap<&str, &str> {
         .collect()
 }
 
-/// Before version 9 a cluster has not noted which backup it is sealed for, so it may be any.
+/// A seal of version 8 has no note of its backup, so it may be for any.
 fn is_sealed_for_another(topology: &Topology, slot: &str) -> bool {
     !topology.sealed_for.is_empty() && !topology.sealed_for.contains_key(slot)
 }
@@ -399,12 +397,6 @@ async fn stop(
         anyhow::Ok(())
     };
     leave_behind().await?;
-    // Before version 9 only the slot would lead an undo to the heir. A sealed cluster has no new changes to keep.
-    if topology.cluster_version < ClusterVersion::V9
-        && let Ok(Some(Heir::Standby(_))) = store.heir(beginning).await
-    {
-        return Ok(true);
-    }
     drop_slot(database, Some(slot.clone())).await?;
     // An undo that still saw the slot has named no heir.
     leave_behind().await.map(|()| true)

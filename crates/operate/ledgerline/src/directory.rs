@@ -21,6 +21,7 @@
 mod ownership;
 mod topology_file;
 
+pub use self::topology_file::WAYS_TO_UPGRADE;
 pub use ownership::{MachineAddress, Mark};
 
 use crate::credentials::Credentials;
@@ -305,6 +306,11 @@ impl Directory {
     }
 
     pub fn running(&self) -> Result<Running> {
+        ensure!(
+            !self.is_outdated(),
+            "{} is still an older release's. {WAYS_TO_UPGRADE}",
+            self.root.display()
+        );
         let spare = || anyhow::Ok(serde_json::from_slice(&fs::read(self.root.join("running.spare"))?)?);
         let read = || serde_json::from_slice(&fs::read(self.root.join("running.json"))?).or_else(|_| spare());
         read().with_context(|| format!("no cluster has been started in {}", self.root.display()))

@@ -2,7 +2,7 @@
 
 use crate::directory::{Directory, Site};
 use crate::ports;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use consensus::{Disk, FileDisk};
 use protocol::{Fatal, Node, NodeId, NodeSpec, Role, Topology};
 use runtime::{Access, Endpoint, Route};
@@ -50,12 +50,8 @@ fn within_file_limit(max_connections: u16) -> u16 {
 
 fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     governor::recycle_small_blocks();
-    // A supervisor starts its children from whichever binary is now at its path.
-    ensure!(
-        !directory.is_outdated(),
-        "its supervisor is of a release that this one cannot run beside; see docs/upgrade.md"
-    );
     let seed = directory.topology()?;
+    // A supervisor starts its children from whichever binary is now at its path, so this may refuse.
     let site = directory.running()?.site;
     let switch = site.switch();
     let access = Access { route: switch.clone().map_or(site.route(), Route::Switch), ..site.access()? };

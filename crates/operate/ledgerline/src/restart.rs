@@ -8,7 +8,7 @@ use crate::{machine, status};
 use anyhow::{Result, ensure};
 use console::Monitor;
 use protocol::message::admin::Admin;
-use protocol::{ClusterVersion, Message, Node, NodeId, Role, Topology, timing};
+use protocol::{Message, Node, NodeId, Role, Topology, timing};
 use runtime::{Access, Call};
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
@@ -40,7 +40,7 @@ pub fn restart(Restart { directory, host, keep_gateways }: Restart) -> Result<()
         ensure!(!nodes.is_empty(), "no process runs on that host");
         nodes.retain(|_, spec| !(keep_gateways && spec.role == Role::Gateway));
         for (count, (node, spec)) in (1..).zip(&nodes) {
-            if spec.role == Role::Storage && monitor.topology().cluster_version >= ClusterVersion::V9 {
+            if spec.role == Role::Storage {
                 machine::await_health(monitor).await;
                 save_snapshots(monitor, *node, &access).await;
             }

@@ -4,14 +4,15 @@
 //! everybody who is connected to it can. An older release that starts in the meantime cannot decode the new topology,
 //! and is refused at its next greeting.
 
-use crate::directory::Directory;
+use crate::directory::{Directory, WAYS_TO_UPGRADE};
 use crate::{scale, status};
 use anyhow::{Context, Result, bail, ensure};
 use console::{Monitor, Process};
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use protocol::{ClusterVersion, Node, Report, Standing, Topology};
 use runtime::{Access, Call, NoCommonProtocol};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,7 @@ const REVIEWED: ClusterVersion = ClusterVersion::V10;
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIME: Duration = Duration::from_secs(2);
+const CALLS_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,10 +36,6 @@ pub struct Arguments {
 
 pub fn run(Arguments { directory, rights_reviewed }: &Arguments) -> Result<()> {
     directory.topology()?;
-    ensure!(
-        !directory.is_outdated(),
-        "this cluster is upgraded by stopping it and starting it with this release; see docs/upgrade.md"
-    );
     let access = directory.running()?.site.access()?;
     if !rights_reviewed {
         require_no_rights_to_review(directory)?;
@@ -177,24 +175,28 @@ async fn outlasting(obstacle: impl Fn() -> Option<String>) -> Option<String> {
     obstacle()
 }
 
-/// Returns once no replica of the sequencer is seen to run a release that this one cannot run beside. Until then the
+/// Returns once no machine is seen to run at a version that this release cannot run beside. Until then the
 /// directory is not converted, so an operator who has tried a rolling upgrade can put the old binary back.
 pub async fn await_stop_of_old_release(topology: &Topology, access: &Access) {
     let machine_if_old = async |node| {
         let refusal = timeout(CALL_TIME, Call::dial(topology, node, access)).await.ok()?.err()?;
         NoCommonProtocol::is_peer_older(&refusal).then(|| &*topology.nodes[&node].machine)
     };
+    let one_of_each: BTreeMap<_, _> =
+        topology.nodes.iter().map(|(node, spec)| (&spec.machine, node)).collect();
+    let nodes: BTreeSet<_> = one_of_each.into_values().chain(&topology.sequencer).collect();
     let mut said = Vec::new();
     loop {
-        let answers = join_all(topology.sequencer.iter().map(|node| machine_if_old(*node))).await;
-        let machines = Vec::from_iter(answers.into_iter().flatten());
+        let answers = stream::iter(&nodes).map(|node| machine_if_old(**node)).buffer_unordered(CALLS_AT_ONCE);
+        let machines: BTreeSet<_> = answers.filter_map(ready).collect().await;
+        let machines = Vec::from_iter(machines);
         if machines.is_empty() {
             return;
         }
         if machines != said {
             tracing::warn!(
-                "waiting for the older release to stop on {}, since this one cannot run beside it; \
-                 until then this directory stays as it is, and the older one can come back",
+                "waiting for the older release to stop on {}; \
+                 until then this directory stays as it is, and the older one can come back. {WAYS_TO_UPGRADE}",
                 machines.join(", ")
             );
             said = machines;

@@ -141,9 +141,7 @@ impl Placement {
         let has_nodes = |machine: &String| self.topology.nodes.values().any(|spec| spec.machine == *machine);
         next.maintenance.retain(|machine, until| survey.epoch < *until && has_nodes(machine));
         self.distance.plan(&mut next);
-        if next.cluster_version >= protocol::ClusterVersion::V9 {
-            next.full_disks = survey.full_disks(&next);
-        }
+        next.full_disks = survey.full_disks(&next);
         groups::plan(&mut next, survey, &self.config, &mut steps);
         self.followers.plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);

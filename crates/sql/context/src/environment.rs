@@ -19,10 +19,6 @@ pub trait Introspection {
 }
 
 impl Environment for Context {
-    fn allows_any_letter(&self) -> bool {
-        self.services.database.cluster_version() >= protocol::ClusterVersion::V9
-    }
-
     fn transaction_time(&self) -> i64 {
         self.transaction_time.get()
     }

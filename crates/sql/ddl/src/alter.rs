@@ -492,9 +492,8 @@ impl Editor<'_> {
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
         if ty.may_hold_text_query() && ty != old.ty {
-            let version = self.context.services.database.cluster_version();
             for index in 0..table.indexes.len() {
-                table.indexes[index].encoding = match table.indexes[index].best_encoding(table, version) {
+                table.indexes[index].encoding = match table.indexes[index].best_encoding(table) {
                     unmarked @ catalog::IndexEncoding::UnmarkedQueries => unmarked,
                     _ => continue,
                 };

@@ -134,7 +134,7 @@ impl Editor<'_> {
         // Writers could not judge their rows by an index that is half filled.
         self.online &= index.exclusion.is_none();
         self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
-        let encoding = index.best_encoding(table, self.context.services.database.cluster_version());
+        let encoding = index.best_encoding(table);
         table.indexes.push(Index { ready: !self.online, encoding, ..index });
     }
 
@@ -258,7 +258,7 @@ impl Editor<'_> {
         };
         if is_primary {
             columns.iter().for_each(|&place| table.columns[place].not_null = true);
-            let best = || index.best_encoding(table, self.context.services.database.cluster_version());
+            let best = || index.best_encoding(table);
             let encoding = if existing.is_some() { index.encoding } else { best() };
             table.indexes.splice(..table.indexes.len().min(1), [Index { encoding, ..index }]);
         } else if existing.is_some() {

@@ -36,7 +36,7 @@ impl Editor<'_> {
                 |place| table.columns.len() + old.visible().filter(|(other, _)| *other < place).count();
             for sql in source.sql_mut() {
                 *sql = sql.moved(new_place);
-                sql.read_by(self.rules());
+                sql.read_by(catalog::Rules::NEWEST);
             }
         }
         let fields = source.fields().filter(|_| source.identity().2 == name.name);

@@ -215,7 +215,7 @@ impl Editor<'_> {
         if partitioning.partitions.is_empty() {
             for key in &mut partitioning.keys {
                 if let catalog::KeySource::Expression(sql) = key {
-                    sql.read_by(self.rules());
+                    sql.read_by(catalog::Rules::NEWEST);
                 }
             }
         }

@@ -101,7 +101,7 @@ impl Editor<'_> {
             table.indexes.push(Index {
                 oid,
                 storage,
-                encoding: index.best_encoding(old, self.context.services.database.cluster_version()),
+                encoding: index.best_encoding(old),
                 name,
                 ready: false,
                 comment: None,

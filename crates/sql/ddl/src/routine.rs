@@ -13,7 +13,6 @@ use parser::{
     unpack,
 };
 use planner::bind::language_named;
-use protocol::ClusterVersion;
 use types::{Category, Error, Result, Type, Volatility, code};
 
 use super::Editor;
@@ -52,7 +51,7 @@ impl Editor<'_> {
         refuse([(name.schema == Some("pg_catalog"), "a routine in a system schema")])?;
         let mut routine = Routine::new(name.name, Language::Sql, String::new());
         (routine.schema, routine.is_procedure) = (self.schema_for(name)?, create.is_procedure);
-        routine.rules = self.rules();
+        routine.rules = catalog::Rules::NEWEST;
         self.require(Privileges::CREATE, routine.schema)?;
         for parameter in &create.parameters {
             self.add_parameter(&mut routine, unpack!(parameter, FunctionParameter)?)?;
@@ -64,13 +63,13 @@ impl Editor<'_> {
             if given.contains(&"as") || routine.language != Language::Sql {
                 return Err(invalid("an inline body must be the only one, and in the language sql"));
             }
-            refuse([(routine.rules != self.rules(), "ledgerline.rules with an inline body")])?;
+            refuse([(routine.rules != catalog::Rules::NEWEST, "ledgerline.rules with an inline body")])?;
             self.set_standard_body(&mut routine, body)?;
         } else if let Some(lacking) = ["language", "as"].iter().find(|option| !given.contains(option)) {
             return Err(invalid(format!("no {} specified", lacking.replace("as", "function body"))));
         }
         // This body is known to be in quotes. If it passed for a doubtful one, it would keep others from renaming their tables.
-        if routine.rules != self.rules() && planner::bind::looks_standard(&routine) {
+        if routine.rules != catalog::Rules::NEWEST && planner::bind::looks_standard(&routine) {
             routine.body.push('\n');
         }
         if routine.result == Type::TRIGGER
@@ -97,32 +96,8 @@ impl Editor<'_> {
 
     fn set_standard_body(&self, routine: &mut Routine, body: &ast::Node) -> Result<()> {
         let text = standard_statements(body)?.join("; ");
-        if self.context.services.database.cluster_version() < ClusterVersion::V9 {
-            return self.set_body_as_string(routine, text);
-        }
         let is_expression = unpack!(body, ReturnStmt).is_ok();
         routine.standard_body = Some(StandardBody { statements: Sql::draft(&text), is_expression });
-        Ok(())
-    }
-
-    /// For a cluster that cannot store a standard body yet. If the text needs a search path, it gets its author's.
-    fn set_body_as_string(&self, routine: &mut Routine, text: String) -> Result<()> {
-        routine.body = text;
-        let path = self.context.search_path();
-        let mark = self.context.mark();
-        self.context.set("search_path", Some("pg_catalog"), true)?;
-        let needs_path = check_body(routine, self.context).is_err();
-        self.context.go_back_to(&mark);
-        if needs_path || routine.security_definer {
-            check_body(routine, self.context).map_err(without_position)?;
-            let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
-            let path = self.catalog.path_of(schemas.filter(|&schema| !self.catalog.is_temporary(schema)));
-            routine.settings.retain(|setting| setting.0 != "search_path");
-            routine.settings.push((
-                "search_path".into(),
-                Vec::from_iter(path.iter().map(|it| types::quote_identifier(it))).join(", "),
-            ));
-        }
         Ok(())
     }
 

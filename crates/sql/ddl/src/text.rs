@@ -38,12 +38,8 @@ impl Editor<'_> {
                 search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
                 settings: Some(author_settings(self.context)?),
             },
-            self.rules(),
+            catalog::Rules::NEWEST,
         ))
-    }
-
-    pub(super) fn rules(&self) -> catalog::Rules {
-        catalog::Rules::of(self.context.services.database.cluster_version())
     }
 
     /// Makes drafts again of the expressions that concern a column whose type is about to change. As in PostgreSQL,
@@ -113,7 +109,7 @@ impl Editor<'_> {
             .indexes
             .iter_mut()
             .filter(|it| indexes.contains(&it.oid))
-            .for_each(|it| it.read_by(self.rules()));
+            .for_each(|it| it.read_by(catalog::Rules::NEWEST));
         self.catalog.put(table);
         Ok(())
     }
@@ -295,10 +291,7 @@ impl Editor<'_> {
         for index in table.indexes.iter_mut().filter(is_wanted) {
             refuse([(!index.ready, "changing the meaning of an index that is being built")])?;
             index.storage = self.catalog.allocate_oid();
-            index.encoding = index.best_encoding(
-                self.catalog.table(table.oid),
-                self.context.services.database.cluster_version(),
-            );
+            index.encoding = index.best_encoding(self.catalog.table(table.oid));
             self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         }
         if self.tasks.len() > tasks_before {

@@ -57,7 +57,7 @@ impl Editor<'_> {
             columns,
             condition: create.when_clause.as_deref().map(draft).transpose()?,
             enabled: true,
-            rules: self.rules(),
+            rules: catalog::Rules::NEWEST,
             comment: replaced.and_then(|old| old.comment),
         };
         if create.replace && create.row {

@@ -150,13 +150,6 @@ impl Editor<'_> {
         if constraint.contype() != ast::ConstrType::ConstrCheck {
             return Err(syntax_error("this kind of constraint is not possible for domains"));
         }
-        // 0.4.0 would take it for valid.
-        if constraint.skip_validation
-            && self.context.services.database.cluster_version() < protocol::ClusterVersion::V9
-        {
-            let error = Error::unsupported("a domain's NOT VALID check before the cluster is upgraded");
-            return Err(error.with_hint("Run `ledgerline upgrade`."));
-        }
         let mut table =
             Table { name: ty.name.clone(), checks: std::mem::take(&mut domain.checks), ..Table::default() };
         super::constraint::check_constraint_is_new(&table, &constraint.conname)?;

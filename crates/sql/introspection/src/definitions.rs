@@ -83,19 +83,16 @@ impl CatalogView<'_> {
     /// A stored expression with the names that this session would use.
     pub fn print(&self, sql: &Sql, subject: Subject) -> String {
         let text = Binder::new(self.context, &self.catalog).print(sql, subject);
-        if self.misread().is_some_and(|it| it.expression(sql, subject)) { marked(&text) } else { text }
+        if self.misread().expression(sql, subject) { marked(&text) } else { text }
     }
 
-    /// `None` while all of the cluster's SQL has the older rules, and an older release may have to restore its dump.
-    pub(super) fn misread(&self) -> Option<context::misread::Misread<'_>> {
-        let is_upgraded =
-            catalog::Rules::of(self.context.services.database.cluster_version()) == catalog::Rules::NEWEST;
-        is_upgraded.then_some(context::misread::Misread { context: self.context, catalog: &self.catalog })
+    pub(super) fn misread(&self) -> context::misread::Misread<'_> {
+        context::misread::Misread { context: self.context, catalog: &self.catalog }
     }
 
     pub(super) fn view_definition(&self, view: &View) -> String {
         let query = self.query_of(view);
-        match self.misread().is_some_and(|it| it.view(view)) {
+        match self.misread().view(view) {
             true => format!(" SELECT {};", marked(&format!("({query})"))),
             false => format!(" {query};"),
         }

@@ -61,7 +61,7 @@ impl CatalogView<'_> {
     pub(super) fn partition_key_definition(&self, table: &Table) -> Option<String> {
         let partitioning = table.partitioning.as_ref()?;
         let binder = Binder::new(self.context, &self.catalog).unrestricted();
-        let router = self.misread().and_then(|_| binder.router(table).ok()?);
+        let router = binder.router(table).ok().flatten();
         let key = |(place, source): (usize, &KeySource)| match source {
             // Only 0.4.0 took such a key, which tells equal queries apart.
             _ if router.as_ref().is_some_and(|it| self.catalog.holds_text_query(it.keys[place].ty)) => {

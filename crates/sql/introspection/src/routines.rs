@@ -184,7 +184,7 @@ impl CatalogView<'_> {
 
     /// They begin with a mark if it keeps an older release's meaning.
     fn shown_settings(&self, routine: &Routine) -> catalog::Defaults {
-        let is_marked = self.misread().is_some_and(|it| it.routine(routine));
+        let is_marked = self.misread().routine(routine);
         let mark = is_marked.then(|| (catalog::Rules::SETTING.into(), routine.rules.number().into()));
         mark.into_iter().chain(routine.settings.iter().cloned()).collect()
     }

@@ -1,19 +1,21 @@
-//! What becomes of stored SQL when the cluster's version rises.
+//! What becomes of SQL that has the rules of 0.4.0. A mark stores a definition with those rules, as that release did.
 
 use crate::support::World;
-use protocol::ClusterVersion;
-use simulator::Cluster;
 
 #[test]
 fn an_old_index_means_what_it_says_once_it_is_copied_or_rebuilt() {
-    let mut world = World::on(Cluster::start_at(ClusterVersion::OLDEST));
+    let mut world = World::new();
     world.set_up(
         "CREATE TABLE fees (event int, rate real, usual real) PARTITION BY LIST (event);
-         CREATE UNIQUE INDEX ON fees (event) WHERE rate IN (1.1, 2.2, usual);
          CREATE TABLE rebuilt PARTITION OF fees FOR VALUES IN (1);
          CREATE TABLE untouched PARTITION OF fees FOR VALUES IN (2)",
     );
-    world.cluster.rearrange(|topology| topology.cluster_version = ClusterVersion::V9);
+    // The last adopts the others, as in a dump.
+    for table in ["rebuilt", "untouched", "fees"] {
+        world.set_up(&format!(
+            "CREATE UNIQUE INDEX ON {table} (event) WHERE ledgerline.as_in_0_4(rate IN (1.1, 2.2, usual))"
+        ));
+    }
     let mut owner = world.set_up(
         "REINDEX TABLE rebuilt; CREATE TABLE part PARTITION OF fees FOR VALUES IN (3);
          CREATE TABLE alike (LIKE fees INCLUDING ALL)",
@@ -33,39 +35,29 @@ fn an_old_check_keeps_its_cases_and_its_collation() {
         r#"to_jsonb(word) @? '$ ? (@ like_regex "s" flag "i")'"#,
         "upper(word || ''::name) = 'S'",
     ];
-    let mut world = World::on(Cluster::start_at(ClusterVersion::OLDEST));
-    let create = |world: &mut World, age| {
-        for (number, check) in CHECKS.iter().enumerate() {
-            world.set_up(&format!("CREATE TABLE {age}{number} (word text CHECK ({check}))"));
-        }
-    };
-    create(&mut world, "old");
-    world.cluster.rearrange(|topology| topology.cluster_version = ClusterVersion::V9);
-    create(&mut world, "new");
+    let mut world = World::new();
     let mut writer = world.connect();
     for (number, check) in CHECKS.iter().enumerate() {
+        world.set_up(&format!(
+            "CREATE TABLE old{number} (word text CHECK (ledgerline.as_in_0_4({check})));
+             CREATE TABLE new{number} (word text CHECK ({check}))"
+        ));
         let insert = |age| world.ask(&mut writer, &format!("INSERT INTO {age}{number} VALUES ('ſ')"));
         assert_eq!(["old", "new"].map(insert), ["INSERT 0 1", "ERROR 23514"], "{check}");
     }
 }
 
-/// A world in which `statements` were run before the upgrade.
-fn upgraded(statements: &str) -> World {
-    let mut world = World::on(Cluster::start_at(ClusterVersion::OLDEST));
-    world.set_up(statements);
-    world.cluster.rearrange(|topology| topology.cluster_version = ClusterVersion::NEWEST);
-    world
-}
-
 #[test]
 fn only_what_keeps_another_meaning_is_printed_with_a_mark() {
-    let mut world = upgraded(
-        "CREATE TABLE fans (name text CONSTRAINT misread CHECK (name ~* 's') CONSTRAINT sound CHECK (name ~ 's'));
-         CREATE VIEW found AS SELECT name FROM fans WHERE name ~* 's' UNION VALUES ('x'); CREATE VIEW above AS TABLE found;
-         CREATE FUNCTION misread(t text) RETURNS bool LANGUAGE sql RETURN t ~* 's';
-         CREATE FUNCTION sound(t text) RETURNS bool LANGUAGE sql RETURN t ~ 's'",
+    let mut world = World::new();
+    let mut reader = world.set_up(
+        "CREATE TABLE fans (name text CONSTRAINT misread CHECK (ledgerline.as_in_0_4(name ~* 's'))
+                                      CONSTRAINT sound CHECK (ledgerline.as_in_0_4(name ~ 's')));
+         CREATE VIEW found AS SELECT ledgerline.as_in_0_4((SELECT name FROM fans WHERE name ~* 's' UNION VALUES ('x')));
+         CREATE VIEW above AS SELECT ledgerline.as_in_0_4((TABLE found));
+         CREATE FUNCTION misread(t text) RETURNS bool LANGUAGE sql SET ledgerline.rules = 8 AS $$SELECT t ~* 's'$$;
+         CREATE FUNCTION sound(t text) RETURNS bool LANGUAGE sql SET ledgerline.rules = 8 AS $$SELECT t ~ 's'$$",
     );
-    let mut reader = world.connect();
     for (marked, answer) in [
         (
             "conname FROM pg_constraint WHERE pg_get_constraintdef(oid) LIKE '%ledgerline.as_in_0_4(%'",

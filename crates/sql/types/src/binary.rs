@@ -44,7 +44,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::INT2 => i16::from_be_bytes(take(input)?).into(),
         Type::INT4 => take_i32(input)?.into(),
         Type::INT8 | Type::XID8 => take_i64(input)?.into(),
-        Type::CHAR => take(input).and_then(|[byte]| crate::letter::of_byte(byte, environment))?,
+        Type::CHAR => take(input).map(|[byte]| crate::letter::of_byte(byte))?,
         Type::BOOL => (take(input)? != [0]).into(),
         Type::FLOAT4 => f64::from(f32::from_be_bytes(take(input)?)).into(),
         Type::FLOAT8 => f64::from_be_bytes(take(input)?).into(),

@@ -40,11 +40,6 @@ pub trait Environment {
         false
     }
 
-    /// Whether a `"char"` may be beyond ASCII. Release 0.4 could not read a row that has one.
-    fn allows_any_letter(&self) -> bool {
-        false
-    }
-
     /// The fields of a composite type, or of a table's rows.
     fn attributes(&self, _type: Type) -> Option<Vec<Attribute>> {
         None

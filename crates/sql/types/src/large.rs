@@ -145,10 +145,6 @@ impl Environment for Detached {
         self.guess(false)
     }
 
-    fn allows_any_letter(&self) -> bool {
-        self.guess(false)
-    }
-
     fn attributes(&self, _: Type) -> Option<Vec<crate::Attribute>> {
         self.guess(None)
     }

@@ -1,13 +1,12 @@
 //! The type `"char"`, which is one byte. A value holds the character with that number, so values sort as their bytes do.
 //! Zero is the empty text. A byte beyond ASCII is written in octal.
 
-use crate::{Environment, Error, Result, Value};
+use crate::Value;
 
-pub fn of_byte(byte: u8, environment: &dyn Environment) -> Result<Value> {
+pub fn of_byte(byte: u8) -> Value {
     match byte {
-        0 => Ok("".into()),
-        0x80.. if !environment.allows_any_letter() => Err(Error::unsupported("a \"char\" beyond ASCII")),
-        _ => Ok((&*char::from(byte).encode_utf8(&mut [0; 2])).into()),
+        0 => "".into(),
+        _ => (&*char::from(byte).encode_utf8(&mut [0; 2])).into(),
     }
 }
 
@@ -15,7 +14,7 @@ pub fn byte_of(letter: &str) -> u8 {
     letter.chars().next().map_or(0, |it| it as u8)
 }
 
-pub fn parse(input: &str, environment: &dyn Environment) -> Result<Value> {
+pub fn parse(input: &str) -> Value {
     let byte = match *input.as_bytes() {
         [b'\\', high @ b'0'..=b'7', middle @ b'0'..=b'7', low @ b'0'..=b'7'] => {
             (high & 7) << 6 | (middle & 7) << 3 | low & 7
@@ -23,7 +22,7 @@ pub fn parse(input: &str, environment: &dyn Environment) -> Result<Value> {
         [first, ..] => first,
         [] => 0,
     };
-    of_byte(byte, environment)
+    of_byte(byte)
 }
 
 pub fn write(letter: &str, out: &mut Vec<u8>) {

@@ -53,7 +53,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::TSVECTOR => Value::of_vector(&search::Vector::parse(input)?)?,
         Type::TSQUERY => Value::of_query(&search::Query::parse(input, search::Dialect::Strict, None)?)?,
         Type::NAME => truncate_name(input).into(),
-        Type::CHAR => crate::letter::parse(input, environment)?,
+        Type::CHAR => crate::letter::parse(input),
         Type::BOOL => parse_bool(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::NUMERIC => Value::Numeric(input.parse()?),
         Type::FLOAT4 | Type::FLOAT8 => parse_float(ty, input)?.into(),

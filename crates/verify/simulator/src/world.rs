@@ -63,7 +63,7 @@ pub enum KeptCuts {
     AheadOfEntries,
     /// Only those that commits wait for.
     Awaited,
-    /// That is how it is before version 9.
+    /// So that only the other witnesses can expose a second history.
     None,
 }
 

@@ -46,7 +46,7 @@ impl LockTable {
 }
 
 impl Requester {
-    /// A gateway of 0.4.0 does not vouch, so a renewal stands in for that. An early one may have crossed the news of the move.
+    /// The gateway's answer may be lost, so a renewal stands in for it. An early one may have crossed the news of the move.
     pub(super) fn end_doubt_by_renewal(&mut self, now: Time) -> bool {
         self.doubted_since.take_if(|since| now - *since >= timing::STALL).is_some()
     }

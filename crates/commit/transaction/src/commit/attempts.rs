@@ -541,11 +541,9 @@ impl Attempts {
                     is_urgent: live.is_urgent || checkers.is_awaited(live.transaction),
                     ..Append::default()
                 };
-                if self.unacknowledged.is_in_force {
-                    // A reader may see this entry before any journal has the cut that covers it. This earlier cut
-                    // shares the entry's batch, and exposes a sequencer that has gone back any further.
-                    journals.keep_cut_if_newer(stream.newest_cut(), context);
-                }
+                // A reader may see this entry before any journal has the cut that covers it. This earlier cut
+                // shares the entry's batch, and exposes a sequencer that has gone back any further.
+                journals.keep_cut_if_newer(stream.newest_cut(), context);
                 journals.append(journal, *id, append, context);
             }
             self.granted.pop_front();
@@ -621,6 +619,7 @@ mod tests {
         attempts.begin(attempt, sender, Epoch(10), &Config::default(), &mut context);
         attempts.placed(id, JOURNAL, PLACE);
         attempts.judge_by_cut(&cut(9, 10, Position { index: 6, term: 2 }), &next, context.now);
+        attempts.unacknowledged.hear_kept(next.epoch, context.now);
         fate.holds(|fate| matches!(fate, Fate::Committed(_)))
     }
 

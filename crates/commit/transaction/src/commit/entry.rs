@@ -6,9 +6,7 @@ use crate::state::{MOST_WRITTEN_BYTES, State};
 use bytes::Bytes;
 use protocol::message::check::ReadWriteSet;
 use protocol::row::Delta;
-use protocol::{
-    AttemptId, Change, Changes, ChangesBuilder, ClusterVersion, Key, NodeId, Operation, Time, Topology,
-};
+use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation, Time, Topology};
 use std::collections::BTreeMap;
 
 impl State {
@@ -32,7 +30,7 @@ impl State {
     /// The write set, the change list, the moves, the receipt, and a mark for each checker that would not otherwise see it.
     pub(super) fn changes(
         &self,
-        (attempt, version): (AttemptId, ClusterVersion),
+        attempt: AttemptId,
         read_write_sets: &BTreeMap<NodeId, ReadWriteSet>,
         holdings: &[Holding],
         (receipt, change_list): (Key, &[(Key, Bytes)]),
@@ -60,7 +58,7 @@ impl State {
             operation: Operation::Note(piece),
         }));
         marks.extend(moves.iter().map(|(key, to)| Change { key, attempt, operation: Operation::Note(to) }));
-        marks.extend(self.place_among_notifiers(attempt, version));
+        marks.extend(self.place_among_notifiers(attempt));
         marks.extend(self.shared_marks(pace).into_iter().map(|key| Change {
             key,
             attempt,

@@ -15,7 +15,7 @@ use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, 
 use bytes::Bytes;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{ClusterVersion, Epoch, Key, KeyRange, Node, Standing, TableId, Topology, limits, timing};
+use protocol::{Epoch, Key, KeyRange, Node, Standing, TableId, Topology, limits, timing};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -177,7 +177,7 @@ impl Database {
                 locked => locked?,
             }
             let topology = self.topology();
-            if topology.standing == Standing::Sealed && topology.cluster_version >= ClusterVersion::V9 {
+            if topology.standing == Standing::Sealed {
                 let is_final = reserved_at < topology.since && topology.since <= snapshot;
                 return if is_final { Ok(Some(Outcome::Aborted)) } else { Err(Error::Rerun) };
             }

@@ -8,7 +8,7 @@ use crate::{Error, Result, Transaction};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use protocol::message::probe::{Finding, Question, Room};
-use protocol::{ClusterVersion, JournalSpec, Key, Node, NodeId, Operation, Role, TableId, Topology, timing};
+use protocol::{JournalSpec, Key, Node, NodeId, Operation, Role, TableId, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -147,9 +147,7 @@ impl Transaction {
     pub(super) async fn await_room(&self) -> Result<()> {
         let (database, is_huge) = (&self.database, self.is_huge());
         let (topology, began) = (database.topology(), database.now());
-        if topology.cluster_version < ClusterVersion::V9
-            || !is_huge && database.room_is_ample_until(|it| began < *it)
-        {
+        if !is_huge && database.room_is_ample_until(|it| began < *it) {
             return Ok(());
         }
         let Ok((snapshot, _)) = database.fresh_epoch(Duration::ZERO).await else { return Ok(()) };

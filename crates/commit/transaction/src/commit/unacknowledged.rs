@@ -20,8 +20,6 @@ use std::time::Duration;
 /// Bounded by the number of transactions.
 #[derive(Default)]
 pub struct Unacknowledged {
-    /// Whether the cluster's version lets journals keep cuts. Until then no commit waits.
-    pub is_in_force: bool,
     commits: Vec<Commit>,
     latency: Latency,
     hedged_at: Time,
@@ -38,10 +36,7 @@ struct Commit {
 
 impl Unacknowledged {
     pub fn add(&mut self, epoch: Epoch, give_up: Duration, sender: Sender<Fate>, trace: Trace) {
-        match self.is_in_force {
-            true => self.commits.push(Commit { epoch, asked_at: None, give_up, sender, trace }),
-            false => sender.send(Fate::Committed(epoch)),
-        }
+        self.commits.push(Commit { epoch, asked_at: None, give_up, sender, trace });
     }
 
     pub fn is_empty(&self) -> bool {

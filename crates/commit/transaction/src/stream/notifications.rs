@@ -17,8 +17,7 @@ use crate::state::State;
 use crate::{Database, Error, Result, TemporaryFile, Transaction};
 use futures_util::future::select;
 use protocol::{
-    AttemptId, Change, Changes, ClusterVersion, Epoch, HashMap, Key, KeyRange, Operation, TableId, limits,
-    timing,
+    AttemptId, Change, Changes, Epoch, HashMap, Key, KeyRange, Operation, TableId, limits, timing,
 };
 use std::cell::{Cell, LazyCell, RefCell};
 use std::collections::BTreeMap;
@@ -101,20 +100,14 @@ impl State {
     /// What tells where the transaction stands among those of its epoch that notify. They all put it under one key, whose
     /// changes are in commit order. The row log keeps it too, so that a slot's consumer gets them in the same order.
     #[inline]
-    pub(crate) fn place_among_notifiers(
-        &self,
-        attempt: AttemptId,
-        version: ClusterVersion,
-    ) -> Option<Change<'_>> {
+    pub(crate) fn place_among_notifiers(&self, attempt: AttemptId) -> Option<Change<'_>> {
         let sent = self.notifications.values().find(|key| self.writes.get(key).is_some())?;
-        // An earlier release's backup would take the note for a row.
-        let operation = if version >= ClusterVersion::V9 { Operation::Note(&[]) } else { Operation::Mark };
-        Some(Change { key: &sent[..SCOPE_KEY_BYTES], attempt, operation })
+        Some(Change { key: &sent[..SCOPE_KEY_BYTES], attempt, operation: Operation::Note(&[]) })
     }
 }
 
 /// Each transaction's part of one epoch's changes in a scope. Those that tell of no [place](State::place_among_notifiers),
-/// as those of release 0.4 do not, come first.
+/// as those that 0.4.0 logged do not, come first.
 fn in_commit_order(changes: &Changes) -> impl Iterator<Item = Changes> {
     let (mut places, mut parts) = (HashMap::default(), Vec::<(AttemptId, Range<usize>)>::new());
     for (offset, Change { key, attempt, .. }) in changes.with_offsets() {

@@ -16,7 +16,6 @@ use context::misread::renewed_routine;
 use context::stale::compute_alike;
 use executor::catalog_change::difference::Difference;
 use planner::bind::{Binder, looks_standard};
-use protocol::ClusterVersion;
 use std::rc::Rc;
 use transaction::Database;
 
@@ -75,7 +74,7 @@ fn mark_keys_of_text_queries(schema: &Schema, old: &Rc<Table>, table: &mut Table
         index.kind != IndexKind::Plain
             && index.method == IndexMethod::Btree
             && index.encoding != IndexEncoding::UnmarkedQueries
-            && index.best_encoding(old, ClusterVersion::NEWEST) == IndexEncoding::UnmarkedQueries
+            && index.best_encoding(old) == IndexEncoding::UnmarkedQueries
     };
     if old.indexes.iter().any(is_old)
         && let Ok(layout) = Binder::new(schema, &schema.catalog).layout(old)

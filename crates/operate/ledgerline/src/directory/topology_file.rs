@@ -10,6 +10,11 @@ use protocol::{ClusterVersion, Topology, codec};
 use std::fs::{self, File};
 use std::sync::Arc;
 
+/// What to do about a cluster that [is outdated](Directory::is_outdated).
+pub const WAYS_TO_UPGRADE: &str = "This release cannot run beside a cluster whose version is below 9. \
+    Stop all of the cluster and start it with this release, or first finish the upgrade to 0.4.1, \
+    with `ledgerline upgrade` of 0.4.1. See docs/upgrade.md";
+
 /// A copy that has passed its checksum.
 struct SoundCopy {
     format: u16,
@@ -63,7 +68,7 @@ impl Directory {
         if self.sound_copies().any(|copy| copy.format < ClusterVersion::OLDEST.format()) {
             self.save_topology(&*self.topology()?)?;
             let (path, format) = (self.root.display(), ClusterVersion::OLDEST.format());
-            eprintln!("{path} now has format {format}, which earlier releases cannot open.");
+            eprintln!("{path} now has format {format}, which releases before 0.4.1 cannot open.");
         }
         Ok(())
     }

@@ -38,7 +38,7 @@ fn check_directories(ending: &str) {
         let directory = unpack(&format!("{release}-{ending}"));
         let data = directory.path().join("data");
         let cluster = Cluster::up(&data, "");
-        assert!(formats_of(&data).iter().all(|format| *format > 7), "format 7's release is not shut out");
+        assert!(formats_of(&data).iter().all(|format| *format > 8), "0.4.0 is not shut out");
         let outcome = Command::new(recorded("check")).args([&cluster.urls[0], &release]).outcome();
         let (Ok(found) | Err(found)) = outcome;
         cluster.verify();

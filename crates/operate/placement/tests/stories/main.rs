@@ -174,7 +174,6 @@ fn a_full_disk_is_given_no_ranges() {
 #[test]
 fn rows_are_refused_while_most_replicas_have_full_disks() {
     let mut fleet = selling(3, 0, GB);
-    fleet.edit(|topology| topology.cluster_version = protocol::ClusterVersion::V9);
     for (full, named) in [(&["m0"][..], 0), (&["m0", "m2"], 2), (&["m2"], 0)] {
         fleet.full = full.iter().map(|machine| machine.to_string()).collect();
         fleet.run(5);

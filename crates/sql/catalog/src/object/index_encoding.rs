@@ -47,7 +47,7 @@ impl Index {
     /// The encoding with which it would be built now, as an index of `table`.
     ///
     /// Times are read by ranges. A flag has few values, and so as a rule has a word that comes before a time.
-    pub fn best_encoding(&self, table: &Table, version: protocol::ClusterVersion) -> IndexEncoding {
+    pub fn best_encoding(&self, table: &Table) -> IndexEncoding {
         let type_at = |place: usize| match self.keys.get(place)?.source {
             KeySource::Column(column) => Some(table.columns[column].ty),
             KeySource::Expression(_) => None,
@@ -62,7 +62,7 @@ impl Index {
         let compared = self.exclusion.as_ref().map_or(self.keys.len(), |it| it.equalities());
         let may_compare_queries = self.kind != IndexKind::Plain
             && (0..compared).any(|place| type_at(place).is_none_or(Type::may_hold_text_query));
-        if may_compare_queries && version >= protocol::ClusterVersion::V9 && !self.asks_for_older_rules() {
+        if may_compare_queries && !self.asks_for_older_rules() {
             IndexEncoding::UnmarkedQueries
         } else if let Some(exclusion) = &self.exclusion {
             IndexEncoding::DeclaredOrder(match exclusion.equalities() {

@@ -6,7 +6,6 @@
 //! An object takes newer rules only in a transaction that makes its rows fit them, as those of `ledgerline upgrade` do.
 //! Whatever keeps older rules says so when it is printed, so that a dump restores it with them.
 
-use protocol::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +18,7 @@ pub enum Rules {
 }
 
 impl Rules {
-    /// For SQL that is not stored.
+    /// For SQL that is not stored, or is stored now. A newer variant must wait for its cluster version.
     pub const NEWEST: Rules = Rules::OfVersion9;
 
     /// The schema and the name of the call that marks an expression or a query as having [`Rules::OfVersion8`].
@@ -33,10 +32,5 @@ impl Rules {
 
     pub fn numbered(number: &str) -> Option<Rules> {
         [Rules::OfVersion8, Rules::OfVersion9].into_iter().find(|rules| rules.number() == number)
-    }
-
-    /// For what is stored now. Every gateway of the cluster must read it alike.
-    pub fn of(version: ClusterVersion) -> Rules {
-        if version < ClusterVersion::V9 { Rules::OfVersion8 } else { Rules::OfVersion9 }
     }
 }

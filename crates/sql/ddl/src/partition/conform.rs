@@ -165,7 +165,7 @@ impl Editor<'_> {
         }
         let (oid, name) = (self.catalog.allocate_oid(), self.name_for_copy(child, model)?);
         let mut copy = Index { oid, storage: oid, name, comment: None, ..model.clone() };
-        copy.read_by(self.rules());
+        copy.read_by(catalog::Rules::NEWEST);
         child.inherited.insert(oid, model.oid);
         let before = self.context.catalog();
         let old = table_in(&before, child.oid);

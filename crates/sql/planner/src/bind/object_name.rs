@@ -45,10 +45,6 @@ impl Binder<'_> {
 }
 
 impl Environment for ObjectNames<'_> {
-    fn allows_any_letter(&self) -> bool {
-        self.0.context.allows_any_letter()
-    }
-
     fn transaction_time(&self) -> i64 {
         self.0.context.transaction_time()
     }

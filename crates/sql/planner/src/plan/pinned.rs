@@ -102,10 +102,6 @@ impl<E: Environment + ?Sized> Environment for Pinned<'_, E> {
         self.session.check_domain(domain, value)
     }
 
-    fn allows_any_letter(&self) -> bool {
-        self.session.allows_any_letter()
-    }
-
     fn attributes(&self, ty: Type) -> Option<Vec<Attribute>> {
         let Some(catalog) = self.catalog else { return self.session.attributes(ty) };
         let attribute = |it: &Column| Attribute {

@@ -1,10 +1,10 @@
-"""S4: After its primary's `ledgerline upgrade`, a standby on 0.4.0 goes on following and says that it is under a second behind, but `promote` fails.
+"""S4: After its primary's `ledgerline upgrade`, a standby on the last release goes on following and says that it is under a second behind, but `promote` fails.
 
 Promise: D144, and docs/upgrade.md: the old release "refuses later backups, and a continuous backup that has gone on since".
 Cause, by reading: the raised format is in the label of the `.reach` files, which a running `restore --follow` does not look at again.
-So it applies version 9's commits, and the operator learns only when the primary is lost. docs/upgrade.md does not mention standbys.
+So it applies the new version's commits, and the operator learns only when the primary is lost. docs/upgrade.md does not mention standbys.
 Nothing is lost: the standby can be promoted once it has the new binary. It holds if the follower ends, or the lag rises, or `promote` works.
-Seen 3 of 3 times. It needs both releases. With CONTROL=1 the primary is not upgraded. LEDGERLINE_0_4_0 names the binary of 0.4.0.
+Seen 3 of 3 times. It needs both releases. With CONTROL=1 the primary is not upgraded. LEDGERLINE_0_4_1 names the binary of 0.4.1.
 """
 # Slow set: takes long.
 import rig
@@ -12,7 +12,7 @@ from _machines import answer_at
 from _standby import Pair
 from rig import *
 
-this, before, small = rig.BINARY, os.environ["LEDGERLINE_0_4_0"], dict(gateways=1, journals=1, checkers=1)
+this, before, small = rig.BINARY, os.environ["LEDGERLINE_0_4_1"], dict(gateways=1, journals=1, checkers=1)
 with scratch() as folder, contextlib.ExitStack() as ending:
     rig.BINARY = before
     with Cluster(folder / "primary", **small) as primary:
