@@ -38,12 +38,16 @@ So a loop whose values cannot reach the client keeps them, and the statement sta
 `ledgerline.verify_rechecks` puts every locked row through all the steps, after spoiling each slot that the row does not carry or that an operator has computed from it. The row must come out the same.
 It also compares each written row's old value with the stored one. Every story runs under it in two configurations, and so does the matrix.
 
+800 random statements behind a random rival, as queries, loops, cursors and writes, gave PostgreSQL 15's outcome in 798 cases. One had that of running after the rival.
+The other filtered a sorted view by a subquery, with no join. PostgreSQL locks inside that view, and so finds rows that match only after the change. Here it acts as a table does.
+
 ## Wrong guesses
 
 - **"A source's output is in use if it reaches the lock."** A view's column may be computed from it further down, so that only this column arrives. The matrix lost nine updates on the first build.
   The verification had missed it, because it did not follow values through a source. Now it does, and whatever uses such an output is a step.
 - **"Lock first and recheck afterwards, as PostgreSQL does."** A row that no longer matched then stayed locked, and a test of cursors said so. Every loser of a sold seat would also have taken its turn in the queue.
   So the recheck comes first, at the snapshot at which the lock is then asked for. It comes second if it is volatile, or with `SKIP LOCKED`.
+- **"A cursor can follow each row from its own snapshot."** Once the checkers had forgotten that, every fetch walked storage's change log, and 100 fetches took 6.2 s in place of 0.8 s. A cursor whose rows change now follows all of them once a second.
 - The rewrite of a large `UPDATE` took the first snapshot for its own. Reading the code showed that, before any test did.
 
 ## Costs
@@ -51,4 +55,4 @@ It also compares each written row's old value with the stored one. Every story r
 - Plans of other databases get no steps. In these, the columns that conditions read are spooled with each row, and an `UPDATE … FROM` keeps all pairs of a row until its spool is full.
 - A statement that has not waited makes no further round trip. After a wait that changed a row, a loop makes one more for each later row, to read it again.
 - A joined view that sorts, or is a barrier, locks all the rows that it gives, at every level. A lookup join above it gives up its batches if only a few rows are wanted.
-- A first wait no longer forgets what the statement had read. So a migration that waits in its copy, and then drops the table, gets 40001 where rows that came meanwhile could be lost.
+- What a statement reads before and after a wait now counts among its transaction's reads. So a migration that waits in its copy, and then drops the table, gets 40001 where rows that came meanwhile could be lost.

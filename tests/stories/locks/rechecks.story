@@ -551,3 +551,56 @@ BEGIN; DECLARE one CURSOR FOR SELECT * FROM (SELECT * FROM shops ORDER BY id FOR
 FETCH ALL one;
 --> id:int4 | fee:int4
 --> 1 | 10
+
+=== an_old_cursor_follows_its_rows_through_several_changes
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE jobs (id int PRIMARY KEY, n int); INSERT INTO jobs SELECT id, 0 FROM generate_series(1, 5) id; CREATE TABLE rates AS SELECT 1 AS rate;
+--> CREATE TABLE
+--> INSERT 0 5
+--> SELECT 1
+[b] BEGIN; DECLARE due CURSOR FOR SELECT id, n * (SELECT rate FROM rates) AS cost FROM jobs ORDER BY id FOR UPDATE;
+--> BEGIN
+--> DECLARE CURSOR
+UPDATE jobs SET id = -id, n = 1; DELETE FROM jobs WHERE id = -2; UPDATE rates SET rate = 100;
+--> UPDATE 5
+--> DELETE 1
+--> UPDATE 1
+SELECT pg_sleep(1.1);
+--> pg_sleep:void
+-->
+[b] FETCH due;
+--> id:int4 | cost:int4
+--> -1 | 1
+UPDATE jobs SET id = 3, n = 2 WHERE id = -4; INSERT INTO jobs VALUES (-2, 9);
+--> UPDATE 1
+--> INSERT 0 1
+[b] FETCH ALL due;
+--> id:int4 | cost:int4
+--> -3 | 1
+--> -5 | 1
+--> 3 | 2
+
+=== a_table_that_was_copied_after_a_wait_is_not_dropped_with_a_new_row
+-- PostgreSQL loses that row.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED reads at an earlier snapshot
+CREATE TABLE jobs (id int PRIMARY KEY, copied int); INSERT INTO jobs VALUES (1, 0); CREATE TABLE old (n int); INSERT INTO old VALUES (1);
+--> CREATE TABLE
+--> INSERT 0 1
+--> CREATE TABLE
+--> INSERT 0 1
+BEGIN; UPDATE jobs SET copied = 0; INSERT INTO old VALUES (2);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] BEGIN; UPDATE jobs SET copied = (SELECT sum(n) FROM old) RETURNING copied;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> BEGIN
+--> copied:int4
+--> 1
+[b] DROP TABLE old; COMMIT;
+--> ERROR 40001
+--[postgres]> DROP TABLE
+--[postgres]> COMMIT

@@ -199,7 +199,8 @@ impl State {
     fn note_as_asked(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
         let (columns, required) = match reading {
             Reading::Required(columns) | Reading::RequiredMatches(columns) => (columns, true),
-            Reading::Schema | Reading::Earlier(_) => return,
+            Reading::Schema => return,
+            Reading::Earlier(snapshot) => return self.left_behind.note(snapshot, target()),
             _ if self.isolation == Isolation::ReadCommitted => {
                 if let Some(snapshot) = self.snapshot().filter(|_| !self.tracking_stopped) {
                     self.left_behind.note(snapshot, target());

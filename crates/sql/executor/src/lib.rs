@@ -16,7 +16,7 @@ mod routine;
 mod write;
 
 pub use self::execution::{Cursor, Execution, Lookout};
-pub use self::locking::candidates::{Candidate, Candidates, LockingQuery};
+pub use self::locking::candidates::{Candidate, Candidates, LockingQuery, Rechecked};
 pub use self::locking::lock_rows_to_write;
 pub use self::query::first_key::first_key;
 pub use self::query::memory::Reservation;

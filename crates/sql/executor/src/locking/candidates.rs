@@ -46,6 +46,15 @@ pub struct Candidate {
     pub sources: Vec<Value>,
 }
 
+/// What has become of some candidates by the time of their locks.
+pub struct Rechecked {
+    /// Those that still meet the conditions, as they are now.
+    pub kept: Vec<Candidate>,
+    pub has_changed: bool,
+    /// Checkers could not rule that out.
+    pub were_followed: bool,
+}
+
 /// How far the readers of a WITH query that locks have got.
 #[derive(Default)]
 pub(crate) struct Progress {
@@ -188,19 +197,23 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// The same under READ COMMITTED, for a cursor that `has_locked` earlier rows or has not. Returns those that still
-    /// meet the conditions, as they are now, and whether any had changed.
+    /// The same under READ COMMITTED, for `rows` that were `found_at` one snapshot and have their keys at the other.
+    /// Their cursor `has_locked` earlier rows, or has not.
     pub async fn lock_and_recheck_candidates(
         &self,
         query: LockingQuery<'_>,
         rows: &[&Candidate],
-        found_at: Epoch,
+        (found_at, snapshot): (Epoch, Epoch),
         has_locked: bool,
-    ) -> Outcome<(Vec<Candidate>, bool)> {
+    ) -> Outcome<Rechecked> {
         let (input, above) = query.parts();
         self.begin_with_queries(&above);
         self.runs.locks_known_at.update(|known_at| known_at.or(has_locked.then_some(found_at)));
-        let mut found = Found::new(Some(found_at), rows.iter().map(|row| row.keys.clone()).enumerate());
+        let keys = rows.iter().map(|row| row.keys.clone()).enumerate();
+        let mut found = Found::new(Some(found_at), keys).followed_to(snapshot);
+        if found.may_differ {
+            self.go_on_reading_at(found_at).await?;
+        }
         let (target, row_at) = (Target::of_lock(query.lock, input), |place: usize| &rows[place].sources[..]);
         let locked = self.lock_next(query.lock, &target, &mut found, usize::MAX, false, row_at).await?;
         let (has_changed, mut kept) =
@@ -218,7 +231,7 @@ impl Execution<'_> {
                 }
             }
         }
-        Ok((kept, has_changed))
+        Ok(Rechecked { kept, has_changed, were_followed: found.may_differ })
     }
 
     /// The WITH query as one that is locked in parts, if `reader` or an earlier one may not want all of it.

@@ -27,7 +27,7 @@ pub(crate) struct Found<R> {
     /// Under READ COMMITTED: the snapshot at which they were read, and that at which they have those keys.
     snapshots: Option<(Epoch, Epoch)>,
     /// A rival may have changed some between the two.
-    may_differ: bool,
+    pub(super) may_differ: bool,
     /// One no longer meets its conditions.
     pub has_left_out: bool,
 }
@@ -45,6 +45,12 @@ impl<R> Found<R> {
     pub fn new(found_at: Option<Epoch>, rows: impl IntoIterator<Item = (usize, R)>) -> Found<R> {
         let (places, keys) = rows.into_iter().unzip();
         Found { keys, places, snapshots: found_at.zip(found_at), may_differ: false, has_left_out: false }
+    }
+
+    /// For rows whose keys are those at a `snapshot` that may be later than the one at which they were found.
+    pub(super) fn followed_to(mut self, snapshot: Epoch) -> Found<R> {
+        self.snapshots = self.snapshots.map(|(found_at, _)| (found_at, snapshot));
+        Found { may_differ: self.snapshots.is_some_and(|it| it.0 != snapshot), ..self }
     }
 
     pub fn next_place(&self) -> Option<usize> {

@@ -9,10 +9,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use context::Context;
 use context::failure::{Failure, Outcome};
-use executor::{Candidate, Candidates, Execution, LockingQuery};
+use executor::{Candidate, Candidates, Execution, LockingQuery, Rechecked};
 use planner::plan::{LockWait, Program};
 use protocol::{Epoch, HashMap, Key};
 use transaction::{FirstRun, Past, Transaction};
@@ -23,6 +24,10 @@ use super::overtaken::Overtaken;
 /// When the rows of a query with a `LIMIT` are made again, so many more are made at least.
 const FEWEST_SPARE: usize = 64;
 
+/// Under READ COMMITTED, a cursor whose rows are changing follows all of them this often. Otherwise checkers would forget
+/// its snapshot, and each fetch would have storage go through its change log.
+const FOLLOW_EVERY: Duration = Duration::from_secs(1);
+
 pub struct Locking {
     program: Rc<Program>,
     parameters: Vec<Value>,
@@ -31,7 +36,7 @@ pub struct Locking {
     /// Under READ COMMITTED: keeps the snapshot of its candidates readable.
     first_run: Option<FirstRun>,
     candidates: Candidates,
-    /// That at which they were made, and what that has put in the transaction's read set.
+    /// That at which they have their keys, and what making them has put in the transaction's read set.
     snapshot: Epoch,
     reads: Range<usize>,
     /// How many of them are behind the cursor, and how many of those count for its `OFFSET` and `LIMIT`.
@@ -151,6 +156,7 @@ impl Locking {
         execution.past = Some(self.past.clone());
         let (query, mut passed, mut locked) =
             (query_of(&self.program).expect("it suits"), self.passed, Vec::new());
+        let mut must_follow = false;
         while locked.len() < wanted {
             let places = Vec::from_iter(ahead.by_ref().take(wanted - locked.len()));
             if locked.len() + places.len() < wanted && !are_all {
@@ -159,14 +165,17 @@ impl Locking {
             let Some(last) = places.last() else { break };
             let chosen = Vec::from_iter(places.iter().map(|&place| &rows[place]));
             passed = last + 1;
-            if self.first_run.is_none() {
+            let Some(first_run) = &self.first_run else {
                 execution.lock_candidates(query.lock, &chosen, self.snapshot).await?;
                 locked.extend(chosen.into_iter().cloned());
                 continue;
-            }
-            let (kept, has_changed) =
-                Box::pin(execution.lock_and_recheck_candidates(query, &chosen, self.snapshot, counted > 0))
+            };
+            let snapshots = (first_run.snapshot, self.snapshot);
+            let Rechecked { kept, has_changed, were_followed } =
+                Box::pin(execution.lock_and_recheck_candidates(query, &chosen, snapshots, counted > 0))
                     .await?;
+            // Further candidates would come with the keys of the first snapshot.
+            must_follow |= were_followed && *are_all;
             if has_changed {
                 self.readable_past(context)?;
             }
@@ -175,6 +184,14 @@ impl Locking {
         let mut fetched = VecDeque::new();
         for candidate in locked.iter().skip(skipped) {
             fetched.push_back(execution.finish_candidate(query, candidate).await?);
+        }
+        let now = transaction.snapshot().await?;
+        if must_follow && now.since(self.snapshot) > FOLLOW_EVERY {
+            let (mut behind, mut ahead) = (rows[..passed].to_vec(), rows[passed..].to_vec());
+            Box::pin(follow(&mut behind, self.snapshot, transaction)).await?;
+            Box::pin(follow(&mut ahead, self.snapshot, transaction)).await?;
+            (passed, self.snapshot) = (behind.len(), now);
+            self.candidates.rows = behind.into_iter().chain(ahead).collect();
         }
         (self.passed, self.counted) = (passed, counted + locked.len());
         Ok(Some(fetched))
@@ -230,7 +247,7 @@ impl Locking {
     }
 }
 
-/// Gives `rows`, which were made at `snapshot`, their present keys, and leaves out those that have been deleted.
+/// Gives `rows`, which have their keys at `snapshot`, their present ones, and leaves out those that have been deleted.
 async fn follow(rows: &mut Vec<Candidate>, snapshot: Epoch, transaction: &Transaction) -> Outcome<()> {
     let keys = Vec::from_iter(rows.iter().flat_map(|row| &row.keys).cloned());
     let mut keys = transaction.follow_rows(&keys, snapshot).await?.into_iter();
