@@ -604,3 +604,23 @@ COMMIT;
 --> ERROR 40001
 --[postgres]> DROP TABLE
 --[postgres]> COMMIT
+
+=== a_value_that_is_made_from_a_sources_output_is_not_outdated
+-- PostgreSQL gives the rest of the old balance.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100); CREATE TABLE fees AS SELECT 10 AS fee;
+--> CREATE TABLE
+--> INSERT 0 1
+--> SELECT 1
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT rest FROM accounts a, LATERAL (SELECT rest + 0 AS rest FROM fees f, LATERAL (SELECT a.balance - sum(fee) AS rest FROM fees) s) d FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> rest:int8
+--> 1090
+--[postgres]> rest:int8
+--[postgres]> 90

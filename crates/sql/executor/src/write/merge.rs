@@ -165,7 +165,7 @@ impl Execution<'_> {
         };
         let row_at = |index: usize| rows.row(steps[index].place);
         let locked = self.lock_and_recheck(&target, &mut found, usize::MAX, row_at, lock).await?;
-        let (mut locked, mut chosen, mut to_delete) = (locked.into_iter().peekable(), Vec::new(), Vec::new());
+        let (mut locked, mut chosen) = (locked.into_iter().peekable(), Vec::new());
         for (index, step) in steps.into_iter().enumerate() {
             pace(1);
             match locked.next_if(|row| row.place == index) {
@@ -182,7 +182,6 @@ impl Execution<'_> {
             let mut row = Vec::new();
             self.save(rows.slots, &mut row);
             if let Some(new) = self.choose_step(merging, step.place).await? {
-                to_delete.extend(new.key.clone().filter(|_| new.deletes() && !step.deletes()));
                 chosen.push(Step { renewed: Some(Box::new((row, step.write.update()))), ..new });
             }
         }
@@ -190,9 +189,6 @@ impl Execution<'_> {
             let old = chosen.iter().filter_map(|step| Some((step.key.clone()?, step.row(rows)))).collect();
             Box::pin(self.verify_old_rows(merge, input, old)).await?;
         }
-        // They are held already, so only those who share their keys can be in the way.
-        let lock = async || self.lock_for_steps(to_delete.iter().map(|key| (key, true))).await;
-        self.lock_and_go_on(found_at, lock).await?;
         Ok(chosen)
     }
 
