@@ -210,6 +210,10 @@ impl Sessions {
                     .get(&process_id)
                     .and_then(|it| Some((it.context.database, it.context.exports.find(secret)?))),
             ),
+            Question::Writers { ref tables, asker } => {
+                let others = sessions.values().filter(|it| it.key.process_id != asker);
+                Answer::Writers(others.filter_map(|it| it.as_writer_of(tables)).collect())
+            }
             Question::Locks => locks::answer(sessions.values()),
             Question::LocksAndRelations => locks::answer_with_relations(sessions.values()),
             Question::Count { role, database } => Answer::Count {

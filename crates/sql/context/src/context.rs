@@ -155,6 +155,8 @@ pub struct Staged {
     pub own_incarnations: BTreeSet<u64>,
     /// The storage that it has taken from tables, each after its table. Its earlier statements may have read there.
     pub former_storage: BTreeSet<(Oid, Oid)>,
+    /// It has made a change that others would notice, and of which they know nothing yet.
+    pub has_redefined: bool,
     /// The objects and indexes that it has created.
     pub own_objects: BTreeSet<Oid>,
     pub(crate) authors: rights::Authors,
@@ -179,6 +181,7 @@ impl Vacant for Staged {
         audited: Vec::new(),
         own_storage: Vec::new(),
         former_storage: BTreeSet::new(),
+        has_redefined: false,
         own_incarnations: BTreeSet::new(),
         own_objects: BTreeSet::new(),
         authors: rights::Authors::NONE,

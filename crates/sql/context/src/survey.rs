@@ -63,6 +63,11 @@ pub enum Question {
     },
     /// As `Locks`, and which relations the sessions use. From cluster version 10 on.
     LocksAndRelations,
+    /// Which open transactions, other than the asker's, have written or locked rows of these tables. Since version 10.
+    Writers {
+        tables: Vec<Oid>,
+        asker: i32,
+    },
 }
 
 /// What one engine says about its own sessions.
@@ -93,6 +98,7 @@ pub enum Answer {
         is_complete: bool,
     },
     OldestSnapshot(Option<Epoch>),
+    Writers(Vec<protocol::TransactionId>),
     LocksAndRelations {
         locks: Vec<LockReport>,
         are_all: bool,
@@ -302,6 +308,7 @@ impl Question {
             | Question::Lease(_)
             | Question::OldestSnapshot
             | Question::Heed { .. }
+            | Question::Writers { .. }
             | Question::RecallBlocks { .. }
             | Question::Count { .. }
             | Question::Close { .. }

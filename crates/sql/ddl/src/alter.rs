@@ -73,7 +73,9 @@ impl Editor<'_> {
                 !matches!(alter.objtype(), ast::ObjectType::ObjectTable | ast::ObjectType::ObjectMatview),
                 "this change of an index, view or sequence",
             )])?;
-            self.change_family(alter, changes, is_alone && commands.len() == 1)?;
+            let may_go_online =
+                is_alone && commands.len() == 1 && !self.validates_busy_key(relation, commands[0]).await;
+            self.change_family(alter, changes, may_go_online)?;
         }
         for owner in owners.iter().flat_map(|command| &command.newowner) {
             // The other commands are authorized while the table is still its owner's.
@@ -81,6 +83,17 @@ impl Editor<'_> {
             self.change_relation_owner(Name::of(relation), owner)?;
         }
         Ok(super::rename::tag(alter.objtype()))
+    }
+
+    /// Whether `command` validates a foreign key of a table that is being written. A scan in batches is quicker, but
+    /// every writer must first notice that it has begun. A scan at one snapshot disturbs none of them.
+    async fn validates_busy_key(&self, relation: &ast::RangeVar, command: &ast::AlterTableCmd) -> bool {
+        let Ok(table) = self.own_table(relation) else { return false };
+        let is_meant =
+            |key: &catalog::ForeignKey| key.name == command.name && key.validity == Validity::NotValid;
+        command.subtype() == ast::AlterTableType::AtValidateConstraint
+            && table.foreign_keys.iter().any(is_meant)
+            && !super::writers::writers_of(self.context, &[table.oid]).await.is_empty()
     }
 
     /// Changes a table, and as far as the commands are about columns, its partitions too.

@@ -10,7 +10,7 @@ use transaction::Transaction;
 
 use super::drop::remove_part;
 use super::task::{Premise, Task, given_up, mark_done, own_catalog, stop_validating};
-use super::{Editor, rewrite};
+use super::{Editor, Unfinished, rewrite, writers};
 
 /// What the taking away of a change has found.
 enum Found {
@@ -21,22 +21,54 @@ enum Found {
     Nothing,
 }
 
-impl Task {
-    /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
+impl Unfinished {
+    /// Deals with the old rows. It may be interrupted.
+    pub async fn scan(&self, context: &Context) -> Outcome<Premise> {
+        let premise = self.task.run_online(context).await?;
+        if self.is_concurrent && self.task.has_noticed_end(&context.catalog()) {
+            writers::await_writers(context, &[self.task.table()]).await?;
+        }
+        Ok(premise)
+    }
+
+    /// Puts to use what [`Self::scan`] has finished, or removes what it could not.
     pub async fn conclude(&self, context: &Context, scanned: Outcome<Premise>) -> Outcome<()> {
+        // Without table locks, the scan has done all the waiting, where a client can cancel it.
+        self.task.conclude(context, scanned, self.is_concurrent && context.locks_keys()).await
+    }
+}
+
+impl Task {
+    /// Whether the writers of its table must notice that its index is put to use.
+    fn has_noticed_end(&self, catalog: &Catalog) -> bool {
+        let (Task::Fill { index, replaces, .. }, Some(Object::Table(table))) =
+            (self, catalog.get(self.table()))
+        else {
+            return false;
+        };
+        replaces.is_some() || table.indexes.iter().any(|it| it.oid == *index && it.is_unique())
+    }
+
+    async fn conclude(
+        &self,
+        context: &Context,
+        scanned: Outcome<Premise>,
+        is_concurrent: bool,
+    ) -> Outcome<()> {
         let part = self.part().expect("only a part is built online");
         let (services, mut is_in_doubt) = (&context.services, false);
         let mut done = match scanned {
             Ok(premise) => {
-                let apply =
-                    async |transaction: &Transaction| self.apply(context, transaction, part, premise).await;
+                let apply = async |transaction: &Transaction| {
+                    self.apply(context, transaction, part, premise, is_concurrent).await
+                };
                 services.patiently_noting_doubt(apply, &mut is_in_doubt).await
             }
             Err(failure) => Err(failure),
         };
         if done.is_err() {
             let withdraw = async |transaction: &Transaction| {
-                self.withdraw(context, transaction, part, is_in_doubt).await
+                self.withdraw(context, transaction, part, is_in_doubt, is_concurrent).await
             };
             match services.patiently(withdraw).await {
                 Ok(Found::Applied) => done = Ok(()),
@@ -75,6 +107,7 @@ impl Task {
         transaction: &Transaction,
         part: Oid,
         premise: Premise,
+        is_concurrent: bool,
     ) -> Outcome<()> {
         let catalog = own_catalog(context, transaction).await?;
         context.state.borrow_mut().catalog = catalog.clone();
@@ -83,6 +116,7 @@ impl Task {
             return Ok(());
         }
         let mut editor = Editor::new(context, transaction);
+        editor.is_concurrent = is_concurrent;
         if let Task::Mirror { statement, .. } = self {
             return rewrite::finish(&mut editor, part, statement, |after| self.is_applied(after, part)).await;
         }
@@ -110,6 +144,7 @@ impl Task {
         transaction: &Transaction,
         part: Oid,
         may_be_applied: bool,
+        is_concurrent: bool,
     ) -> Outcome<Found> {
         let catalog = own_catalog(context, transaction).await?;
         context.state.borrow_mut().catalog = catalog.clone();
@@ -127,6 +162,7 @@ impl Task {
             return Ok(Found::Nothing);
         }
         let mut editor = Editor::new(context, transaction);
+        editor.is_concurrent = is_concurrent;
         editor.catalog.put(table);
         editor.publish().await.map(|()| Found::Unfinished)
     }

@@ -47,6 +47,7 @@ mod text_search;
 mod trigger;
 mod user_type;
 mod widening;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -61,13 +62,14 @@ use context::settings::READ_COMMITTED;
 use context::table_locks::{self, Mode};
 use context::{Context, OnCommit};
 use executor::catalog_change::difference::{self, Difference};
+use executor::catalog_change::unnoticed::Sparing;
 use executor::catalog_change::{make_current, write_difference};
 use executor::change_list;
 use introspection::distinct_labels;
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
 use planner::expression::Expr;
-use protocol::{HashSet, Key, TableId};
+use protocol::{ClusterVersion, HashSet, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
@@ -101,6 +103,8 @@ struct Editor<'a> {
     tasks: Vec<Task>,
     /// The statement may leave its tasks until after its commit.
     online: bool,
+    /// It stands alone, and lets its table's [writers](writers) go first.
+    is_concurrent: bool,
     /// The partitioned table that the statement has named with ONLY. Its new indexes are not for its partitions.
     only: Option<Oid>,
     rewriting: Rewriting,
@@ -130,7 +134,8 @@ struct Editor<'a> {
 
 /// What a statement has still to do after its commit.
 pub struct Unfinished {
-    pub task: Task,
+    task: Task,
+    is_concurrent: bool,
     /// Has the task's new index or constraint removed, should the session or its gateway end first.
     _lease: Option<Rc<Lease>>,
 }
@@ -170,6 +175,7 @@ pub async fn run(
     if occasion == Occasion::AloneAgain {
         editor.rewriting = Rewriting::Beginning;
     }
+    editor.is_concurrent = is_alone && writers::is_concurrent(statement);
     let tag = match statement {
         Syntax::VacuumStmt(vacuum) => {
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
@@ -177,12 +183,12 @@ pub async fn run(
         }
         Syntax::ReindexStmt(reindex) => {
             require_alone(is_alone || !reindex_must_be_alone(reindex), "this form of REINDEX")?;
-            editor.online = occasion == Occasion::AloneAgain;
+            editor.online = occasion == Occasion::AloneAgain || editor.is_concurrent;
             editor.reindex(reindex)?;
             if editor.tasks.is_empty() {
                 return Ok(("REINDEX", Vec::new()));
             }
-            context.could_rewrite_online.set(occasion == Occasion::Alone);
+            context.could_rewrite_online.set(is_alone && !editor.online);
             "REINDEX"
         }
         // Every commit is durable already.
@@ -289,7 +295,7 @@ pub async fn run(
             Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
             None => None,
         };
-        unfinished.push(Unfinished { task, _lease: lease });
+        unfinished.push(Unfinished { task, is_concurrent: editor.is_concurrent, _lease: lease });
     }
     Ok((tag, unfinished))
 }
@@ -358,6 +364,7 @@ impl<'a> Editor<'a> {
             continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,
+            is_concurrent: false,
             only: None,
             truncated: BTreeMap::new(),
             old_rows_values: BTreeMap::new(),
@@ -423,10 +430,11 @@ impl<'a> Editor<'a> {
             }
             return Err(self.transaction.restart_statement().into());
         }
+        let mut upheld = BTreeSet::new();
         if self.context.state.borrow().staged.is_dry_run {
             self.tasks.clear();
         } else {
-            self.save(&before).await?;
+            upheld = self.save(&before).await?;
             self.hand_sequences_over(&before).await?;
             let (catalogs, truncated) = ([&*before, &self.catalog], std::mem::take(&mut self.truncated));
             change_list::note_schema_change(self.context, self.transaction, catalogs, &truncated);
@@ -438,18 +446,41 @@ impl<'a> Editor<'a> {
         for task in std::mem::take(&mut self.tasks) {
             let table = task.table();
             let is_closed = closed.contains(&table);
-            task.run(self.context, self.transaction).await.map_err(|failure| match is_closed {
-                true => access::without_values(failure, before.table(table)),
-                false => failure,
+            task.run(self.context, self.transaction, upheld.contains(&table)).await.map_err(|failure| {
+                match is_closed {
+                    true => access::without_values(failure, before.table(table)),
+                    false => failure,
+                }
             })?;
         }
         Ok(())
     }
 
-    async fn save(&mut self, before: &Catalog) -> Outcome<()> {
+    fn sparing(&self) -> Sparing {
+        if self.context.services.database.cluster_version() < ClusterVersion::V10 {
+            Sparing::Views
+        } else if self.context.state.borrow().staged.has_redefined {
+            // Other writers know nothing of its own constraints, and go by the old parents of its foreign keys.
+            Sparing::Labels
+        } else {
+            Sparing::Findings
+        }
+    }
+
+    /// Returns the changed tables whose writers go on, and uphold all of their constraints.
+    async fn save(&mut self, before: &Catalog) -> Outcome<BTreeSet<Oid>> {
         self.fail_unlocked_writers(before).await?;
         let mut difference = std::mem::take(&mut self.elsewhere);
+        difference.sparing = self.sparing();
         difference.add(before, &self.catalog);
+        if difference.sparing == Sparing::Findings
+            && !difference.redefined.is_empty()
+            && !self.tasks.is_empty()
+        {
+            // Its tasks require these tables to stay unchanged, so their writers had better wait.
+            let checked = self.tasks.iter().map(Task::table).filter(|it| difference.amended.contains(it));
+            difference.redefined.extend(Vec::from_iter(checked));
+        }
         difference.add_converted(before, &mut self.catalog);
         let is_superuser = before.is_superuser(self.context.role());
         let wait = self.context.lock_wait();
@@ -462,7 +493,11 @@ impl<'a> Editor<'a> {
         let locked_views = views.iter().filter(|_| self.context.locks_keys()).map(|view| view.oid);
         let locked_tables = difference.redefined.iter().filter(is_table).filter(is_locked).copied();
         let locked = Vec::from_iter(locked_views.chain(locked_tables));
-        table_locks::lock_all(self.context, self.transaction, &locked, Mode::AccessExclusiveLock, wait)
+        let tables = Vec::from_iter(difference.redefined.iter().filter(is_table).copied());
+        Box::pin(self.keep_writers_out(&tables, &locked)).await?;
+        let amended =
+            Vec::from_iter(difference.amended.iter().filter(|_| self.context.locks_keys()).copied());
+        table_locks::lock_all(self.context, self.transaction, &amended, Mode::ShareUpdateExclusiveLock, wait)
             .await?;
         let is_own = |oid: Oid| {
             self.catalog.exists(oid) && !before.exists(oid)
@@ -503,7 +538,12 @@ impl<'a> Editor<'a> {
         }
         share::charge(self.context, before, &self.catalog)?;
         self.order_publications_and_partitions(before);
-        difference.write(self.transaction)
+        self.context.state.borrow_mut().staged.has_redefined |= !difference.redefined.is_empty();
+        let upheld = match self.sparing() {
+            Sparing::Findings => difference.amended.clone(),
+            _ => BTreeSet::new(),
+        };
+        difference.write(self.transaction).map(|()| upheld)
     }
 
     /// Keeps a write of `table` from falling between what the transaction reads there and its change of `changed`,
@@ -782,9 +822,7 @@ impl<'a> Editor<'a> {
 
 /// Whether PostgreSQL would do it in several transactions, and so not within one.
 pub fn reindex_must_be_alone(reindex: &ast::ReindexStmt) -> bool {
-    let is_concurrent =
-        |option: &ast::Node| unpack!(option, DefElem).is_ok_and(|it| it.defname == "concurrently");
-    reindex.relation.is_none() || reindex.params.iter().any(is_concurrent)
+    reindex.relation.is_none() || writers::reindexes_concurrently(reindex)
 }
 
 fn require_alone(is_alone: bool, what: &str) -> Result<()> {

@@ -208,13 +208,24 @@ impl Task {
     }
 
     /// Within the transaction that made the change, which fails if the table is written meanwhile.
-    pub(super) async fn run(self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+    ///
+    /// It does not fail so if every writer `upholds` the constraint already. What is true of all rows at one snapshot
+    /// then stays true.
+    pub(super) async fn run(
+        self,
+        context: &Context,
+        transaction: &Transaction,
+        upholds: bool,
+    ) -> Outcome<()> {
         transaction.expect_writes();
         if let Task::Rewrite { old, values } = self {
             return rewrite(context, transaction, old, values).await;
         }
         let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
-        transaction.require_table(layout.indexes[0].storage);
+        let is_upheld = upholds && matches!(self, Task::Validate { former_parent: None, .. });
+        if !is_upheld {
+            transaction.require_table(layout.indexes[0].storage);
+        }
         match self {
             Task::Fill { index, .. } => {
                 stage_index(context, transaction, &layout, index, self.reader(&layout, Reading::Untracked))
@@ -224,7 +235,10 @@ impl Task {
             Task::Validate { constraint, ref former_parent, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
             {
-                let validation = Validation::new(key, false).sparing_orphans_of(former_parent.clone());
+                let validation = match is_upheld {
+                    true => Validation::of_upheld(key),
+                    false => Validation::new(key, false).sparing_orphans_of(former_parent.clone()),
+                };
                 validate_keys(context, transaction, &layout, vec![validation]).await
             }
             _ => {

@@ -3,6 +3,7 @@
 //! Changes of schema do that, but so does the first write to an index whose time zone is not yet recorded.
 
 pub mod difference;
+pub mod unnoticed;
 
 use std::rc::Rc;
 
@@ -19,6 +20,7 @@ use self::difference::Difference;
 pub fn write_difference(context: &Context, transaction: &Transaction, catalog: &Catalog) -> Outcome<()> {
     let mut difference = Difference::default();
     difference.add(&context.catalog(), catalog);
+    context.state.borrow_mut().staged.has_redefined = true;
     difference.write(transaction)
 }
 

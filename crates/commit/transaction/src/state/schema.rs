@@ -131,7 +131,7 @@ impl Transaction {
 
     /// The tables whose definitions it has used, and for each whether that was to write or lock.
     pub fn used_tables(&self) -> Vec<(TableId, bool)> {
-        self.state().schema.guards.iter().map(|guard| (guard.table, guard.required)).collect()
+        self.observed_state().schema.guards.iter().map(|guard| (guard.table, guard.required)).collect()
     }
 
     /// Whether `table` may have changed between the caller's catalog and the snapshot, so that to use it would fail.

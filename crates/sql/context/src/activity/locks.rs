@@ -68,8 +68,20 @@ impl Listed {
         if self.context.activity.idle.get().is_some() {
             return None;
         }
+        if self.context.activity.awaits_writers.get() {
+            return Some(LockTarget::Other);
+        }
         let key = self.locks().into_iter().find(|lock| !lock.is_granted)?.key;
         Some(Targets::default().of(&key, &self.context))
+    }
+
+    /// One that waits for an advisory lock does not count, since a migration that asks may hold that.
+    pub(super) fn as_writer_of(&self, tables: &[Oid]) -> Option<TransactionId> {
+        let transaction = self.context.activity.transaction.borrow().upgrade()?;
+        let writes =
+            transaction.used_tables().iter().any(|(table, writes)| *writes && tables.contains(&table.0));
+        (writes && !matches!(self.awaited_lock(), Some(LockTarget::Advisory { .. })))
+            .then(|| transaction.id())
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Activity {
     /// It waits for its client with no transaction and no cursor, so its catalog may be taken from it.
     pub is_at_rest: Cell<bool>,
     pub(crate) progress: Cell<Option<Progress>>,
+    /// Its change of schema waits for a table's writers, in no lock's queue.
+    pub(crate) awaits_writers: Cell<bool>,
     /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
     pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
     pub transaction: RefCell<Weak<Transaction>>,
@@ -95,7 +97,21 @@ impl Drop for ShownProgress<'_> {
     }
 }
 
+struct ShownWait<'a>(&'a Activity);
+
+impl Drop for ShownWait<'_> {
+    fn drop(&mut self) {
+        self.0.awaits_writers.set(false);
+    }
+}
+
 impl Context {
+    /// Others see the session wait for a lock until the result is dropped.
+    pub fn show_wait_for_writers(&self) -> impl Drop {
+        self.activity.awaits_writers.set(true);
+        ShownWait(&self.activity)
+    }
+
     pub fn show_progress(&self, table: Oid, work: Work) -> ShownProgress<'_> {
         self.activity.progress.set(Some(Progress { table, work, rows: 0, bytes: 0 }));
         ShownProgress(&self.activity)

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, FIRST_OID, Index, Object, Oid, Rights, Sql, Table, View};
+use catalog::{Catalog, Column, FIRST_OID, Index, Object, Oid, Rights, Sql, Table};
 use context::catalog_store::{
     self, name_key, object_key, retire, retire_position, retire_rights, rights_key,
 };
@@ -31,6 +31,8 @@ use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Extension, Volatility};
+
+use super::unnoticed::Sparing;
 
 /// How some catalogs differ from what they were.
 #[derive(Default)]
@@ -50,6 +52,13 @@ pub struct Difference {
     glanced_at: BTreeSet<Key>,
     /// The tables, views, enums, sequences and routines whose users must notice.
     pub redefined: BTreeSet<Oid>,
+    /// Which changes that are added from now on may pass unnoticed.
+    pub sparing: Sparing,
+    /// The tables that have such a change.
+    pub amended: BTreeSet<Oid>,
+    /// By each table whose row is replaced, a guard that only the changes of that table validate. It has the oid of the
+    /// first index. With it, a change that has been made to an older catalog cannot undo an amendment.
+    row_guards: BTreeMap<Oid, TableId>,
     /// See [`turn_to_drop`].
     dropped_indexes: BTreeSet<Oid>,
     retired: Vec<Oid>,
@@ -138,15 +147,15 @@ impl Difference {
                 }
                 if let Object::Table(table) = old {
                     self.note_dropped_indexes(table, after);
+                    self.row_guards.insert(oid, TableId(table.indexes[0].oid));
                 }
-                let is_redefined = match (old, after.get(oid)) {
-                    (Object::View(old), Some(Object::View(new))) => {
-                        without_comments(old) != without_comments(new)
-                    }
-                    (Object::Publication(_), _) => false,
-                    _ => true,
-                };
-                self.redefined.extend(is_redefined.then_some(oid));
+                let is_unnoticed = after.get(oid).is_some_and(|new| self.sparing.covers(old, new));
+                match old {
+                    Object::Publication(_) => {}
+                    _ if !is_unnoticed => _ = self.redefined.insert(oid),
+                    Object::Table(_) => _ = self.amended.insert(oid),
+                    _ => {}
+                }
             }
         }
     }
@@ -188,7 +197,9 @@ impl Difference {
         }
         relatives.retain(|&oid| before.get(oid).is_some());
         self.altered.extend(relatives.iter().filter_map(|&oid| key_of_name(after, oid)));
-        self.redefined.extend(relatives);
+        if !self.amended.contains(&table.oid) {
+            self.redefined.extend(relatives);
+        }
     }
 
     /// For a change of `table` and its partitions. One that complies already, and so is left as it is, must not cease to meanwhile.
@@ -406,7 +417,12 @@ impl Difference {
             .chain(self.glanced_at)
             .for_each(|key| transaction.require(key, Columns::ALL));
         self.redefined.iter().for_each(|&oid| transaction.change_schema(TableId(oid)));
-        if self.redefined.is_empty() {
+        self.row_guards.values().for_each(|&guard| transaction.guard_schema(guard));
+        for &oid in &self.amended {
+            transaction.guard_schema(TableId(oid));
+            transaction.change_schema(self.row_guards[&oid]);
+        }
+        if self.redefined.is_empty() && self.amended.is_empty() {
             transaction.announce_schema();
         }
         self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
@@ -427,11 +443,6 @@ pub fn turn_key(name: &Key) -> Key {
 /// Shared by whoever has found `index` there instead of creating it. Unlike its name's turn, this holds up no rename.
 pub fn turn_to_drop(index: Oid) -> Key {
     turn_key(&name_key(index, "\0index"))
-}
-
-fn without_comments(view: &View) -> View {
-    let columns = view.columns.iter().map(|column| Column { comment: None, ..column.clone() }).collect();
-    View { columns, comment: None, ..view.clone() }
 }
 
 /// Mentioned by whoever adds a table, a schema or a whole database to a publication. No object's name has a NUL.

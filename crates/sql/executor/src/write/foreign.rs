@@ -403,7 +403,7 @@ pub struct Validation<'a> {
     key: &'a ForeignKey,
     /// Batches in which a parent is missing are left for the commit to check.
     is_deferred: bool,
-    /// The parents that have been required one by one. `None` once all of their index is required.
+    /// The parents that have been required one by one. `None` once all of their index is required, or if none need be.
     required: Option<Keys>,
     former_parent: Option<Rc<Layout>>,
     /// Present if the parents are to be locked too.
@@ -418,7 +418,7 @@ enum Protection {
     /// For a write in a database that locks no keys. It [shares](sharing) the lock of each parent that has a new child.
     /// If the transaction `is_ending`, its client hears nothing more before the commit.
     Shared { side: Side, wait: Option<Wait>, is_ending: bool },
-    /// The commit already fails if anything in the parents' index changes.
+    /// The commit already fails if anything in the parents' index changes, or else [no change matters](Validation::of_upheld).
     WholeIndex,
 }
 
@@ -435,6 +435,11 @@ impl Protection {
 impl<'a> Validation<'a> {
     pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
         Validation { key, is_deferred, required: Some(Keys::new()), former_parent: None, wait: None }
+    }
+
+    /// For a key that every writer upholds already. They make no new orphan, so the parents need not be required to stay.
+    pub fn of_upheld(key: &'a ForeignKey) -> Validation<'a> {
+        Validation { required: None, ..Validation::new(key, false) }
     }
 
     /// Passes over the rows that had no parent even before their parents' table lost some partitions.

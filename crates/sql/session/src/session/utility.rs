@@ -208,9 +208,9 @@ impl Session {
             let (_building, has_committed) = (self.context.defer_termination(), self.has_committed);
             self.commit().await?;
             let mut outcome = Ok(());
-            for ddl::Unfinished { task, .. } in &unfinished {
+            for task in &unfinished {
                 let done = match outcome {
-                    Ok(()) => self.interruptible(task.run_online(&self.context)).await,
+                    Ok(()) => self.interruptible(task.scan(&self.context)).await,
                     Err(failure) => Err(failure),
                 };
                 outcome = task.conclude(&self.context, done).await;
