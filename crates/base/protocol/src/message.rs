@@ -124,7 +124,11 @@ impl Message {
                 )
                 | FromRouter(_)
                 | FromChecker(_)
-                | ToChecker(check::ToChecker::Transfer(_) | check::ToChecker::InheritedHistory(_))
+                | ToChecker(
+                    check::ToChecker::Transfer(_)
+                        | check::ToChecker::InheritedHistory(_)
+                        | check::ToChecker::TransferReceived(_)
+                )
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)

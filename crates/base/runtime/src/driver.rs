@@ -26,6 +26,9 @@ use tokio::time::timeout;
 const HANDOVER_TIME: Duration = timing::STEP_TIMEOUT;
 /// How long it stays after that, to vote for its successor and point the way there.
 const PARTING_TIME: Duration = timing::HEARTBEAT;
+/// Between regions, each of the two also lasts for so many round trips. That is enough to connect and be answered.
+const HANDOVER_ROUND_TRIPS: u32 = 16;
+const PARTING_ROUND_TRIPS: u32 = 4;
 /// A turn that comes this much later than it was wanted follows a stall.
 const STALL_TIME: Duration = timing::JITTER;
 /// How long it then listens first. The whole machine may have stalled, its switch too.
@@ -236,7 +239,8 @@ impl<N: Node> Driver<N> {
                     context.send(from, Admin::Topology(node.topology()));
                 }
                 Event::Received(from, message @ Message::Admin(Admin::Stop)) => {
-                    stop_by.get_or_insert(context.now + HANDOVER_TIME);
+                    let travel = node.topology().distance.saturating_mul(HANDOVER_ROUND_TRIPS);
+                    stop_by.get_or_insert(context.now + HANDOVER_TIME + travel);
                     node.receive(from, message, context);
                 }
                 Event::Received(from, message) if !message.may_come_from(from) => {}
@@ -277,7 +281,8 @@ impl<N: Node> Driver<N> {
                 .expect("a process may signal itself");
         }
         if self.node.may_stop() {
-            *stop_by = (self.context.now + PARTING_TIME).min(*stop_by);
+            let travel = self.node.topology().distance.saturating_mul(PARTING_ROUND_TRIPS);
+            *stop_by = (self.context.now + PARTING_TIME + travel).min(*stop_by);
         }
         *stop_by
     }

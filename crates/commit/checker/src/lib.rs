@@ -609,7 +609,11 @@ impl Node for Checker {
                 self.lock_table.pass_on(holder, waiter, id, preview, context)
             }
             ToChecker::Downgrade { transaction, keys, .. } => self.lock_table.downgrade(transaction, keys),
-            ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
+            ToChecker::Transfer(transfer) => {
+                self.acknowledge_transfer(from, transfer.generation, context);
+                self.receive_locks(from, transfer, context)
+            }
+            ToChecker::TransferReceived(generation) => self.forget_transfer(from, generation),
             ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
             ToChecker::Sequence(message) => self.answer_as_owner(from, message, context),
             ToChecker::Renew(leases) => self.progressed |= self.lock_table.renew(leases, context.now),
@@ -658,7 +662,7 @@ impl Node for Checker {
     }
 
     fn may_stop(&self) -> bool {
-        self.ranges.is_empty() || !self.can_leave()
+        self.ranges.is_empty() && self.outgoing.is_empty() || !self.can_leave()
     }
 
     fn report(&self) -> Report {

@@ -2,7 +2,7 @@
 //!
 //! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
 //! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
-//! So they are sent again if their connection breaks within that time.
+//! So they are sent again if their connection breaks within that time. A checker that is to stop stays until they have arrived.
 //! After them goes a [summary](crate::inherited) of the keys' history, for those who lock one later.
 //! Very many locks take longer to send and to adopt, so their checker has asked for grace, which goes to both.
 //! A checker that loses its partitions for being hard to reach may only have stalled, so it is waited for too, but briefly.
@@ -27,7 +27,8 @@ const MOST_KEPT: usize = limits::LONG_QUEUE;
 /// A transfer that this checker has sent, and for which its heir may still be waiting.
 pub struct Outgoing {
     heir: NodeId,
-    transfer: LockTransfer,
+    generation: Generation,
+    copy: Option<LockTransfer>,
     awaited_until: Time,
     again_at: Time,
 }
@@ -104,15 +105,13 @@ impl Checker {
         for (heir, queues) in transfers {
             tell_gateways(transactions_in(&queues), heir, context);
             let transfer = LockTransfer { generation: new.generation, queues };
-            if transfer.queues.len() <= MOST_KEPT {
-                let awaited_until = context.now + timing::LINGER + new.succession.grace;
-                self.outgoing.push(Outgoing {
-                    heir,
-                    transfer: transfer.clone(),
-                    awaited_until,
-                    again_at: Time::NEVER,
-                });
-            }
+            self.outgoing.push(Outgoing {
+                heir,
+                generation: new.generation,
+                copy: (transfer.queues.len() <= MOST_KEPT).then(|| transfer.clone()),
+                awaited_until: context.now + timing::LINGER + new.succession.grace + time_to_connect(new),
+                again_at: Time::NEVER,
+            });
             context.send(heir, ToChecker::Transfer(transfer));
         }
         // One that is hard to reach would only make its link worse.
@@ -142,9 +141,20 @@ impl Checker {
         self.outgoing.retain(|sent| now < sent.awaited_until);
         for sent in self.outgoing.iter_mut().filter(|sent| sent.again_at <= now) {
             sent.again_at = Time::NEVER;
-            context.send(sent.heir, ToChecker::Transfer(sent.transfer.clone()));
+            sent.copy.iter().for_each(|copy| context.send(sent.heir, ToChecker::Transfer(copy.clone())));
         }
-        self.outgoing.iter().map(|sent| sent.again_at).fold(Time::NEVER, Time::min)
+        self.outgoing.iter().map(|sent| sent.again_at.min(sent.awaited_until)).fold(Time::NEVER, Time::min)
+    }
+
+    /// Before version 10 the sender hears nothing, and stays for as long as its heir might be waiting.
+    pub(crate) fn acknowledge_transfer(&self, from: NodeId, generation: Generation, context: &mut Context) {
+        if self.subscriber.topology().cluster_version >= ClusterVersion::V10 {
+            context.send(from, ToChecker::TransferReceived(generation));
+        }
+    }
+
+    pub(crate) fn forget_transfer(&mut self, heir: NodeId, generation: Generation) {
+        self.outgoing.retain(|sent| (sent.heir, sent.generation) != (heir, generation));
     }
 
     /// What is known of the past of the keys that go to each other checker.
@@ -187,8 +197,7 @@ impl Checker {
             true => Some(self.config.lease + succession.grace),
             false => succession.hard_to_reach.contains(&owner).then_some(timing::STALL),
         };
-        // The two may have to connect first.
-        Some(timeout?.saturating_add(self.subscriber.topology().distance.saturating_mul(3)))
+        Some(timeout?.saturating_add(time_to_connect(self.subscriber.topology())))
     }
 
     pub(crate) fn receive_locks(&mut self, from: NodeId, mut transfer: LockTransfer, context: &mut Context) {
@@ -212,6 +221,11 @@ impl Checker {
         }
         self.incoming.awaited.iter().map(|awaited| awaited.deadline).min().unwrap_or(Time::NEVER)
     }
+}
+
+/// A checker may have to connect to its heir first.
+fn time_to_connect(topology: &Topology) -> Duration {
+    topology.distance.saturating_mul(3)
 }
 
 fn transactions_in(queues: &[(Key, LockQueue)]) -> impl Iterator<Item = TransactionId> {

@@ -769,6 +769,31 @@ fn locks_are_sent_again_if_their_connection_breaks_while_the_heir_may_be_waiting
 }
 
 #[test]
+fn a_checker_stays_until_its_heir_has_its_locks_or_has_given_up() {
+    for is_answered in [true, false] {
+        let mut world = World::new(Config::default());
+        world.tell("claim a@10 x => a turn");
+        let mut next = Topology::clone(&world.checker.topology());
+        next.nodes.extend([CHECKER, OTHER_OWNER.node].map(|it| (it, NodeSpec::new(Role::Checker, "", ""))));
+        (next.version, next.cluster_version) = (next.version + 1, ClusterVersion::NEWEST);
+        (next.checkers, next.distance) =
+            (RangeMap::even(vec![Some(OTHER_OWNER)]), Duration::from_millis(200));
+        let update = FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next)));
+        world.checker.receive(ROUTER, update.into(), &mut world.context);
+        world.turn();
+        world.tell("wait 1500 =>");
+        assert!(!world.checker.may_stop());
+        if is_answered {
+            let received = ToChecker::TransferReceived(GENERATION);
+            world.checker.receive(OTHER_OWNER.node, received.into(), &mut world.context);
+        } else {
+            world.tell("wait 200 =>");
+        }
+        assert!(world.checker.may_stop());
+    }
+}
+
+#[test]
 fn a_lock_that_is_handed_over_too_late_is_lost() {
     check(
         "

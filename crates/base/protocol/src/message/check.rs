@@ -45,6 +45,8 @@ pub enum ToChecker {
     /// Follows a transfer, for whoever comes to those keys later with an older snapshot. Nobody waits for it.
     InheritedHistory(Vec<LastChanges>),
     Sequence(ToOwner),
+    /// Answers the [transfer](Self::Transfer) of this generation. Since version 10.
+    TransferReceived(Generation),
 }
 
 /// A stretch of time in which one checker takes none of a transaction's queue entries away. Every lock grant and

@@ -537,7 +537,9 @@ impl Tally {
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
                     ToChecker::Sequence(_) => "requests about sequences",
-                    ToChecker::Transfer(_) | ToChecker::InheritedHistory(_) => "transfers of locks",
+                    ToChecker::Transfer(_)
+                    | ToChecker::InheritedHistory(_)
+                    | ToChecker::TransferReceived(_) => "transfers of locks",
                     ToChecker::Renew(_) => "renewals",
                     ToChecker::Preview { .. } => "previews",
                 };
