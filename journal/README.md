@@ -17,6 +17,7 @@ Every *review* on these pages was made by a language model, separately from the 
 
 ## The decisions of 0.5
 
+- [Waits that have not ended](waits-that-have-not-ended.md): how `status` finds the session that stops a sale
 - [Changes that writers cannot notice](changes-that-writers-cannot-notice.md): comments, validations and concurrent builds beside checkouts
 - [A crowd at the door](a-crowd-at-the-door.md): logins that stopped a gateway, a stalled log, and a balancer that held on
 - [A catalog that tells the truth](a-catalog-that-tells-the-truth.md): each column is filled or refused, and `pg_locks` shows open writers

@@ -33,3 +33,35 @@ tests:
         eval_time: 30s
         exp_samples:
           - {labels: '{alertname="LedgerlineSealed"}', value: 1}
+  - name: a lock that stops every commit fires two alerts, and a lone waiter or a quiet cluster none
+    interval: 15s
+    input_series:
+      - {series: 'ledgerline_gateway_commits_total{job="l",instance="a",node="n1"}', values: 0+3000x48 144000x12}
+      - {series: 'ledgerline_gateway_blocked_sessions{job="l",instance="a",node="n1"}', values: 1x48 20x12}
+      - {series: 'ledgerline_gateway_longest_lock_wait_milliseconds{job="l",instance="a",node="n1"}', values: 9000x61}
+      - {series: 'ledgerline_gateway_commits_total{job="quiet",instance="b",node="n1"}', values: 0+3x48 144x12}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 12m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 12m15s
+        exp_samples:
+          - {labels: '{alertname="LedgerlineSessionsBlocked",job="l"}', value: 1}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 13m30s
+        exp_samples:
+          - {labels: '{alertname="LedgerlineSessionsBlocked",job="l"}', value: 1}
+          - {labels: '{alertname="LedgerlineCommitsFell",job="l"}', value: 1}
+  - name: a missing backup fires after an hour, but not on a standby
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_cluster_continuous_backups{job="l",instance="a"}', values: 0x70}
+      - {series: 'ledgerline_cluster_continuous_backups{job="saved",instance="b"}', values: 1x70}
+      - {series: 'ledgerline_cluster_continuous_backups{job="standby",instance="c"}', values: 0x70}
+      - {series: 'ledgerline_standby_lag_milliseconds{job="standby",instance="c"}', values: 900x70}
+      - {series: 'ledgerline_cluster_sealed{job="standby",instance="c"}', values: 0x70}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 59m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 61m
+        exp_samples:
+          - {labels: '{alertname="LedgerlineNoBackup",job="l"}', value: 1}

@@ -132,6 +132,33 @@ groups:
         annotations:
           summary: "One commit in a hundred takes more than 100 ms."
           runbook: docs/runbook.md#look
+      - alert: LedgerlineCommitsFell
+        expr: >-
+          max by (job) (sum by (job, instance) (rate(ledgerline_gateway_commits_total[1m])))
+          < 0.1 * (max by (job) (sum by (job, instance) (rate(ledgerline_gateway_commits_total[10m] offset 1m))) > 1)
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} commits less than a tenth of what it did in the last ten minutes."
+          runbook: docs/runbook.md#look
+      - alert: LedgerlineSessionsBlocked
+        expr: >-
+          max by (job) (sum by (job, instance) (ledgerline_gateway_blocked_sessions)) >= 3
+          and max by (job) (ledgerline_gateway_longest_lock_wait_milliseconds) > 5000
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} sessions of {{ $labels.job }} wait for locks. `ledgerline status` names the holder."
+          runbook: docs/runbook.md#sessions
+      # A standby and a sealed cluster have no commits of their own to back up.
+      - alert: LedgerlineNoBackup
+        expr: >-
+          max by (job) (ledgerline_cluster_continuous_backups) == 0
+          unless max by (job) (ledgerline_standby_lag_milliseconds + ledgerline_cluster_sealed) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has had no continuous backup for an hour."
+          runbook: docs/backup.md
       - alert: LedgerlineMachineStarved
         expr: >-
           avg by (job, machine) (ledgerline_machine_lateness_microseconds) >= 400

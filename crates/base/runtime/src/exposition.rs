@@ -61,7 +61,9 @@ impl Exposition {
         self.add(labels, "ready", report.ready.into());
         self.add(labels, "leader", report.leader.into());
         report.epoch.into_iter().for_each(|epoch| self.add(labels, "epoch", epoch.0));
-        for (name, value) in report.metrics.iter().filter(|(name, _)| wanted(name)) {
+        for (name, value) in
+            report.metrics.iter().filter(|(name, _)| wanted(name) && !crate::notes::Note::is_metric(name))
+        {
             self.add(labels, name, *value);
         }
     }

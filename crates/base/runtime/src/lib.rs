@@ -24,6 +24,7 @@ mod mailbox;
 mod metrics;
 mod nap;
 mod nearby;
+pub mod notes;
 mod pace;
 mod protocols;
 mod resolver;

@@ -96,7 +96,7 @@ impl Admission {
         [
             ("gateway_admission_waits_total", self.limiters.iter().map(|it| it.waits).sum()),
             ("gateway_admission_refusals_total", self.refusals),
-            ("gateway_transactions_under_way", self.limiters.iter().map(|it| it.in_use() as u64).sum()),
+            ("gateway_admission_permits", self.limiters.iter().map(|it| it.in_use() as u64).sum()),
         ]
     }
 }

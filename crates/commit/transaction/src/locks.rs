@@ -310,7 +310,7 @@ impl Transaction {
 
     /// How many keys the transaction has locked.
     pub fn locks_held(&self) -> usize {
-        self.state().queue_entries.held()
+        self.observed_state().queue_entries.held()
     }
 
     /// How many of those are no user's rows: names, tables and advisory locks.

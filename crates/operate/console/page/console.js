@@ -6,6 +6,7 @@ const QUEUED = 0.25;
 const HOT_PER_S = 5;
 const MAX_FINDINGS = 6;
 const MAX_DISKS = 4;
+const MAX_WAITERS = 3;
 
 const CHARTS = [
   { title: "Commits each second", series: [["commits", ""]] },
@@ -173,13 +174,47 @@ function disks(processes) {
     ({ label: it.machine, weight: it.used, figures: [`${Math.round(100 * it.used)}% used`, `${bytes(it.free)} free`] }), 1);
 }
 
+const seconds = (milliseconds) => `${show(milliseconds / 1000)} s`;
+const who = ({ pid, user, application }) => `${pid}, ${user}${application ? ` (${application})` : ""}`;
+
+function listing(headings, rows, nothing) {
+  if (rows.length === 0) return [element("tr", "", element("td", "empty", nothing))];
+  const row = (tag, cells) => element("tr", "", ...cells.map((text) => element(tag, "", text)));
+  return [row("th", headings), ...rows.map((cells) => row("td", cells))];
+}
+
+function blocking({ blockers }) {
+  return listing(["Session", "is", "Its last statement", "It holds", "Waiting for it", "for", "in"], blockers.map((it) => [
+    it.holder ? who(it.holder) : "Not known yet",
+    it.behind ? `waiting for ${it.behind}` : it.holder ? `${it.holder.state} for ${seconds(it.holder.state_ms)}` : "",
+    it.holder?.statement ?? "",
+    it.lock,
+    `${it.sessions}: ${it.pids.slice(0, MAX_WAITERS).join(", ")}${it.sessions > MAX_WAITERS ? ", …" : ""}`,
+    seconds(it.longest_ms),
+    it.statement,
+  ]), "");
+}
+
+function running({ oldest }) {
+  return listing(["Session", "Database", "Open for", "is", "Statement"], oldest.map((it) =>
+    [who(it), it.database, seconds(it.transaction_ms), `${it.state} for ${seconds(it.state_ms)}`, it.statement]),
+  "No transaction has been open for that long.");
+}
+
 function announce(text, isBad) {
   Object.assign(document.getElementById("verdict"), { textContent: text, className: isBad ? "broken" : "" });
 }
 
 function draw({ status, activity }) {
   for (const process of status.processes) process.rates = activity.rates[process.node] ?? {};
-  announce(status.healthy ? "Healthy" : "Not healthy", !status.healthy);
+  const isBlocked = status.sessions.blockers.length > 0;
+  announce(!status.healthy ? "Not healthy" : isBlocked ? "Sessions are blocked" : "Healthy", !status.healthy || isBlocked);
+  document.getElementById("blockers").parentElement.hidden = !isBlocked;
+  // Redrawing would take away the selection of a process id that is being copied.
+  if (getSelection().isCollapsed) {
+    fill("blockers", blocking(status.sessions));
+    fill("running", running(status.sessions));
+  }
   fill("size", [`${status.processes.length} processes`]);
   fill("findings", findings(status, activity));
   fill("charts", CHARTS.map((it) => chart(it, activity.moments)));

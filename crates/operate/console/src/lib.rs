@@ -5,6 +5,7 @@ mod losses;
 mod metrics;
 mod monitor;
 mod server;
+mod sessions;
 mod single_points;
 mod status;
 mod warnings;

@@ -19,6 +19,8 @@ impl Monitor {
         page.add(&Vec::new(), "cluster_single_points", status.single_points.len() as u64);
         page.add(&Vec::new(), "cluster_slow_disks", slow_disks(&status.processes).len() as u64);
         page.add(&Vec::new(), "cluster_sealed", (state.topology.standing == Standing::Sealed).into());
+        let backups = state.topology.slots.keys().filter(|name| name.starts_with("backup:"));
+        page.add(&Vec::new(), "cluster_continuous_backups", backups.count() as u64);
         let lag = standby_lag(&state.topology).unwrap_or_default();
         page.add(&Vec::new(), "standby_lag_milliseconds", lag.as_millis() as u64);
         for (role, ready) in fewest_ready_replicas(&state.topology, &status.processes) {

@@ -2,6 +2,7 @@
 
 use crate::losses::losses;
 use crate::monitor::{State, Word};
+use crate::sessions::Sessions;
 use crate::warnings::warnings;
 use crate::{Monitor, single_points};
 use protocol::{ClusterVersion, Epoch, NodeId, REPLICAS, Report, Role, Topology};
@@ -29,10 +30,11 @@ pub struct Status {
     /// The machines that their hosts starve, the worst first, and the processes that keep stalling. They are slow, but
     /// not unhealthy.
     pub starved: Vec<String>,
-    /// Disks that are slow or filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
+    /// Blocked sessions, disks that are slow or filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
     pub warnings: Vec<String>,
     /// The zones and machines whose loss alone would now stop the cluster.
     pub single_points: Vec<String>,
+    pub sessions: Sessions,
     pub console: Option<String>,
     pub cluster_version: ClusterVersion,
     pub topology_version: u64,
@@ -144,13 +146,18 @@ impl Monitor {
         let single_points = single_points(topology, |node| processes.get(&node).is_some_and(|it| it.ready));
         let processes: Vec<_> = processes.into_values().collect();
         let epoch = processes.iter().filter_map(|process| process.epoch).max();
+        let sessions = Sessions::of(topology.nodes_in(Role::Gateway).filter_map(|node| state.report(node)));
         Status {
             healthy: problems.is_empty(),
             problems,
             losses,
             starved: starved(&state).into_iter().chain(processes.iter().filter_map(stalling)).collect(),
             single_points,
-            warnings: warnings(topology, epoch.unwrap_or_default(), &processes),
+            warnings: sessions
+                .warnings()
+                .chain(warnings(topology, epoch.unwrap_or_default(), &processes))
+                .collect(),
+            sessions,
             console: None,
             cluster_version: topology.cluster_version,
             topology_version: topology.version,
@@ -337,6 +344,6 @@ fn process(state: &State, node: NodeId) -> Process {
         pid,
         data_dir: None,
         url: None,
-        metrics: report.metrics.into_iter().collect(),
+        metrics: report.metrics.into_iter().filter(|it| !runtime::notes::Note::is_metric(&it.0)).collect(),
     }
 }

@@ -2,6 +2,7 @@
 
 mod locks;
 mod stop;
+mod watch;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use types::{Error, Result, code};
 
 pub use self::locks::Waits;
 pub use self::stop::stop;
+pub use self::watch::Waiter;
 use crate::client::Canceller;
 use crate::context::Context;
 use crate::failure::Outcome;
@@ -99,6 +101,11 @@ impl Listed {
     }
 
     fn report(&self) -> SessionReport {
+        SessionReport { waits_for_lock: self.awaited_lock(), ..self.brief_report() }
+    }
+
+    /// Leaves out the lock that it waits for, which takes a search of all its locks.
+    fn brief_report(&self) -> SessionReport {
         let (context, idle) = (&self.context, self.context.activity.idle.get());
         let query = context.activity.query.borrow();
         let is_in_transaction = idle.is_none_or(|(status, _)| status == Status::InTransaction);
@@ -121,7 +128,7 @@ impl Listed {
             query_started: known(context.statement_time.get()),
             state_changed: idle.map_or(context.statement_time.get().max(self.started), |(_, since)| since),
             waits_for_client: idle.map(|(status, _)| status),
-            waits_for_lock: self.awaited_lock(),
+            waits_for_lock: None,
             query: query.as_deref().unwrap_or_default().into(),
             progress: context.activity.progress.get(),
         }
@@ -214,6 +221,7 @@ impl Sessions {
                 let others = sessions.values().filter(|it| it.key.process_id != asker);
                 Answer::Writers(others.filter_map(|it| it.as_writer_of(tables)).collect())
             }
+            Question::Holders(ref keys) => self.holders(keys),
             Question::Locks => locks::answer(sessions.values()),
             Question::LocksAndRelations => locks::answer_with_relations(sessions.values()),
             Question::Count { role, database } => Answer::Count {

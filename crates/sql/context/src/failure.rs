@@ -48,8 +48,13 @@ pub fn stoppable<T>(code: impl FnOnce() -> Result<T, Error>) -> Result<T, Error>
 
 /// `error`, for a request that has committed something. Any code that would say otherwise becomes 40003.
 pub fn after_commit(error: Error) -> Error {
-    if ![code::SERIALIZATION_FAILURE, code::DEADLOCK_DETECTED, code::ADMIN_SHUTDOWN]
-        .contains(&error.code.as_str())
+    if ![
+        code::SERIALIZATION_FAILURE,
+        code::DEADLOCK_DETECTED,
+        code::ADMIN_SHUTDOWN,
+        code::TRANSACTION_TIMEOUT,
+    ]
+    .contains(&error.code.as_str())
     {
         return error;
     }

@@ -88,7 +88,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("geqo_threshold", "12", Kind::Text),
     ("hash_mem_multiplier", "2", Kind::Text),
     ("idle_in_transaction_session_timeout", "0", Kind::Text),
-    ("idle_session_timeout", "0", Kind::Only(&[])),
+    ("idle_session_timeout", "0", Kind::Text),
     ("in_hot_standby", "off", Kind::ReadOnly),
     ("integer_datetimes", "on", Kind::ReadOnly),
     ("IntervalStyle", "postgres", Kind::OneOf(&["iso_8601"])),
@@ -110,6 +110,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("ledgerline.verify_rechecks", "off", Kind::Boolean),
     (READ_COMMITTED, "snapshot", Kind::Text),
     ("lock_timeout", "0", Kind::Text),
+    ("log_lock_waits", "off", Kind::Boolean),
     ("log_min_duration_statement", "-1", Kind::Text),
     ("log_statement", "none", Kind::Text),
     ("maintenance_work_mem", "64MB", Kind::Text),
@@ -154,7 +155,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("temp_buffers", "8MB", Kind::Text),
     ("temp_file_limit", "16GB", Kind::Text),
     ("TimeZone", "UTC", Kind::Text),
-    ("transaction_timeout", "0", Kind::Only(&[])),
+    ("transaction_timeout", "0", Kind::Text),
     ("wal_level", "logical", Kind::ReadOnly),
     ("wal_sender_timeout", "1min", Kind::Text),
     ("work_mem", "4MB", Kind::Text),
@@ -235,6 +236,11 @@ pub struct Settings {
     /// Queries wait for a stalled storage node as long as writes do.
     pub has_patient_reads: bool,
     pub idle_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>,
+    pub transaction_timeout: Option<Duration>,
+    pub logs_lock_waits: bool,
+    /// It says only when a wait is logged. Deadlocks are looked for from the start of a wait.
+    pub deadlock_timeout: Duration,
     pub lock_timeout: Option<Duration>,
     /// `log_min_duration_statement`: a statement that takes this long is logged.
     pub slow_statement_time: Option<Duration>,
@@ -271,6 +277,10 @@ impl Settings {
             slow_statement_time: None,
             logged: Logged::Nothing,
             idle_timeout: None,
+            idle_session_timeout: None,
+            transaction_timeout: None,
+            logs_lock_waits: false,
+            deadlock_timeout: Duration::from_secs(1),
             statement_memory_bytes: 1 << 30,
             temporary_file_bytes: 16 << 30,
             isolation: "read committed",
@@ -483,8 +493,10 @@ impl Settings {
                 .map(|time| (time > 0).then(|| Duration::from_millis(time)))
         };
         match name.as_str() {
-            // Deadlocks are looked for from the start of a wait.
-            "deadlock_timeout" => _ = timeout()?,
+            "deadlock_timeout" => self.deadlock_timeout = timeout()?.unwrap_or_default(),
+            "idle_session_timeout" => self.idle_session_timeout = timeout()?,
+            "transaction_timeout" => self.transaction_timeout = timeout()?,
+            "log_lock_waits" => self.logs_lock_waits = value == "on",
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
@@ -581,6 +593,7 @@ pub fn names_object(name: &str) -> bool {
 /// Whether only a superuser may change this setting, or its default.
 pub fn is_limit(name: &str) -> bool {
     [
+        "log_lock_waits",
         "log_min_duration_statement",
         "log_statement",
         "statement_memory_limit",

@@ -68,6 +68,8 @@ pub enum Question {
         tables: Vec<Oid>,
         asker: i32,
     },
+    /// Which sessions hold the locks on these keys. Since version 10.
+    Holders(Vec<Key>),
 }
 
 /// What one engine says about its own sessions.
@@ -99,11 +101,21 @@ pub enum Answer {
     },
     OldestSnapshot(Option<Epoch>),
     Writers(Vec<protocol::TransactionId>),
+    Holders(Vec<Holder>),
     LocksAndRelations {
         locks: Vec<LockReport>,
         are_all: bool,
         holders: Vec<HolderReport>,
     },
+}
+
+/// A session that holds a lock, or is in the queue of a table's lock, where it may hold up those behind it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub key: Key,
+    pub mode: QueueMode,
+    pub is_granted: bool,
+    pub session: SessionReport,
 }
 
 /// The outcome of asking every engine.
@@ -309,6 +321,7 @@ impl Question {
             | Question::OldestSnapshot
             | Question::Heed { .. }
             | Question::Writers { .. }
+            | Question::Holders(_)
             | Question::RecallBlocks { .. }
             | Question::Count { .. }
             | Question::Close { .. }

@@ -174,16 +174,7 @@ impl Conversation<'_> {
             let (tag, body) = match idle_timeout {
                 None if self.session.is_listening() && !self.is_busy => Box::pin(self.listen()).await?,
                 None => self.socket.receive_or_refuse(MAX_MESSAGE_BYTES).await?,
-                Some(limit) => {
-                    Box::pin(tokio::time::timeout(limit, self.socket.receive_or_refuse(MAX_MESSAGE_BYTES)))
-                        .await
-                        .map_err(|_| {
-                            Error::new(
-                                code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
-                                "terminating connection due to idle-in-transaction timeout",
-                            )
-                        })??
-                }
+                Some(limit) => Box::pin(self.receive_within(limit)).await?,
             };
             if !self.is_busy && self.worker.crew.is_stopping() {
                 return Err(Error::new(
@@ -299,6 +290,14 @@ impl Conversation<'_> {
         let rows = outcome.is_ok().then_some(std::mem::take(&mut socket.row_count));
         worker.timings.record(&shape, started.elapsed(), rows, session);
         outcome
+    }
+
+    async fn receive_within(&mut self, limit: std::time::Duration) -> Result<(u8, Result<bytes::Bytes>)> {
+        let received = match self.session.is_listening() && !self.is_busy {
+            true => tokio::time::timeout(limit, self.listen()).await,
+            false => tokio::time::timeout(limit, self.socket.receive_or_refuse(MAX_MESSAGE_BYTES)).await,
+        };
+        received.map_err(|_| self.session.idle_timeout_error())?
     }
 
     /// Waits for the client's next message, and meanwhile sends it notifications as they come.

@@ -225,7 +225,11 @@ impl Node for Member {
         metrics.extend(self.proxy.report().metrics);
         metrics.extend(self.cache_report.lock().iter().flat_map(|report| report.metrics.clone()));
         for (name, value) in reports.iter().flat_map(|report| &report.metrics) {
-            let join = if name.ends_with("_epoch") { u64::min } else { u64::saturating_add };
+            let join = match name {
+                _ if name.ends_with("_epoch") => u64::min,
+                _ if name.starts_with("gateway_longest_") => u64::max,
+                _ => u64::saturating_add,
+            };
             metrics.entry(name.clone()).and_modify(|all| *all = join(*all, *value)).or_insert(*value);
         }
         Report {

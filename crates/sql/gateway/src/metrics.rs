@@ -214,7 +214,14 @@ impl SlowLog {
     }
 }
 
-fn label(text: &str) -> &str {
+/// The start of a statement, without its literals.
+pub fn statement_label(statement: &str) -> String {
+    let mut shape = String::new();
+    without_literals(statement, &mut shape);
+    label(&with_parameters(&shape)).to_owned()
+}
+
+pub fn label(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_LABEL_BYTES)]
 }
 

@@ -2,6 +2,7 @@
 
 mod lobby;
 pub mod survey;
+mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use conveyor::{Conveyor, Port};
 use futures_util::future::LocalBoxFuture;
@@ -218,6 +219,7 @@ pub struct Worker {
     index: usize,
     database: Database,
     sessions: RefCell<BTreeMap<i32, Listing>>,
+    watch: RefCell<watch::Watch>,
 }
 
 #[derive(Default)]
@@ -266,6 +268,7 @@ impl Worker {
             index,
             database,
             sessions,
+            watch: RefCell::default(),
         })
     }
 
@@ -278,6 +281,8 @@ impl Worker {
         let clients = tokio::task::spawn_local(self.clone().serve_clients(inbox, serve));
         tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
         tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
+        tokio::task::spawn_local(self.clone().every(watch::LOOK_EVERY, Worker::look_at_sessions));
+        tokio::task::spawn_local(self.clone().find_holders());
         tokio::task::spawn_local(self.engine.clone().tidy());
         let requests = self.crew.snapshot_requests.clone();
         let node =
@@ -367,6 +372,8 @@ impl Worker {
         ];
         report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
         report.metrics.extend(self.timings.metrics().chain([("gateway_workers".to_owned(), 1)]));
+        report.metrics.push(("gateway_transactions_under_way".into(), self.busy_sessions.get() as u64));
+        report.metrics.extend(self.watch.borrow().metrics.iter().cloned());
         *self.crew.members[self.index].status() = Status {
             is_drained: self.crew.is_stopping() && self.busy_sessions.get() == 0,
             report,
@@ -423,7 +430,7 @@ struct Machine(Arc<Crew>);
 
 impl session::Host for Machine {
     fn now_micros(&self) -> i64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+        watch::now_micros()
     }
 
     fn random(&self) -> u64 {

@@ -12,14 +12,14 @@
 mod session;
 
 pub use catalog::Verifier;
-pub use context::Termination;
+pub use context::activity::{Sessions, Waiter};
 pub use context::client::{BulkSizes, Canceller, Client, Completion, Formats, Host, Stride};
 pub use context::survey::{
-    Answer, CancelKey, Costs, Question, Runner, StatementReport, Status, Stop, Survey,
+    Answer, CancelKey, Costs, Holder, Question, Runner, SessionReport, StatementReport, Status, Stop, Survey,
 };
 pub use context::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
 pub use publisher::{Duplex, Incoming};
-pub use session::{Engine, Exchange, Exchangeable, Login, Session};
+pub use session::{Engine, Exchange, Exchangeable, Login, Session, Termination};
 pub use transaction::Notification;

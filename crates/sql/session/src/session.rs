@@ -31,6 +31,7 @@ mod spill;
 mod statement;
 mod statement_log;
 mod template;
+mod termination;
 mod trace;
 mod utility;
 
@@ -44,7 +45,7 @@ use context::failure::{Failure, Outcome, after_commit};
 use context::services::retries::Retries;
 use context::settings::{Logged, REPORTED, Settings};
 use context::survey::{Runner, Status};
-use context::{Context, Mark, Termination};
+use context::{Context, Mark};
 use governor::boxed;
 use introspection::CatalogFunctions;
 use parser::{Syntax, syntax_error};
@@ -62,6 +63,7 @@ use self::portal::{HeldCursors, Portal, Progress};
 use self::replay::{History, Replaying};
 use self::sink::Sink;
 use self::statement::{Script, Statement};
+pub use self::termination::Termination;
 use crate::{Canceller, Client, Formats, OutputColumn};
 
 /// The most prepared statements, or portals, that a session may have. One more is an error.
@@ -297,11 +299,6 @@ impl Session {
             || self.context.state.borrow().temporary.is_some()
     }
 
-    /// How long the client may now stay silent.
-    pub fn idle_timeout(&self) -> Option<std::time::Duration> {
-        if self.status == Status::Idle { None } else { self.context.settings().idle_timeout }
-    }
-
     /// Whom its statements count toward in `pg_stat_statements`.
     #[inline]
     pub fn runner(&self) -> Runner {
@@ -321,10 +318,6 @@ impl Session {
 
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
-    }
-
-    pub fn termination(&self) -> Termination {
-        Termination(self.context.clone())
     }
 
     /// Says that nothing is left to wait for before ReadyForQuery. A listener's notifications come first.

@@ -208,6 +208,7 @@ pub mod code {
     pub const NO_ACTIVE_SQL_TRANSACTION: &str = "25P01";
     pub const IN_FAILED_SQL_TRANSACTION: &str = "25P02";
     pub const IDLE_IN_TRANSACTION_SESSION_TIMEOUT: &str = "25P03";
+    pub const TRANSACTION_TIMEOUT: &str = "25P04";
     pub const INVALID_SQL_STATEMENT_NAME: &str = "26000";
     pub const TRIGGERED_DATA_CHANGE_VIOLATION: &str = "27000";
     pub const INVALID_AUTHORIZATION_SPECIFICATION: &str = "28000";
@@ -279,6 +280,7 @@ pub mod code {
     pub const QUERY_CANCELED: &str = "57014";
     pub const ADMIN_SHUTDOWN: &str = "57P01";
     pub const CANNOT_CONNECT_NOW: &str = "57P03";
+    pub const IDLE_SESSION_TIMEOUT: &str = "57P05";
     pub const RAISE_EXCEPTION: &str = "P0001";
     pub const NO_DATA_FOUND: &str = "P0002";
     pub const TOO_MANY_ROWS: &str = "P0003";

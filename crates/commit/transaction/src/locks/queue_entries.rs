@@ -519,9 +519,11 @@ impl State {
 
 impl Transaction {
     /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
-    pub fn row_locks(&self) -> Vec<RowLock> {
+    /// It may have very many, so the caller can ask about `only` some keys.
+    pub fn row_locks(&self, only: Option<&[Key]>) -> Vec<RowLock> {
         let (queue_entries, mut locks) = (&self.observed_state().queue_entries, Vec::new());
-        for (key, entry) in &queue_entries.by_key {
+        let named = only.into_iter().flatten().filter_map(|key| queue_entries.by_key.get_key_value(key));
+        for (key, entry) in queue_entries.by_key.iter().take_while(|_| only.is_none()).chain(named) {
             locks.extend(entry.hold.map(|hold| RowLock {
                 key: key.clone(),
                 mode: hold.mode,

@@ -51,8 +51,12 @@ impl Targets {
 
 impl Listed {
     fn locks(&self) -> Vec<RowLock> {
+        self.locks_among(None)
+    }
+
+    pub(super) fn locks_among(&self, only: Option<&[Key]>) -> Vec<RowLock> {
         let transaction = self.context.activity.transaction.borrow().upgrade();
-        let mut locks = transaction.map_or(Vec::new(), |transaction| transaction.row_locks());
+        let mut locks = transaction.map_or(Vec::new(), |transaction| transaction.row_locks(only));
         // These only tell others that the transaction is in progress, or that its session waits.
         locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES) && !advisory::is_presence(&lock.key));
         for (key, is_granted) in self.context.locks.report() {
@@ -60,7 +64,7 @@ impl Listed {
             locks.push(RowLock { key, mode: QueueMode::Exclusive, is_granted });
         }
         let is_running = self.context.activity.idle.get().is_none();
-        locks.retain(|lock| lock.is_granted || is_running);
+        locks.retain(|lock| (lock.is_granted || is_running) && only.is_none_or(|it| it.contains(&lock.key)));
         locks
     }
 

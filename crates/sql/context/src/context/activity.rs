@@ -35,6 +35,8 @@ pub struct Activity {
     pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
     pub transaction: RefCell<Weak<Transaction>>,
     pub relations: super::relations::UsedRelations,
+    /// When the open transaction began, in microseconds.
+    pub transaction_began: Cell<Option<i64>>,
     /// A write has been committed since the last ReadyForQuery.
     pub owes_news_of_commit: Cell<bool>,
     pub(crate) terminated: Signal,
@@ -56,6 +58,9 @@ impl Activity {
     #[inline]
     pub fn await_client(&self, status: Status, now_micros: i64) {
         self.idle.set(Some((status, now_micros)));
+        if status != Status::InTransaction {
+            self.transaction_began.set(None);
+        }
     }
 }
 
@@ -66,11 +71,16 @@ impl Termination {
     /// Poll it each time after the session, in the same task. It gives the error for the client.
     #[inline]
     pub fn poll(&self, task: &std::task::Context) -> Poll<Error> {
+        std::task::ready!(self.0.activity.terminated.poll(task));
+        self.end_with(Error::new(code::ADMIN_SHUTDOWN, "terminating connection due to administrator command"))
+    }
+
+    /// Pending for as long as the session must not be dropped.
+    pub fn end_with(&self, error: Error) -> Poll<Error> {
         let activity = &self.0.activity;
-        if activity.terminated.poll(task).is_pending() || activity.uninterruptible.get() > 0 {
+        if activity.uninterruptible.get() > 0 {
             return Poll::Pending;
         }
-        let error = Error::new(code::ADMIN_SHUTDOWN, "terminating connection due to administrator command");
         Poll::Ready(if activity.owes_news_of_commit.get() {
             crate::failure::after_commit(error)
         } else {

@@ -1,4 +1,4 @@
-//! The timer behind `statement_timeout`.
+//! The timer behind `statement_timeout` and `transaction_timeout`.
 //!
 //! A timer cannot be withdrawn, so one for each statement would pile up. A session has one, and sets
 //! it again only when it rings too early for the statement that is then running.

@@ -81,6 +81,7 @@ impl Session {
         context.services.traffic.count_transaction();
         context.services.database.note_begin(&self.cadence);
         context.transaction_time.set(context.services.host.now_micros());
+        context.activity.transaction_began.set(Some(context.transaction_time.get()));
     }
 
     pub(super) fn savepoints(&self) -> usize {

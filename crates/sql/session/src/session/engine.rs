@@ -67,6 +67,10 @@ impl Engine {
         self.services.name_row(key)
     }
 
+    pub fn sessions(&self) -> &Sessions {
+        &self.sessions
+    }
+
     /// What this engine has to say in a survey. See [`Host::survey`].
     pub fn answer(&self, question: &Question) -> Answer {
         match question {
