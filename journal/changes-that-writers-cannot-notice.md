@@ -43,6 +43,15 @@ The stay in the queue doubles after each failure. Otherwise writers that all pau
 **What remains.** At the default level, the commit that adds or drops the index still fails the transactions that are in flight at that moment.
 To spare them, old and new writers must overlap. That takes a guard for each generation, and a state in which writers only delete entries, since an old writer would leave a new writer's entry behind.
 
+Six clients wrote one table without a pause, about 350 transactions a second, in one run of an unoptimised build on four shared cores:
+
+| change | failed by default | failed under PostgreSQL's READ COMMITTED | longest transaction there |
+|---|--:|--:|--:|
+| A comment, `fillfactor`, an index's name, `VALIDATE` of a check or of a foreign key | 0 | 0 | 40 ms |
+| `CREATE INDEX CONCURRENTLY`, twice | 6 and 5 | 0 | 80 ms |
+| `REINDEX CONCURRENTLY` | 10 | 0 | 60 ms |
+| `DROP INDEX CONCURRENTLY` | 6 | 0 | 60 ms |
+
 ## Costs
 
 A checkout does nothing new. A concurrent change asks every gateway at least once, and every 100 ms while it waits. At the default level it now waits for an idle writer, where it used to fail that writer.
