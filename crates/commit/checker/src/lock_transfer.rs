@@ -15,8 +15,8 @@ use crate::lock_table::tables;
 use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
 use protocol::message::cut::ToSequencer;
 use protocol::{
-    Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Role, Succession, Time, Topology,
-    TransactionId, limits, timing,
+    ClusterVersion, Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Role, Succession, Time,
+    Topology, TransactionId, limits, timing,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
