@@ -40,6 +40,7 @@ for release in "LEDGERLINE_0_4_0", "LEDGERLINE_0_4_1":
         rig.BINARY = this
         with Cluster(folder / "cluster") as new:
             assert new.healthy()
-            before, upgrade = dump(new), new.do("upgrade")
+            # Until `upgrade` has looked at it, a routine of 0.4.0 may have a mark.
+            before, upgrade = [line for line in dump(new) if "ledgerline.rules" not in line], new.do("upgrade")
             expect_all(("how the upgrade ended", upgrade.returncode, 0), ("what it says after the version", upgrade.stdout.splitlines()[1:], []),
                        ("how the dump has changed", set(dump(new)) ^ set(before), set()))

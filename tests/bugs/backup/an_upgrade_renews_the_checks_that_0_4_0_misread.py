@@ -29,11 +29,11 @@ with scratch() as folder:
             "ALTER TABLE fans ADD CONSTRAINT later CHECK (name !~* 'x') NOT VALID",
             "CREATE TABLE sales (id int, town text CHECK (town ~* '^[a-z]')) PARTITION BY RANGE (id)",
             "CREATE TABLE early PARTITION OF sales DEFAULT", "INSERT INTO sales VALUES (1, 'Bath')")
+        before = Session(old.url).rows(CHECKS)
     rig.BINARY = this
     with Cluster(folder / "cluster") as new:
         assert new.healthy()
         session = Session(new.url)
-        before = session.rows(CHECKS)
         first, second = new.do("upgrade"), new.do("upgrade")
         print(first.stdout, first.stderr)
         copy, errors = restored(new.url)
