@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 /// What to do about a cluster that [is outdated](Directory::is_outdated).
 pub const WAYS_TO_UPGRADE: &str = "This release cannot run beside a cluster whose version is below 9. \
-    Stop all of the cluster and start it with this release, or first finish the upgrade to 0.4.1, \
-    with `ledgerline upgrade` of 0.4.1. See docs/upgrade.md";
+    Upgrade it by stopping it and starting it with this release, all machines together, \
+    or first finish the upgrade to 0.4.1, with `ledgerline upgrade` of 0.4.1. See docs/upgrade.md";
 
 /// A copy that has passed its checksum.
 struct SoundCopy {
