@@ -19,6 +19,8 @@ Every *review* on these pages was made by a language model, separately from the 
 
 - [Waits that have not ended](waits-that-have-not-ended.md): how `status` finds the session that stops a sale
 - [Changes that writers cannot notice](changes-that-writers-cannot-notice.md): comments, validations and concurrent builds beside checkouts
+- [Checks that were changed for 0.5](checks-changed-for-0.5.md): a second reading, and four that were made strict again
+- [Giving up version 8](giving-up-version-8.md): no gates for 0.4.0, and what lifting a stored version would have got wrong
 - [A crowd at the door](a-crowd-at-the-door.md): logins that stopped a gateway, a stalled log, and a balancer that held on
 - [A catalog that tells the truth](a-catalog-that-tells-the-truth.md): each column is filled or refused, and `pg_locks` shows open writers
 - [The order of a statement's steps](the-order-of-a-statements-steps.md): which error comes first, and which rows a lock takes after its statement's own write

@@ -27,6 +27,7 @@ impl Checker {
         let ranges: Vec<KeyRange> = partitions.map(|(range, _)| range.clone()).collect();
         if topology.generation < self.generation {
             // One of the two is of a lost history. To stop would destroy the cuts by which we may be the one to prove that.
+            self.ignored_topologies += 1;
             return tracing::warn!(%topology.generation, %self.generation, "ignoring a topology of another history");
         }
         self.generation = topology.generation;

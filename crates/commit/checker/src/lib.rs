@@ -123,6 +123,7 @@ pub struct Checker {
     streamed: bool,
     grants: u64,
     refusals: u64,
+    ignored_topologies: u64,
 }
 
 impl Checker {
@@ -162,6 +163,7 @@ impl Checker {
             streamed: false,
             grants: 0,
             refusals: 0,
+            ignored_topologies: 0,
             config,
         }
     }
@@ -670,6 +672,7 @@ impl Node for Checker {
         let metrics = [
             ("checker_grants_total", self.grants),
             ("checker_refusals_total", self.refusals),
+            ("checker_ignored_topologies_total", self.ignored_topologies),
             ("checker_claims_waited_total", self.lock_table.waits),
             ("checker_waiters_passed_total", self.lock_table.slow_gateways.passes),
             ("checker_sequence_draws_total", self.sequences.draws),

@@ -28,8 +28,8 @@ use protocol::message::read::{Answer, Lookup, Page, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::reduce::{Reducer, Reduction};
 use protocol::{
-    AttemptId, Changes, Epoch, HashMap, HashSet, JournalId, Key, KeyRange, Message, NodeId, Operation,
-    Position, Timeline, Topology, TransactionId,
+    AttemptId, Change, Changes, Epoch, HashMap, HashSet, JournalId, Key, KeyRange, Message, NodeId,
+    Operation, Position, Timeline, Topology, TransactionId,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -186,16 +186,22 @@ impl Oracle {
                 Some(conduct) => conduct.snapshot.max(checks.named_snapshot),
                 None => checks.judged_snapshot(),
             };
-            let verdict = match conduct {
+            let verdict = match &conduct {
                 Some(conduct) => {
                     conduct.check_commit(&self.history, snapshot, self.too_old.contains(&id), changes)
                 }
                 None => self.check_stranger(snapshot, changes),
             };
             let generation = self.topology().generation;
-            let verdict = verdict.and_then(|()| checks.check_granted(changes, snapshot, epoch, generation));
+            // The mark of `FOR SHARE` looks like the touch of a shared update, which the client counts as a write.
+            let is_mark = |change: &Change| {
+                change.operation == Operation::SharedTouch
+                    && conduct.as_ref().is_none_or(|it| !it.writes.contains_key(change.key))
+            };
+            let verdict =
+                verdict.and_then(|()| checks.check_granted(changes, is_mark, snapshot, epoch, generation));
             verdict.unwrap_or_else(|fault| panic!("{fault}, by {id:?} at {epoch}"));
-            self.history.apply(epoch, changes);
+            self.history.apply(epoch, changes, is_mark);
         }
         if !entries.is_empty() {
             self.epochs.insert(epoch, entries.iter().flat_map(|entry| entry.changes.iter()).collect());

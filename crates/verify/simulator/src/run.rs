@@ -138,12 +138,18 @@ pub fn simulate_like(
                 Scenario::Gibberish => run.talk_gibberish(),
             }
             let summary = ManuallyDrop::into_inner(run).summary();
-            // Routers mend by digests what they get wrong by terms, and that would hide it.
-            assert!(
-                matches!(scenario, Scenario::SecondHistory | Scenario::OutOfTouch | Scenario::Nonsense)
-                    || summary.counters.get("router_contradictions_total").is_none_or(|count| *count == 0),
-                "wrong entries: a router has held some that were not the journal's"
-            );
+            if !matches!(scenario, Scenario::SecondHistory | Scenario::OutOfTouch | Scenario::Nonsense) {
+                let is_zero = |name: &str| summary.counters.get(name).is_none_or(|count| *count == 0);
+                // Routers mend by digests what they get wrong by terms, and that would hide it.
+                assert!(
+                    is_zero("router_contradictions_total"),
+                    "wrong entries: a router has held some that were not the journal's"
+                );
+                assert!(
+                    is_zero("checker_ignored_topologies_total"),
+                    "forked order: a checker's generation went back"
+                );
+            }
             summary
         }));
         result.map_err(|panic| {

@@ -25,82 +25,88 @@ fn has_alarm(cluster: &Cluster) -> bool {
 
 #[test]
 fn a_journal_that_fills_its_lost_positions_again_in_the_same_term_is_noticed() {
-    for (lost_millis, later_millis) in [(0, 4), (0, 1000), (20, 8), (20, 24), (20, 1000)] {
-        let [mut cluster, image] = with_image();
-        cluster.sell_for(lost_millis);
-        cluster.write(0, &[b"lost"]);
-        cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
-        let streamed = cluster.listener(STORAGE[0]).keys.len();
-        cluster.transplant(&JOURNALS[0], image);
-        for _ in 0..later_millis / 4 {
-            cluster.write(0, &[b"other"]);
-            cluster.run_for(4);
+    for version in VERSIONS {
+        for (lost_millis, later_millis) in [(0, 4), (0, 1000), (20, 8), (20, 24), (20, 1000)] {
+            let [mut cluster, image] = with_image_at(version);
+            cluster.sell_for(lost_millis);
+            cluster.write(0, &[b"lost"]);
+            cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+            let streamed = cluster.listener(STORAGE[0]).keys.len();
+            cluster.transplant(&JOURNALS[0], image);
+            for _ in 0..later_millis / 4 {
+                cluster.write(0, &[b"other"]);
+                cluster.run_for(4);
+            }
+            cluster.run_for(3000);
+            assert!(has_alarm(&cluster), "{lost_millis} ms were lost, and {later_millis} followed");
+            assert_eq!(cluster.listener(STORAGE[0]).keys.len(), streamed);
         }
-        cluster.run_for(3000);
-        assert!(has_alarm(&cluster), "{lost_millis} ms were lost, and {later_millis} followed");
-        assert_eq!(cluster.listener(STORAGE[0]).keys.len(), streamed);
     }
 }
 
 #[test]
 fn a_journal_that_is_put_back_at_no_loss_raises_no_alarm() {
-    let [mut cluster, image] = with_image();
-    cluster.run_for(20);
-    cluster.transplant(&JOURNALS[0], image);
-    cluster.sell_for(2000);
-    assert!(!has_alarm(&cluster));
+    for version in VERSIONS {
+        let [mut cluster, image] = with_image_at(version);
+        cluster.run_for(20);
+        cluster.transplant(&JOURNALS[0], image);
+        cluster.sell_for(2000);
+        assert!(!has_alarm(&cluster));
+    }
 }
 
 #[test]
 fn nor_does_a_leader_that_is_put_back_alone_and_hears_a_router_before_its_followers() {
-    let [mut cluster, image] = with_image();
-    cluster.sell_for(500);
-    let leader = cluster.leader(&JOURNALS[0]);
-    cluster.transplant(&[leader], image);
-    cluster.severed.extend(JOURNALS[0].map(|follower| (follower, leader)));
-    cluster.boot(SHARDS[0][1]);
-    cluster.run_for(2000);
-    assert!(!has_alarm(&cluster));
-    cluster.write(0, &[b"later"]);
-    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
+    for version in VERSIONS {
+        let [mut cluster, image] = with_image_at(version);
+        cluster.sell_for(500);
+        let leader = cluster.leader(&JOURNALS[0]);
+        cluster.transplant(&[leader], image);
+        cluster.severed.extend(JOURNALS[0].map(|follower| (follower, leader)));
+        cluster.boot(SHARDS[0][1]);
+        cluster.run_for(2000);
+        assert!(!has_alarm(&cluster));
+        cluster.write(0, &[b"later"]);
+        cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
+    }
 }
 
 #[test]
 fn a_new_router_tells_two_histories_of_one_timeline_apart() {
-    let [mut first, mut second] = with_image();
-    first.write(0, &[b"lost"]);
-    first.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
-    second.frozen.insert(STORAGE[0]);
-    second.run_for(500);
-    second.write(0, &[b"other"]);
-    second.run_for(100);
-    SHARDS.as_flattened().iter().for_each(|router| second.boot(*router));
-    second.run_for(500);
-    second.transplant(&STORAGE[..1], first);
-    second.run_for(3000);
-    assert!(!second.listener(STORAGE[0]).has(b"other"), "a store has rows of two histories");
-    assert!(has_alarm(&second));
+    for version in VERSIONS {
+        let [mut first, mut second] = with_image_at(version);
+        first.write(0, &[b"lost"]);
+        first.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+        second.frozen.insert(STORAGE[0]);
+        second.run_for(500);
+        second.write(0, &[b"other"]);
+        second.run_for(100);
+        SHARDS.as_flattened().iter().for_each(|router| second.boot(*router));
+        second.run_for(500);
+        second.transplant(&STORAGE[..1], first);
+        second.run_for(3000);
+        assert!(!second.listener(STORAGE[0]).has(b"other"), "a store has rows of two histories");
+        assert!(has_alarm(&second));
+    }
 }
 
 #[test]
 fn a_refilled_journal_is_noticed_after_all_routers_restart() {
-    let [mut cluster, image] = with_image();
-    cluster.write(0, &[b"lost"]);
-    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
-    cluster.frozen.extend(SHARDS.as_flattened());
-    cluster.transplant(&JOURNALS[0], image);
-    cluster.sell_for(20);
-    SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
-    cluster.frozen.clear();
-    cluster.run_for(3000);
-    assert!(has_alarm(&cluster));
+    for version in VERSIONS {
+        let [mut cluster, image] = with_image_at(version);
+        cluster.write(0, &[b"lost"]);
+        cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"lost"));
+        cluster.frozen.extend(SHARDS.as_flattened());
+        cluster.transplant(&JOURNALS[0], image);
+        cluster.sell_for(20);
+        SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
+        cluster.frozen.clear();
+        cluster.run_for(3000);
+        assert!(has_alarm(&cluster));
+    }
 }
 
 /// Journal 0 loses a commit, and takes others for `millis` while no router listens.
-fn refilled_for(millis: u64, is_heard_by_sequencer: bool) -> Cluster {
-    refilled_at(ClusterVersion::NEWEST, millis, is_heard_by_sequencer)
-}
-
 fn refilled_at(version: ClusterVersion, millis: u64, is_heard_by_sequencer: bool) -> Cluster {
     let [mut cluster, image] = with_image_at(version);
     cluster.write(0, &[b"lost"]);
@@ -125,9 +131,11 @@ fn replace_routers_and_leader(cluster: &mut Cluster) {
 
 #[test]
 fn the_sequencer_notices_a_refilled_journal_without_any_router() {
-    let mut cluster = refilled_for(20, true);
-    cluster.run_for(1000);
-    assert!(has_alarm(&cluster));
+    for version in VERSIONS {
+        let mut cluster = refilled_at(version, 20, true);
+        cluster.run_for(1000);
+        assert!(has_alarm(&cluster));
+    }
 }
 
 /// By the time that the sequencer hears of the journal again, the reports have passed the lost position.
@@ -191,33 +199,39 @@ fn a_lagging_router_streams_nothing_of_a_refilled_journal() {
 
 #[test]
 fn a_refilled_journal_is_noticed_by_new_routers_under_a_new_leader() {
-    for millis in [8, 200] {
-        let mut cluster = refilled_for(millis, false);
-        replace_routers_and_leader(&mut cluster);
-        cluster.severed.clear();
-        cluster.run_for(3000);
-        assert!(has_alarm(&cluster), "refilled for {millis} ms");
+    for version in VERSIONS {
+        for millis in [8, 200] {
+            let mut cluster = refilled_at(version, millis, false);
+            replace_routers_and_leader(&mut cluster);
+            cluster.severed.clear();
+            cluster.run_for(3000);
+            assert!(has_alarm(&cluster), "refilled for {millis} ms");
+        }
     }
 }
 
 /// The journal cannot show the sequencer its batches, so the digest that the routers were started with is the only proof.
 #[test]
 fn a_new_router_notices_a_refilled_journal_that_the_sequencer_cannot_hear() {
-    let mut cluster = refilled_for(200, false);
-    SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
-    cluster.frozen.clear();
-    cluster.run_for(3000);
-    assert!(has_alarm(&cluster));
+    for version in VERSIONS {
+        let mut cluster = refilled_at(version, 200, false);
+        SHARDS.as_flattened().iter().for_each(|router| cluster.boot(*router));
+        cluster.frozen.clear();
+        cluster.run_for(3000);
+        assert!(has_alarm(&cluster));
+    }
 }
 
 #[test]
 fn a_sound_journal_raises_no_alarm_with_new_routers_under_a_new_leader() {
-    let [mut cluster, _] = with_image();
-    replace_routers_and_leader(&mut cluster);
-    cluster.run_for(3000);
-    cluster.write(0, &[b"later"]);
-    cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
-    assert!(!has_alarm(&cluster));
+    for version in VERSIONS {
+        let [mut cluster, _] = with_image_at(version);
+        replace_routers_and_leader(&mut cluster);
+        cluster.run_for(3000);
+        cluster.write(0, &[b"later"]);
+        cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"later"));
+        assert!(!has_alarm(&cluster));
+    }
 }
 
 /// All routers start afresh, so a store that has missed the lost commit can only be replayed it.

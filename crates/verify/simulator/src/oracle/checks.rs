@@ -5,7 +5,7 @@
 
 use protocol::message::check::{Access, Check, Grant, ReadWriteSet};
 use protocol::row::Columns;
-use protocol::{Changes, Epoch, Generation, Key, NodeId, Operation, TableId, TransactionId};
+use protocol::{Change, Changes, Epoch, Generation, Key, NodeId, Operation, TableId, TransactionId};
 use std::collections::BTreeMap;
 
 pub struct Checks {
@@ -62,6 +62,7 @@ impl Checks {
     pub fn check_granted(
         &self,
         changes: &Changes,
+        is_mark: impl Fn(&Change) -> bool,
         snapshot: Epoch,
         epoch: Epoch,
         generation: Generation,
@@ -79,10 +80,9 @@ impl Checks {
                 matches!(change.operation, Operation::Add(_) | Operation::SharedTouch),
             );
             // The mark of `FOR SHARE` needs a grant that keeps every writer and delta out.
-            let is_mark =
-                |access: Access| change.operation == Operation::SharedTouch && access.reads == Columns::ALL;
+            let permits_mark = |access: Access| is_mark(&change) && access.reads == Columns::ALL;
             let permits =
-                |access: Access| access.exclusive || is_delta && access.changes() || is_mark(access);
+                |access: Access| access.exclusive || is_delta && access.changes() || permits_mark(access);
             let mut accesses =
                 self.parts.values().filter(is_in_force).filter_map(|it| it.read_write_set.access(&key));
             if key.table() != Some(TableId::RECEIPTS) && !accesses.any(permits) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
-use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
+use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
 use std::collections::BTreeMap;
 use transaction::RowChange;
 
@@ -53,7 +53,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn apply(&mut self, epoch: Epoch, changes: &Changes) {
+    pub fn apply(&mut self, epoch: Epoch, changes: &Changes, is_mark: impl Fn(&Change) -> bool) {
         for change in changes.iter() {
             if let (Operation::Delete, Some(table)) = (change.operation, KeyRange::emptied_by(change.key)) {
                 for (_, versions) in self.keys.range_mut(table.start..table.end) {
@@ -82,7 +82,7 @@ impl History {
             };
             let is_delta = matches!(change.operation, Operation::Add(_) | Operation::SharedTouch);
             let is_load = matches!(change.operation, Operation::Load(_));
-            let is_shared = change.operation == Operation::SharedTouch;
+            let is_shared = is_mark(&change);
             self.keys.entry(change.key.into()).or_default().push(Version {
                 epoch,
                 is_delta,
