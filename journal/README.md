@@ -31,6 +31,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [What logs and traces tell](what-logs-and-traces-tell.md): no hidden row in a trace, and no blank line in the log
 - [Fencing an old primary](fencing-an-old-primary.md): `promote` waits for proof that it has stopped, and there is no lease
 - [Marks under locks](marks-under-locks.md): how the next holder sees what was done under `FOR SHARE`, or with a new child
+- [Testing the locks of parents and deltas](testing-parents-and-deltas.md): what held under stress, and the cycles of waits that did not
 
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 ## The fixes since 0.3

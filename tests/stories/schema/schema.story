@@ -223,3 +223,18 @@ INSERT INTO moments (at) VALUES ('2027-01-01 05:00');
 --> ERROR 23514
 SELECT * FROM early;
 --> at:timestamptz
+
+=== a_serial_column_is_added_after_an_update_of_a_counter
+CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets VALUES (1, 10);
+--> CREATE TABLE
+--> INSERT 0 1
+BEGIN; UPDATE wallets SET balance = balance + 1 WHERE id = 1;
+--> BEGIN
+--> UPDATE 1
+ALTER TABLE wallets ADD number serial;
+--> ALTER TABLE
+COMMIT;
+--> COMMIT
+SELECT * FROM wallets;
+--> id:int4 | balance:int4 | number:int4
+--> 1 | 11 | 1

@@ -74,7 +74,7 @@ impl Transaction {
             self.leave_lanes(&self.lanes());
             match error {
                 Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
-                Error::Conflict(key) if key.is_parent_lock() => self.note_delta_met_lock(&key.locked_row()),
+                Error::Conflict(key) => self.note_loss_to_parents_holder(key),
                 _ => {}
             }
         })?;
@@ -133,6 +133,7 @@ impl Transaction {
         }
         if self.state().changes_anything() {
             self.touch_unwritten_rows().await;
+            self.state().forget_locks_of_own_parents();
         }
         self.check_size()?;
         self.record_outcome();
@@ -185,7 +186,11 @@ impl Transaction {
                 Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
                 Step::Pause(duration) => unless_stopped(stop, self.database.sleep(duration).map(Ok)).await?,
                 Step::Rebase(key) => rarely(|| unless_stopped(stop, self.rebase_on(key, wait))).await?,
-                Step::Compare(key) => rarely(|| unless_stopped(stop, self.pass_harmless_change(key))).await?,
+                Step::Compare(key) => {
+                    let passed =
+                        rarely(|| unless_stopped(stop, self.pass_harmless_change(key.clone()))).await;
+                    passed.inspect_err(|_| self.note_loss_to_parents_holder(&key))?
+                }
                 Step::ConfirmLocks => rarely(|| self.confirm_locks()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {

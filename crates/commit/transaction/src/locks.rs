@@ -110,7 +110,11 @@ impl Transaction {
             rarely(|| self.escalate(keys)).await?;
         }
         let both = (mode == LockMode::UpdateParent).then(|| parents::with_parent_locks(keys, &self.state()));
+        let is_late = both.is_some() && wait == Wait::Forever && self.has_just_taken_rows_first(keys);
         let keys = both.as_deref().unwrap_or(keys);
+        if is_late {
+            rarely(|| self.take_parent_locks_first(keys)).await?;
+        }
         self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
         Ok(())
@@ -179,7 +183,12 @@ impl Transaction {
 
     /// As [`Self::lock`], where the lock grant only spares somebody a failure at commit. The commit does not ask whether it
     /// has lasted. To lock the same keys afterwards costs nothing.
+    ///
+    /// [`LockMode::Child`] shares the existence of these parents, and never has the statement run again.
     pub async fn hint(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        if mode == LockMode::Child {
+            return rarely(|| self.queue_for_existence(keys, wait)).await;
+        }
         match self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
             // The checker may be full of those who wait for the client's transaction that this one serves.
             Err(Error::Unavailable("a checker")) if self.state().is_internal => return Ok(()),

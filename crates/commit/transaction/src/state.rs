@@ -174,7 +174,7 @@ pub(crate) struct State {
     pub statements: Statements,
     pub notifications: Seldom<crate::stream::notifications::Sent>,
     /// The two marks below are those of a statement that has ended.
-    is_between_statements: bool,
+    pub is_between_statements: bool,
     statement_reads: usize,
     statement_writes: usize,
     /// What the write set took when the last statement ended.

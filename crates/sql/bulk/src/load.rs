@@ -18,7 +18,8 @@ use context::failure::{Failure, Outcome};
 use context::{Context, table_locks};
 use ddl::stage::Stage;
 use executor::{
-    Change, Changes, Execution, Reservation, TableReader, apply, change_list, first_key, is_of_a_row,
+    Change, Changes, CopiedParents, Execution, Reservation, TableReader, apply, change_list, first_key,
+    is_of_a_row,
 };
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
@@ -58,6 +59,8 @@ pub struct Load<'a> {
     rows: Vec<Vec<Value>>,
     memory: Reservation<'a>,
     route: Route<'a>,
+    /// Of the rows that have been given to the stage.
+    parents: CopiedParents,
     /// How many it has been given.
     count: u64,
     /// It will be given no more.
@@ -105,6 +108,7 @@ impl<'a> Load<'a> {
             rows: Vec::new(),
             memory,
             route: Route::Undecided,
+            parents: CopiedParents::default(),
             count: 0,
             is_read_whole: false,
         }
@@ -113,6 +117,12 @@ impl<'a> Load<'a> {
     /// Adds a row that has passed its checks.
     pub async fn push(&mut self, row: Vec<Value>) -> Outcome<()> {
         self.count += 1;
+        if matches!(self.route, Route::Replacing(_)) {
+            self.note_parents(&row);
+            if self.parents.are_many() {
+                Box::pin(self.queue_for_parents()).await?;
+            }
+        }
         if let Route::Replacing(replacement) = &mut self.route {
             replacement.room.count(&row);
             replacement.stage.push(&row).await?;
@@ -131,6 +141,18 @@ impl<'a> Load<'a> {
             self.route = Box::pin(self.choose_route()).await?;
         }
         if self.rows.len() < BATCH_ROWS { Ok(()) } else { Box::pin(self.write_if_due()).await }
+    }
+
+    /// An `INSERT` locks them later, since it can run again.
+    fn note_parents(&mut self, row: &[Value]) {
+        if self.wait().is_none() && self.context.locks_keys() {
+            self.parents.note(&self.layout.table, row);
+        }
+    }
+
+    async fn queue_for_parents(&mut self) -> Outcome<()> {
+        let (parents, table) = (std::mem::take(&mut self.parents), self.layout.table.clone());
+        self.alongside(parents.queue(self.context, self.transaction, &table)).await
     }
 
     fn has_many_rows(&self) -> bool {
@@ -157,6 +179,9 @@ impl<'a> Load<'a> {
 
     pub async fn finish(mut self) -> Outcome<()> {
         self.is_read_whole = matches!(self.route, Route::Undecided) && self.has_many_rows();
+        if matches!(self.route, Route::Replacing(_)) {
+            Box::pin(self.queue_for_parents()).await?;
+        }
         let mut provisions = None;
         if let Route::Replacing(held) = &self.route
             && held.old_rows.is_none()
@@ -333,6 +358,7 @@ impl<'a> Load<'a> {
         stage.are_rows_new = true;
         for row in std::mem::take(&mut self.rows) {
             room.count(&row);
+            self.note_parents(&row);
             stage.push(&row).await?;
         }
         self.memory.clear();

@@ -573,6 +573,8 @@ async fn rewrite(
     if !calls_routines {
         return copy_rows(context, transaction, &program, &[], layout, source).await.map(drop);
     }
+    // Otherwise the first draw would lock them, which looks like a write of the table.
+    transaction.lock_rows_of_deltas(context.lock_wait()).await?;
     // A routine that reads the table must find its rows, which are still in the old storage.
     let mut interim = Catalog::clone(&context.catalog());
     interim.put(Table::clone(&old.table));

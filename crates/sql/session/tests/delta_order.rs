@@ -109,6 +109,31 @@ fn transfers_in_opposite_directions_do_not_deadlock() {
 }
 
 #[test]
+fn after_two_cycles_at_a_draw_a_delta_queues_before_its_transaction_locks_another_row() {
+    const OTHER: &str = "SELECT FROM wallets WHERE id = 2 FOR UPDATE";
+    let cycle = format!(
+        "
+        a BEGIN; {ADD}; {OTHER}
+        b BEGIN; {ADD}; SELECT nextval('numbers')
+        b {OTHER}                       => …
+        a SELECT nextval('numbers')     => ERROR 40001
+        a ROLLBACK
+        b …
+        b COMMIT"
+    );
+    let in_turn = format!(
+        "
+        a BEGIN; {ADD}; {OTHER}
+        b BEGIN; {ADD}; SELECT nextval('numbers')   => …
+        a SELECT nextval('numbers'); COMMIT
+        b …
+        b {OTHER}
+        b COMMIT                                    => COMMIT"
+    );
+    tell(LEDGER, &format!("{cycle}{cycle}{in_turn}"));
+}
+
+#[test]
 fn the_wait_heeds_its_timeout_although_the_row_has_changed() {
     tell(
         LEDGER,

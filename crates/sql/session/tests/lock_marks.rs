@@ -144,6 +144,54 @@ fn a_deferred_child_commits_after_for_update_only_if_its_reads_stand() {
 }
 
 #[test]
+fn once_a_child_has_failed_for_not_waiting_the_next_waits_at_its_statement() {
+    tell(
+        &format!("{ORDERS}; CREATE TABLE notes (code int REFERENCES orders (code))"),
+        "
+        a BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE; INSERT INTO work VALUES (1)
+        b BEGIN; INSERT INTO notes VALUES (1); SELECT FROM work WHERE id = 1; SELECT FROM orders WHERE id = 2 FOR SHARE
+        b COMMIT                                            => …
+        a COMMIT
+        b …                                                 => ERROR 40001
+        a BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE; INSERT INTO work VALUES (2)
+        b BEGIN; INSERT INTO notes VALUES (1)               => …
+        a COMMIT
+        b …
+        b SELECT count(*) FROM work                         => 2
+        b COMMIT                                            => COMMIT",
+    );
+}
+
+/// A cycle of waits takes some tenths of a second to break.
+#[test]
+fn children_that_the_gateway_retries_make_no_cycle_with_for_update() {
+    const CHARGE: &str =
+        "PERFORM FROM orders WHERE id = 1 FOR UPDATE; UPDATE orders SET note = $own WHERE id = 1";
+    const ADD: &str = "INSERT INTO lines VALUES ($own, 1)";
+    const LOOK: &str = "PERFORM note FROM orders WHERE id = 1";
+    const REKEY: &str = "UPDATE orders SET code = $own WHERE id = 1";
+    const TOUCH: &str = "UPDATE orders SET note = $own WHERE id = 1";
+    for steps in [[ADD, LOOK], [LOOK, ADD], [ADD, TOUCH], [REKEY, LOOK]] {
+        let mut world = World::new();
+        world.set_up(ORDERS);
+        let clock = &world.cluster.clock();
+        let repeat = async |mut connection: Connection, client: u32, body: String| {
+            let mut slowest = Duration::ZERO;
+            for own in (1..=20).map(|number| (100 * client + number).to_string()) {
+                let began = clock.now();
+                connection.run(&format!("DO $$ BEGIN {}; END $$", body.replace("$own", &own))).await.unwrap();
+                slowest = slowest.max(clock.now() - began);
+            }
+            slowest
+        };
+        let body_of = |client| if client <= 2 { CHARGE.into() } else { steps.join("; ") };
+        let clients = join_all((1..=5).map(|client| repeat(world.connect(), client, body_of(client))));
+        let slowest = world.cluster.block_on(clients).into_iter().max().unwrap();
+        assert!(slowest < Duration::from_millis(400), "one has taken {slowest:?} beside {steps:?}");
+    }
+}
+
+#[test]
 fn a_parents_removal_waits_for_the_removal_of_its_last_child() {
     for action in ["", "ON DELETE RESTRICT ON UPDATE RESTRICT", "DEFERRABLE INITIALLY DEFERRED"] {
         let setup = ORDERS.replace("REFERENCES orders", &format!("REFERENCES orders {action}"));

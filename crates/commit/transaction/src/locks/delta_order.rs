@@ -9,7 +9,7 @@
 use super::by_partition;
 use super::queue_entries::Standing;
 use super::waiting::Waited;
-use crate::{LockMode, Result, Transaction, Wait};
+use crate::{Error, LockMode, Result, Transaction, Wait};
 use protocol::message::check::QueueMode;
 use protocol::{Key, rarely};
 
@@ -32,8 +32,11 @@ impl Transaction {
             let wanted = self.state().still_to_request(rows, QueueMode::Exclusive, false);
             let topology = self.database.assigned_topology().await?;
             let Some(keys) = by_partition(&wanted, &topology).next() else { return Ok(()) };
-            let waited = self.request_lock_among(keys, &[], QueueMode::Exclusive, wait).await?;
-            if let Waited::Changed(news) = waited {
+            let waited = self.request_lock_among(keys, &[], QueueMode::Exclusive, wait).await;
+            if let Err(Error::Conflict(_)) = waited {
+                self.note_cycle_after_deltas();
+            }
+            if let Waited::Changed(news) = waited? {
                 self.refresh(keys[0].clone(), news.epoch).await?;
                 if let Some(lease_id) = news.lock_grant {
                     keys.iter().for_each(|key| self.state().hold(key, QueueMode::Exclusive, lease_id));

@@ -5,18 +5,19 @@
 //!
 //! A child pays no round trip for it. It asks for the key beside the read of its parent, as a hint, and waits for the
 //! reply only if it had to wait for storage anyway, or if children have lately met such locks. One that runs alone, or whose checkers have been
-//! [asked ahead](crate::commit), does not ask at all.
+//! [asked ahead](crate::commit), asks only then.
 //!
 //! Invariant: of a child and a `FOR UPDATE` of its parent that both commit, the later has seen the earlier's commit. The
 //! checkers see to that at commit, with or without the hint.
 
 use super::queue_entries::Standing;
 use super::request::PendingRequest;
+use super::waiting::Waited;
 use super::{MOST_LOCKS_OF_BULK_WORK, by_partition};
-use crate::state::State;
 use crate::state::buffer::{Read, Sharing, Target, Write};
-use crate::{LockMode, Result, Transaction, Wait};
-use protocol::message::check::{LockLeaseId, Question, QueueMode, Reply, WaitLimit};
+use crate::state::{State, existence_key};
+use crate::{Error, LockMode, Result, Transaction, Wait};
+use protocol::message::check::{LockLeaseId, News, Question, QueueMode, Reply, WaitLimit};
 use protocol::row::Columns;
 use protocol::{Key, Node, rarely};
 use smallvec::SmallVec;
@@ -52,6 +53,18 @@ impl State {
     /// Whether the commit already depends on this parent lock. A [turn](super::turn) holds keys too, but exclusively.
     fn has_shared(&self, key: &Key) -> bool {
         self.queue_entries.is_hint(key) && self.queue_entries.has_only(key, Some(SHARED))
+    }
+
+    /// For a commit: it needs no parent lock either if it has locked the row only after adding the child. To wait for that
+    /// lock now would make a cycle with a `FOR UPDATE` that holds it, and waits for the row.
+    pub(crate) fn forget_locks_of_own_parents(&mut self) {
+        let State { reads, queue_entries, .. } = self;
+        if queue_entries.has_locks() {
+            reads.retract_parent_locks(|key, sharing| {
+                let may_only_queue = queue_entries.lease_id_of(key) == Some(LockLeaseId::default());
+                (sharing == Sharing::AtCommit || may_only_queue) && queue_entries.is_lock(&key.locked_row())
+            });
+        }
     }
 }
 
@@ -96,6 +109,9 @@ impl Transaction {
         let (mut keys, mut refused) = (self.state().parent_locks_for(rows), Vec::new());
         // A load comes to the same parents in each of its batches.
         keys.retain(|key| !self.state().has_shared(key));
+        if wait != Wait::No && keys.first().is_some_and(|key| self.is_contested(key)) {
+            self.request_parent_locks(rows);
+        }
         if !self.state().queue_entries.for_parents.is_empty() {
             refused = rarely(|| self.hear_of_parent_locks(&keys, wait)).await;
         }
@@ -113,6 +129,79 @@ impl Transaction {
             let sharing = if is_late { Sharing::AtCommit } else { Sharing::FromNow };
             let read = Read::new(Target::Key(key), Columns::NONE, true);
             self.state().reads.push(Read { is_of_lock: true, sharing: Some(sharing), ..read });
+        }
+        Ok(())
+    }
+
+    /// To be called when a commit fails after it has been refused at `key`.
+    pub(crate) fn note_loss_to_parents_holder(&self, key: &Key) {
+        if key.is_parent_lock() {
+            self.note_delta_met_lock(&key.locked_row());
+        }
+    }
+
+    /// Whether the statement has locked one of these `rows` without its parent lock, and could start again unnoticed. An update
+    /// learns only from its row that it changes a unique key.
+    pub(super) fn has_just_taken_rows_first(&self, rows: &[Key]) -> bool {
+        let has_savepoint = self.has_made_savepoint();
+        let state = self.state();
+        let entries = &state.queue_entries;
+        let is_first = |row: &Key| {
+            entries.is_lock(row)
+                && entries.is_of_statement(row)
+                && !entries.holds(&row.parent_lock(), QueueMode::Exclusive)
+        };
+        rows.iter().any(is_first) && state.can_refresh() && !state.is_between_statements && !has_savepoint
+    }
+
+    /// Takes `keys`, which are [such rows](Self::has_just_taken_rows_first) and their parent locks. It holds no row while it waits,
+    /// since a child or a `FOR UPDATE` may want that next. So after a wait the statement runs again.
+    pub(super) async fn take_parent_locks_first(&self, keys: &[Key]) -> Result<()> {
+        match self.await_keys(keys, QueueMode::Exclusive, false, Wait::No).await {
+            Err(Error::LockNotAvailable(_)) => {}
+            taken => return taken,
+        }
+        self.state().undo_statement();
+        self.leave_unwritten_among(&mut self.state(), keys);
+        loop {
+            match self.await_keys(keys, QueueMode::Exclusive, false, Wait::Forever).await {
+                // The next run would take the rows first again.
+                Err(Error::Rerun) => {}
+                awaited => return awaited.and(Err(Error::Rerun)),
+            }
+        }
+    }
+
+    /// For a `COPY` where keys are locked, and `FOR UPDATE` takes a parent's existence key in place of its parent lock. If that
+    /// key has changed, the commit fails, since it requires the key to stay as it was.
+    pub(super) async fn queue_for_existence(&self, parents: &[Key], wait: Wait) -> Result<()> {
+        let is_exposed =
+            |parent: &&Key| !self.holds_exclusively(parent) && !self.state().staged.contains(parent);
+        let keys = Vec::from_iter(parents.iter().filter(is_exposed).map(existence_key));
+        if self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
+            return Ok(());
+        }
+        self.snapshot().await?;
+        let wanted = self.state().still_to_request(&keys, QueueMode::Share, false);
+        let mut rest = &wanted[..];
+        while !rest.is_empty() {
+            let topology = self.database.assigned_topology().await?;
+            let keys = by_partition(rest, &topology).next().expect("some keys are left");
+            let waited = match self.request_lock_among(keys, &[], QueueMode::Share, wait).await {
+                // A load outlasts a checker.
+                Err(Error::Unavailable(_)) => return Ok(()),
+                waited => waited?,
+            };
+            match waited {
+                Waited::Divided => continue,
+                Waited::Changed(News { lock_grant: Some(lease_id), .. }) => {
+                    keys.iter().for_each(|key| self.state().hold(key, QueueMode::Share, lease_id))
+                }
+                _ => self.leave_unwanted_queues(&mut self.state()),
+            }
+            keys.iter()
+                .for_each(|key| self.state().queue_entries.raise(key, Standing::Hint, QueueMode::Share));
+            rest = &rest[keys.len()..];
         }
         Ok(())
     }

@@ -78,9 +78,11 @@ impl Losses {
     }
 
     fn note_row(&self, row: &Key, is_own: bool) {
-        if row.table() < Some(TableId::FIRST_FOR_USERS) {
+        if row.table() < Some(TableId::FIRST_FOR_USERS) && !row.is_parent_lock() {
             return;
         }
+        // A parent lock must come before its row in any turn, as it does for `FOR UPDATE`.
+        let is_own = is_own || row.is_parent_lock();
         let mut rows = self.rows.borrow_mut();
         let known = rows.iter().position(|known| known.key == *row).and_then(|place| rows.remove(place));
         rows.push_back(LostRow { key: row.clone(), is_own: is_own || known.is_some_and(|it| it.is_own) });

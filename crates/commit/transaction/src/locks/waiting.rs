@@ -170,6 +170,9 @@ impl Transaction {
                 state.trace.note(format_args!("a row that it wants to lock has changed"));
                 state.queue_entries.note_change(keys[0]);
                 state.retry.iter().for_each(|retry| {
+                    if keys[0].is_parent_lock() {
+                        retry.note_contested(keys[0], mode);
+                    }
                     retry.note_contested(news.rows.first().map_or(keys[0], |row| &row.0), mode)
                 });
                 self.database.note_contention(keys[0]);

@@ -558,6 +558,14 @@ impl ReadSet {
         }
     }
 
+    pub fn retract_parent_locks(&mut self, is_needless: impl Fn(&Key, Sharing) -> bool) {
+        for read in self.reads.iter_mut().filter(|read| read.is_of_parent_lock()) {
+            if read.sharing.is_some_and(|sharing| is_needless(read.target.start(), sharing)) {
+                *read = Read::void();
+            }
+        }
+    }
+
     /// The shared locks that were taken since `mark` have been given back, so their keys may change.
     pub fn forget_locks_since(&mut self, mark: usize) {
         for read in self.reads.iter_mut().skip(mark) {

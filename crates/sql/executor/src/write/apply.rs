@@ -348,7 +348,7 @@ pub(crate) async fn write_part(
     let (mut departures, mut lost) = (Departures::default(), LostEntries::default());
     // The entries that have moved in the indexes of exclusion constraints.
     let mut claims = Vec::new();
-    // The parent locks of the rows whose unique keys change.
+    // The parents whose unique keys change.
     let mut rekeyed = Vec::new();
     for (place, change) in changes.rows.iter().enumerate() {
         pace(1);
@@ -405,7 +405,7 @@ pub(crate) async fn write_part(
                 && could_be_referenced(definition)
                 && layout.table.indexes[1..].iter().any(could_be_referenced)
             {
-                rekeyed.extend(row_keys[0].as_ref().filter(|_| new.is_some()).map(Key::parent_lock));
+                rekeyed.extend(row_keys[0].clone().filter(|_| new.is_some()));
             }
             if moves && definition.exclusion.is_some() {
                 claims.push(Probe { change: place, index });
@@ -447,7 +447,7 @@ pub(crate) async fn write_part(
         }
     }
     if let Some(wait) = wait.filter(|_| !rekeyed.is_empty() && !locks_keys) {
-        rarely(|| lock_rows(transaction, &rekeyed, LockMode::Update, wait)).await?;
+        rarely(|| lock_rows(transaction, &rekeyed, LockMode::UpdateParent, wait)).await?;
     }
     // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
     // A primary key is nearly always generated, and not worth the message.

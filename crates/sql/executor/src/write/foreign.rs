@@ -9,6 +9,7 @@
 //! [shares a lock](sharing) that only `FOR UPDATE` and a change of a unique key take.
 
 mod circle;
+mod copied;
 mod declared;
 mod inserted;
 mod loaded;
@@ -35,6 +36,7 @@ use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key
 use types::{Error, Type, Value, code};
 
 pub(super) use self::circle::written_before;
+pub use self::copied::CopiedParents;
 use self::declared::Declared;
 pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
@@ -418,16 +420,19 @@ enum Protection {
     /// For a write in a database that locks no keys. It [shares](sharing) the lock of each parent that has a new child.
     /// If the transaction `is_ending`, its client hears nothing more before the commit.
     Shared { side: Side, wait: Option<Wait>, is_ending: bool },
+    /// For children whose statement cannot run again, where keys are locked. It queues for each parent, and leaves a change
+    /// of one for the commit to find.
+    Copied,
     /// The commit already fails if anything in the parents' index changes, or else [no change matters](Validation::of_upheld).
     WholeIndex,
 }
 
 impl Protection {
     fn of_write(context: &Context, side: Side, wait: Option<Wait>) -> Protection {
-        if context.locks_keys() {
-            Protection::EachParent { wait }
-        } else {
-            Protection::Shared { side, wait, is_ending: context.is_alone.get() }
+        match context.locks_keys() {
+            true if side == Side::Child && wait.is_none() => Protection::Copied,
+            true => Protection::EachParent { wait },
+            false => Protection::Shared { side, wait, is_ending: context.is_alone.get() },
         }
     }
 }
@@ -556,15 +561,18 @@ async fn verify_with(
         let again = find_parents(context, transaction, key, &parents, protection);
         found = Box::pin(transaction.at_own_snapshot(again)).await?;
     }
-    if let (Protection::EachParent { wait: Some(wait) }, Side::Child) = (protection, side)
+    if let (Protection::EachParent { wait: Some(_) } | Protection::Copied, Side::Child) = (protection, side)
         && catalog.table(key.parent).indexes[0].oid != key.parent_index
     {
         // FOR UPDATE knows a parent only by the key of its row.
-        let is_row = row_test(&catalog, key);
-        let entries = parents.iter().zip(&found).filter(|it| !is_row(it.0));
-        let rows: types::Result<Vec<Key>> =
-            entries.filter_map(|it| it.1.as_deref()).map(Layout::decode_entry).collect();
-        hold_parents(transaction, &rows?, wait).await?;
+        let rows = rows_behind_entries(&catalog, key, &parents, &found)?;
+        match protection {
+            Protection::EachParent { wait: Some(wait) } => hold_parents(transaction, &rows, wait).await?,
+            _ => {
+                transaction.hint(&rows, LockMode::Child, context.lock_wait()).await?;
+                rows.iter().for_each(|row| transaction.require_existence(row));
+            }
+        }
     }
     let missing = keys
         .into_iter()
@@ -584,6 +592,18 @@ async fn verify_with(
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
     Err(violation(context, &catalog, child, key, side, &values).into())
+}
+
+/// The keys of the rows of those `parents` that have been `found` in another index than the rows' own.
+fn rows_behind_entries(
+    catalog: &Catalog,
+    key: &ForeignKey,
+    parents: &[Key],
+    found: &[Option<bytes::Bytes>],
+) -> types::Result<Vec<Key>> {
+    let is_row = row_test(catalog, key);
+    let entries = parents.iter().zip(found).filter(|it| !is_row(it.0));
+    entries.filter_map(|it| it.1.as_deref()).map(Layout::decode_entry).collect()
 }
 
 /// Tells whether one of the [`parent_keys`] is a row's, and not an entry's. That may differ between partitions, since
@@ -626,6 +646,9 @@ async fn read_parents(
         protocol::rarely(|| table_locks::lock_for_row_locks(context, transaction, [key.parent].into_iter()))
             .await?;
         protocol::rarely(|| hold_parents(transaction, parents, wait)).await?;
+    }
+    if protection == Protection::Copied {
+        protocol::rarely(|| transaction.hint(parents, LockMode::Child, context.lock_wait())).await?;
     }
     if protection != Protection::WholeIndex {
         parents.iter().for_each(|parent| transaction.require_existence(parent));
