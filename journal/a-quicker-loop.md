@@ -36,6 +36,6 @@ took 3.2 cores where e0bd83f0's took 3.6, so it had not become dearer. `cluster`
 
 `locks/a_cycle_through_a_waiting_lock_table_is_reordered.py` is expected to fail, and depends on a race. It showed its bug in eight runs of eight on 32 cores. On three crowded ones it held, with e0bd83f0 too, which would fail `make test`.
 
-`make test` passed on a clean clone of 13a92d78, and failed on cdd7d1bb, which has the same code. The last case of `locks/every_part_of_a_waiting_statement_keeps_to_its_rows.py` logged 5 and 7 for 7 and 9. Under load that test fails with e0bd83f0 too, in 3 runs of 45.
+`make test` passed on a clean clone of 13a92d78, and failed on cdd7d1bb, which has the same code. The last case of `waits/rechecked_rows::every_part_of_a_waiting_statement_keeps_to_its_rows` logged 5 and 7 for 7 and 9. Under load that test fails with e0bd83f0 too, in 3 runs of 45.
 By reading, the test was wrong. It let the rival commit once `pg_locks` showed a request, which may be one for a free lock that is still on its way. A commit between the loop's first two statements rightly gives 5 and 7.
 It now waits for `pg_blocking_pids`, with the same cases, answers and limits. A second review found that as strict. It held in 48 runs of 48, twelve at a time, and on PostgreSQL.

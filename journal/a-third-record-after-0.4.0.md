@@ -170,7 +170,7 @@ Leads: with one shard's routers paused, one update of twelve failed only after 1
 | D227 | 13 forms of update, EXPLAIN and a rival's NOWAIT | Held. `m + 1.5` on a bare numeric 9 shows `Deltas:` but locks |
 | D228 | Contested read and write, then NOWAIT, SKIP LOCKED and waits | Held: 0.6 s, 0.26 s. No predicted write |
 | D229 | FOR SHARE and UPDATE of 2.2 million rows | Held: 54000; sampled rows all locked |
-| D230 | 25 changes beside ACCESS SHARE, at both levels, as PG | **Broken** for partitions and views: locks/access_share_holds_up_a_change_of_a_partition_and_of_a_views_table.py |
+| D230 | 25 changes beside ACCESS SHARE, at both levels, as PG | **Broken** for partitions and views: locks/table_locks::access_share_holds_up_a_change_of_a_partition_and_of_a_views_table |
 | D231 | A writer that sat through 800,000 changed keys | Held. Ranges and moved keys not tried |
 | D232 | Eight transactions through 2.2 million changes, seven with a real rival | Held: one commit, seven 40001 |
 | D233 | 16 sequences of locks, errors and rollbacks, and a 40001 | Held, as PG |

@@ -67,7 +67,7 @@ It also listed the manual's caveats that allow a loss, a wrong answer or a leak 
 | L1 | fixed | Journal/bugs/a-row-was-checked-from-after-its-read.md. `isolation/an_update_at_read_committed_loses_no_update_when_a_checker_is_killed.py` (holds now) held once. A probe: 720 takers of advisory locks (three kinds, three levels) over 10 kills and 10 pauses of the checker: no stale read, 31 got 40001. Regained locks in a large transaction: not tried |
 | L2 | fixed | `transactions/a_woken_gateway_calls_no_live_snapshot_invalid.py` (holds now). The same symptom, from a woken importer with an old topology. A woken twin at the same address was not tried |
 | L3 | fixed | [The planner panicked at a partition with its columns in another order](bugs/a-guess-mixed-up-a-partitions-columns.md) |
-| L4 | fixed | `isolation/a_failed_fetch_leaves_the_cursors_reads_in_force.py` (holds now): holds, and fails on 0.4.0 (once each). There the FETCH fails by a conflict. The journal says that a cancel takes the same path; I sent none |
+| L4 | fixed | `cursors/locking_cursors::a_failed_fetch_leaves_the_cursors_reads_in_force` (holds now): holds, and fails on 0.4.0 (once each). There the FETCH fails by a conflict. The journal says that a cancel takes the same path; I sent none |
 | L5 | fixed | [A second update of an orphan passed](bugs/a-second-update-of-an-orphan-passed.md). An orphan that is updated after a rewrite still passes, and has no test |
 | L6 | not reproduced | A probe: 2,222 tests of Django 5.2.20 in 20 modules (schema, migrations.test_operations, bulk_create, field_defaults, fixtures, backends, model_fields…), once. No violation of NOT NULL. 19 failed otherwise: 16 for 0A000 or no psycopg_pool, 1 with 40001, 1 "took too long to lock row", 1 for the order of a DISTINCT ON (`test_deep_distinct`; not compared with PostgreSQL). Not the whole suite |
 | L7 | fixed | [A default kept its column's old precision](bugs/a-default-kept-its-columns-old-precision.md) |

@@ -44,7 +44,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | A trigger may rewrite another row with equal values, where PostgreSQL fails with 27000 | `queries/a_cascade_fails_where_postgresqls_does` |
 | After a wait, a volatile function is called less often | `locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out` |
 | A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
-| A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
+| A waiting statement takes new rows once thousands of keys have changed | `waits/rechecked_rows::a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | A cycle through a waiting `LOCK TABLE`, which PostgreSQL ends by reordering a queue, gives 40P01 | `locks/a_cycle_through_a_waiting_lock_table_is_reordered` |
 | An empty `"char"` is padded by a cast, an aggregate of a domain gives the base type, and access lists have the type `text[]` | `expressions/rejected_statements::a_few_rare_values_have_postgresqls_type_and_length` |
 | A few missing functions and rare spellings of intervals get another SQLSTATE, and a few calls that fail in PostgreSQL have an answer | `queries/rare_calls_and_spellings_end_as_in_postgresql_or_are_refused` |

@@ -15,7 +15,7 @@ If that one gives up, they still wait for the transaction.
 
 ## Tests
 
-`a_borrowed_shared_advisory_lock_admits_other_sharers.py` and `a_shared_advisory_lock_outlasts_its_sessions_exclusive_one.py` in `tests/bugs/locks`.
+`locks/advisory_locks::a_borrowed_shared_advisory_lock_admits_other_sharers` and `locks/advisory_locks::a_shared_advisory_lock_outlasts_its_sessions_exclusive_one` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -22,4 +22,4 @@ A migration that reads first can still fail, since nobody records whether a writ
 
 ## Test
 
-`tests/bugs/isolation/a_change_of_a_view_does_not_fail_for_its_tables_own_writers.py`.
+`tests/stories/locks/table_locks.story::a_change_of_a_view_does_not_fail_for_its_tables_own_writers`.

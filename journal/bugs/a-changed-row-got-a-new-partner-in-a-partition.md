@@ -22,4 +22,4 @@ Nothing else was tried. Each scan looks at one empty list more. The first versio
 
 ## Test
 
-In `tests/bugs/locks`, `a_changed_row_gets_no_new_partner_in_a_partitioned_table.py` and `a_changed_row_keeps_only_its_old_partners_in_partitions.py`.
+In `tests/stories`, `waits/joins_and_subqueries::a_changed_row_gets_no_new_partner_in_a_partitioned_table` and `waits/joins_and_subqueries::a_changed_row_keeps_only_its_old_partners_in_partitions`.

@@ -21,7 +21,7 @@ And those two shapes of loop had no way to [test a row again](a-loop-did-not-tes
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_join_gives_a_changed_row_no_new_partner.py`, `a_waiting_write_tells_a_moved_row_from_a_new_one.py`,
+In `tests/stories`: `waits/joins_and_subqueries::a_waiting_join_gives_a_changed_row_no_new_partner`, `waits/rechecked_rows::a_waiting_write_tells_a_moved_row_from_a_new_one`,
 `a_loop_over_a_with_query_that_is_read_twice_locks_each_row_in_its_turn.py` and `a_loop_over_a_with_query_that_is_read_twice_takes_a_changed_row.py`.
 
 [`NOT EXISTS`, `IN` and volatile functions](a-changed-row-was-tested-too-far.md) were mended later. One difference from PostgreSQL is left on purpose, since its manual does not describe it:

@@ -29,8 +29,8 @@ PostgreSQL does that too, but a program that works here today would begin to rep
 
 ## Tests
 
-In `tests/bugs/locks`: `a_changed_row_is_tested_again_only_as_far_as_in_postgresql.py`, `a_second_test_of_any_shape_goes_as_in_postgresql.py`
-and `a_query_sees_what_was_done_under_the_advisory_lock_that_it_waited_for.py`.
+In `tests/stories`: `locks/row_locks::a_changed_row_is_tested_again_only_as_far_as_in_postgresql`, `locks/row_locks::a_second_test_of_any_shape_goes_as_in_postgresql`
+and `locks/advisory_locks::a_query_sees_what_was_done_under_the_advisory_lock_that_it_waited_for`.
 
 ## Attempts to break it
 

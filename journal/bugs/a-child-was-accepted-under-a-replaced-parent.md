@@ -16,8 +16,8 @@ A claim that will not wait is no longer shown as a wait in `pg_locks`.
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_child_is_rejected_if_its_parent_was_inserted_again.py`, `a_second_test_of_any_shape_goes_as_in_postgresql.py`,
-`a_child_is_rejected_only_for_the_parent_that_it_waited_for.py` and `a_waiting_child_is_in_no_deadlock_of_our_making.py`.
+In `tests/stories`: `foreign_keys/beside_other_transactions::a_waiting_child_is_rejected_if_its_parent_was_inserted_again`, `locks/row_locks::a_second_test_of_any_shape_goes_as_in_postgresql`,
+`a_child_is_rejected_only_for_the_parent_that_it_waited_for.py` and `locks/deadlocks::a_waiting_child_is_in_no_deadlock_of_our_making`.
 
 ## Attempts to break it
 

@@ -22,4 +22,4 @@ Nothing else was tried. Such a `COPY` takes up to 16 MiB more, or an eighth of i
 
 ## Test
 
-`tests/bugs/isolation/a_copy_whose_trigger_updates_a_changed_row_goes_on.py`
+`tests/stories/waits/routines_and_triggers.story::a_copy_whose_trigger_updates_a_changed_row_goes_on`

@@ -24,4 +24,4 @@ A lead asked what a cancel does before the first row is fetched. That cursor is 
 
 ## Test
 
-`tests/bugs/isolation/a_failed_fetch_leaves_the_cursors_reads_in_force.py`. In `crates/sql/session/tests/snapshot_moves.rs`, the two tests named `a_fetch_that_…`.
+`tests/stories/cursors/locking_cursors.story::a_failed_fetch_leaves_the_cursors_reads_in_force`. In `crates/sql/session/tests/snapshot_moves.rs`, the two tests named `a_fetch_that_…`.

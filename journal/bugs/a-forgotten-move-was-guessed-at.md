@@ -39,7 +39,7 @@ The markers that every move used to touch are gone, and so is all the code that 
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` and `a_waiting_statement_follows_its_rows_through_a_change_of_checkers.py`.
+In `tests/bugs/locks` and `tests/stories`: `waits/rechecked_rows::a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` and `a_waiting_statement_follows_its_rows_through_a_change_of_checkers.py`.
 `crates/sql/session/tests/moved_keys.rs` restarts the checkers, and also lets storage forget. In the simulator, a client at this level follows a row and the oracle judges the answer, with two mutants in `mutants/departures.txt`.
 
 ## Runs
@@ -50,7 +50,7 @@ In further scenes the rival also moved 1,600 keys of 4 KB, so that the checker f
 - The first run of those ended when a rival's commit got 40001. In the second, 11 of 102 rivals lost their locks in that way, and seed 99 differed for a reason that was not printed. The machine's load was 75 to 95 on 32 cores.
   Seed 99 agreed when it was run alone. Rivals that move 200,000 keys or more lose their locks under such load on e0bd83f0 too.
 - In a third run, seeds 85 to 152, 7 rivals lost their locks and all 61 other scenes agreed, seed 99 too. That rival alone, with the binaries in turn, lost its locks in 2 of 44 commits on e0bd83f0 and in 0 of 32 with this fix.
-- `every_part_of_a_waiting_statement_keeps_to_its_rows.py` failed once, in its last case. Under the same load it then failed 3 of 45 runs on e0bd83f0, and 2 of 45 with this fix. The cause was not established.
+- `waits/rechecked_rows::every_part_of_a_waiting_statement_keeps_to_its_rows` failed once, in its last case. Under the same load it then failed 3 of 45 runs on e0bd83f0, and 2 of 45 with this fix. The cause was not established.
 - The first version of `moved_keys.rs` found the stale `FETCH`. It also expected the commit to succeed, which was wrong: the transaction's lock on its table had gone with the checkers.
 
 ## Cost

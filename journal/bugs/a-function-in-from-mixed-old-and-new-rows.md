@@ -18,4 +18,4 @@ The change that caused it was [undone](../the-fix-of-waiting-joins-that-was-undo
 
 ## Test
 
-`tests/bugs/locks/a_function_in_from_gets_no_mixture_of_old_and_new_rows.py`.
+`tests/stories/waits/routines_and_triggers.story::a_function_in_from_gets_no_mixture_of_old_and_new_rows`.

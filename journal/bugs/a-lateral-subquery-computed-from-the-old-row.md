@@ -11,4 +11,4 @@ Found by the tester of the fixes to waiting joins, a model. It was a regression 
 **Fix.** The binder marks the operators that are such a subquery's own, and only those are left out.
 The first try marked the top of each subquery instead. The tester showed that the mark went with a projection that nobody read, and the update was lost again. Now a lost mark has a value computed again.
 
-**Test.** In `tests/bugs/isolation`, `a_lateral_subquery_over_a_grouped_view_computes_from_the_locked_row.py` and `a_lateral_subquery_that_skips_a_views_column_computes_from_the_locked_row.py`.
+**Test.** In `tests/stories`, `waits/joins_and_subqueries::a_lateral_subquery_over_a_grouped_view_computes_from_the_locked_row` and `waits/joins_and_subqueries::a_lateral_subquery_that_skips_a_views_column_computes_from_the_locked_row`.

@@ -10,4 +10,4 @@ Found by the tester of the fixes to waiting joins, a model. It was a regression 
 
 **Fix.** An outer join with a subquery that has no `FROM` has no second test, and is made of the row as it is.
 
-**Test.** `tests/bugs/locks/a_left_join_that_waited_computes_from_its_changed_row.py`.
+**Test.** `tests/stories/waits/joins_and_subqueries.story::a_left_join_that_waited_computes_from_its_changed_row`.

@@ -16,7 +16,7 @@ Any condition on the subquery's own columns goes below its lock, unless it has a
 
 ## Tests
 
-In `tests/bugs/locks`: `a_condition_above_a_locking_subquery_locks_postgresqls_rows.py`, `a_lock_outside_a_sorted_subquery_takes_all_its_rows.py` and `a_lock_in_or_above_a_subquery_takes_postgresqls_rows.py`.
+In `tests/stories`: `waits/joins_and_subqueries::a_condition_above_a_locking_subquery_locks_postgresqls_rows`, `waits/joins_and_subqueries::a_lock_outside_a_sorted_subquery_takes_all_its_rows` and `waits/joins_and_subqueries::a_lock_in_or_above_a_subquery_takes_postgresqls_rows`.
 
 ## Attempts to break it
 

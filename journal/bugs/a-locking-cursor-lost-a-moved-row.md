@@ -16,7 +16,7 @@ A cursor that its `LIMIT` has filled is as before: it gives the next rows that t
 
 ## Tests
 
-`a_locking_cursor_follows_a_row_whose_key_has_changed.py` and `a_locking_cursor_gives_a_moved_row_in_its_place.py` in `tests/bugs/locks`.
+`cursors/locking_cursors::a_locking_cursor_follows_a_row_whose_key_has_changed` and `cursors/locking_cursors::a_locking_cursor_gives_a_moved_row_in_its_place` in `tests/stories`.
 
 ## Attempts to break it
 
@@ -27,7 +27,7 @@ The rule above remains for the moves that a cursor cannot follow.
 An earlier attempt to mend that (6e13ecba) was undone. A move touched a marker for its pair of keys, and the cursor had a checker confirm its guess at the new key. That followed single moves.
 A second review compared it with PostgreSQL on chains of moves, joins, keys of 8,100 bytes and two rivals that move different rows, and found that it broke three things:
 
-- A marker names keys, not rows. If the moved row was then deleted or moved on, and another took the key, the cursor gave that one in its place. `a_locking_cursor_takes_no_other_row_for_one_that_has_moved.py` guards against this.
+- A marker names keys, not rows. If the moved row was then deleted or moved on, and another took the key, the cursor gave that one in its place. `cursors/locking_cursors::a_locking_cursor_takes_no_other_row_for_one_that_has_moved` guards against this.
 - The search ran the query without its `LIMIT`, so a fetch failed on a division by zero in a row far beyond it.
 - Each marker counted about 50 bytes towards a statement's 255 MiB. This was read in the code: the trial, with two million rows, ran out of memory with and without the change.
 

@@ -16,7 +16,7 @@ A row that was deleted and inserted again has no claim to its place. A row whose
 
 ## Tests
 
-`a_locking_cursor_keeps_its_order_beside_moves_and_migrations.py` and `a_locking_cursor_keeps_its_order_with_a_limit_or_a_join.py` in `tests/bugs/locks`.
+`cursors/locking_cursors::a_locking_cursor_keeps_its_order_beside_moves_and_migrations` and `cursors/locking_cursors::a_locking_cursor_keeps_its_order_with_a_limit_or_a_join` in `tests/stories`.
 
 ## Attempts to break it
 

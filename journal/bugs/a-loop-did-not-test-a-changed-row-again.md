@@ -18,8 +18,8 @@ When a routine's statement ends, it gives up any turn that it has waited for and
 
 ## Tests
 
-In `tests/bugs/locks`: `a_loop_with_skip_locked_takes_each_row_in_its_turn.py`, `a_loop_with_skip_locked_of_any_shape_takes_a_changed_row.py`, `a_loop_draws_numbers_for_rows_that_it_leaves_out.py`,
-`a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows.py` and `loops_that_lock_in_turn_lose_no_update.py`. [A function in `FROM`](a-loop-left-out-a-row-beside-a-function.md) was mended later.
+In `tests/bugs/locks` and `tests/stories`: `a_loop_with_skip_locked_takes_each_row_in_its_turn.py`, `a_loop_with_skip_locked_of_any_shape_takes_a_changed_row.py`, `waits/routines_and_triggers::a_loop_draws_numbers_for_rows_that_it_leaves_out`,
+`waits/joins_and_subqueries::a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows` and `loops_that_lock_in_turn_lose_no_update.py`. [A function in `FROM`](a-loop-left-out-a-row-beside-a-function.md) was mended later.
 
 ## Attempts to break it
 

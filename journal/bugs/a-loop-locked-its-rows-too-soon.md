@@ -17,7 +17,7 @@ Under PostgreSQL's READ COMMITTED each lock rests on the loop's old snapshot, an
 
 ## Tests
 
-`a_loop_locks_no_row_before_it_comes_to_it.py` in `tests/bugs/locks`, and `a_loop_that_has_waited_goes_on_with_the_rows_that_it_found` in `crates/sql/session/tests/lock_holders.rs`.
+`waits/routines_and_triggers::a_loop_locks_no_row_before_it_comes_to_it` in `tests/stories`, and `a_loop_that_has_waited_goes_on_with_the_rows_that_it_found` in `crates/sql/session/tests/lock_holders.rs`.
 
 ## Attempts to break it
 

@@ -35,7 +35,7 @@ A `MERGE` that has not waited costs the same.
 
 ## Test
 
-In `tests/bugs/locks`, `a_merge_that_waited_leaves_the_rows_that_it_had_no_action_for.py` and `a_merge_that_waited_inserts_only_what_postgresql_does.py`.
+In `tests/stories`, `waits/upserts_and_merges::a_merge_that_waited_leaves_the_rows_that_it_had_no_action_for` and `waits/upserts_and_merges::a_merge_that_waited_inserts_only_what_postgresql_does`.
 Those of the later forms are `a_merge_of_a_volatile_source_brings_back_no_row_that_it_had_no_action_for.py` and `a_merge_that_drains_a_queue_brings_back_no_row_that_it_had_no_action_for.py`, from the tester of the first fix, a model.
 
 One difference stays. PostgreSQL computes a row's new values before it finds that the pair has ended, so a function in `SET` is called for it in vain. Here it is not.

@@ -11,4 +11,4 @@ But the optimizer may put the source's own left join there. Then the wrong input
 
 **Fix.** The join counts only if its right input scans the target (`locking/found_pairs.rs`). Otherwise the target's rows are brought up to date as they are read, as in any inner join.
 
-**Test.** `tests/bugs/isolation/a_merge_from_a_left_join_keeps_the_update_that_it_waited_for.py`.
+**Test.** `tests/stories/waits/upserts_and_merges.story::a_merge_from_a_left_join_keeps_the_update_that_it_waited_for`.

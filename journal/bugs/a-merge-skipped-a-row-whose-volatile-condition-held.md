@@ -20,4 +20,4 @@ At first, such a statement judged rows only as they are now, as 0.4.0 does. It n
 
 ## Test
 
-`tests/bugs/locks/a_merge_that_waited_updates_a_row_whose_volatile_condition_always_held.py`
+`tests/stories/waits/upserts_and_merges.story::a_merge_that_waited_updates_a_row_whose_volatile_condition_always_held`

@@ -23,11 +23,11 @@ A checker that does not remember says so, and a transaction with too many moves 
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_statement_takes_no_new_row_after_a_key_has_moved.py`, `a_cursor_that_its_limit_has_filled_follows_a_moved_row.py` and
-`a_waiting_statement_follows_each_row_through_any_changes_of_keys.py`. Two more guard against a lost update: `a_waiting_write_misses_no_row_of_very_many_that_have_moved.py`
+In `tests/stories`: `waits/rechecked_rows::a_waiting_statement_takes_no_new_row_after_a_key_has_moved`, `cursors/locking_cursors::a_cursor_that_its_limit_has_filled_follows_a_moved_row` and
+`a_waiting_statement_follows_each_row_through_any_changes_of_keys.py`. Two more guard against a lost update: `waits/rechecked_rows::a_waiting_write_misses_no_row_of_very_many_that_have_moved`
 and `each_write_changes_each_row_once_while_keys_keep_moving.py`. The checker's part has its own in `crates/commit/checker/src/moves.rs`.
 
-`a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` shows what this left open.
+`waits/rechecked_rows::a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` shows what this left open.
 
 ## Why the rest seemed beyond mending
 
@@ -53,8 +53,8 @@ No write missed a row or changed one twice. Beside 875,000 moves in a minute, no
 
 - A [parent whose key was only written differently](a-respelled-parent-seemed-deleted.md), and then moved, was missed. That was new.
 - A locking query gave a moved row the place of the one whose key it had taken. A cursor left it out, if it had fetched the other and `ROLLBACK TO` had given the lock back.
-  `a_row_that_moves_to_a_deleted_rows_key_keeps_its_own_place.py` shows both.
-- Moves that were rolled back, or run again, used up the commit's room for notes: `moves_that_were_rolled_back_leave_room_for_others.py`.
+  `locks/row_locks::a_row_that_moves_to_a_deleted_rows_key_keeps_its_own_place` shows both.
+- Moves that were rolled back, or run again, used up the commit's room for notes: `locks/row_locks::moves_that_were_rolled_back_leave_room_for_others`.
 - A checker knows only a key's last deletion. One after the asker's snapshot could hide an untold move before it, so the checker now says that the row only seems to stay, and the asker looks at the marker.
   This was found by reading, and has a test in `crates/commit/checker/src/history.rs`.
 

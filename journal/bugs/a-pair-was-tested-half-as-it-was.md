@@ -22,4 +22,4 @@ Nothing else was tried, and it costs nothing.
 
 ## Test
 
-`tests/bugs/locks/two_changed_rows_that_still_fit_stay_a_pair.py`
+`tests/stories/waits/joins_and_subqueries.story::two_changed_rows_that_still_fit_stay_a_pair`

@@ -22,4 +22,4 @@ Each row still costs two round trips, so some thousands of changed rows give 400
 
 ## Test
 
-`tests/bugs/isolation/a_snapshot_moves_past_any_number_of_harmless_changes.py`.
+`tests/stories/isolation/snapshots.story::a_snapshot_moves_past_any_number_of_harmless_changes`.

@@ -15,7 +15,7 @@ The functions of triggers, and those with `SECURITY DEFINER`, are guarded as bef
 
 ## Tests
 
-`tests/bugs/locks/a_routine_at_read_committed_outlives_a_replaced_function.py`.
+`tests/stories/waits/routines_and_triggers.story::a_routine_at_read_committed_outlives_a_replaced_function`.
 
 ## Attempts to break it
 

@@ -14,7 +14,7 @@ If the new key equals the old, the key beside the row is only touched. That conf
 
 ## Tests
 
-`a_waiting_write_finds_a_parent_whose_key_is_only_written_differently.py` in `tests/bugs/locks`.
+`foreign_keys/beside_other_transactions::a_waiting_write_finds_a_parent_whose_key_is_only_written_differently` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -14,4 +14,4 @@ Found by the tester of [the fix to swaps of views](a-swap-missed-a-turn-of-the-v
 **What failed.** For the second, a commit let go of the views that were only read. The tester of that fix, a model, then added a view's price in cents to a total that the same migration had turned into dollars, and both committed. 0.4.0 does that too.
 The commit cannot tell that history from the harmless one: in both, the view and the row have changed. So we undid it, and the 40001 stays.
 
-**Tests.** `schema/concurrent_migrations::a_routine_at_read_committed_follows_a_view_that_was_replaced` and `isolation/a_delta_does_not_land_on_half_of_a_migration_of_its_view.py`. `schema/a_routine_that_waited_reads_a_view_that_was_replaced.py` is marked.
+**Tests.** `schema/concurrent_migrations::a_routine_at_read_committed_follows_a_view_that_was_replaced` and `locks/table_locks::a_delta_does_not_land_on_half_of_a_migration_of_its_view`. `schema/a_routine_that_waited_reads_a_view_that_was_replaced.py` is marked.

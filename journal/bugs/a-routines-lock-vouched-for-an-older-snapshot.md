@@ -18,4 +18,4 @@ Such a lock does not count, so the check asks for its own, and catches up.
 
 ## Test
 
-`tests/bugs/isolation/a_deferred_key_beside_a_deferred_trigger_needs_no_retry.py`.
+`tests/stories/waits/routines_and_triggers.story::a_deferred_key_beside_a_deferred_trigger_needs_no_retry`.

@@ -8,4 +8,4 @@ Found by the fixer of waiting joins, a model. 0.4.0 does not have it.
 
 **Fix.** Such a row counts as deleted, as it does for a statement that names a leaf.
 
-**Test.** `locks/a_write_that_waited_survives_a_row_that_leaves_its_partitioned_table.py`
+**Test.** `locks/table_locks::a_write_that_waited_survives_a_row_that_leaves_its_partitioned_table`

@@ -18,4 +18,4 @@ The change that caused it was [undone](../the-fix-of-waiting-joins-that-was-undo
 
 ## Test
 
-`tests/bugs/isolation/a_left_join_that_waited_computes_no_row_from_another_rows_values.py`.
+`tests/stories/waits/joins_and_subqueries.story::a_left_join_that_waited_computes_no_row_from_another_rows_values`.

@@ -15,7 +15,7 @@ A routine's statement is run again in this way by itself, while the client's sta
 
 ## Tests
 
-`a_statement_that_is_run_again_whole_keeps_to_its_rows_and_sees_them_as_they_are_now` in `crates/sql/session/tests/lock_holders.rs`, and `a_waiting_statement_of_any_shape_spares_rows_inserted_meanwhile.py` in `tests/bugs/locks`.
+`a_statement_that_is_run_again_whole_keeps_to_its_rows_and_sees_them_as_they_are_now` in `crates/sql/session/tests/lock_holders.rs`, and `waits/rechecked_rows::a_waiting_statement_of_any_shape_spares_rows_inserted_meanwhile` in `tests/stories`.
 Of 306 cases that were compared with PostgreSQL, 198 had differed, and 27 still did: for [shapes that were mended later](some-waiting-statements-took-other-rows.md), or after a change of a primary key.
 
 ## Attempts to break it

@@ -22,4 +22,4 @@ The first try also dropped the read by which a transaction keeps the parents of 
 
 ## Test
 
-`tests/bugs/isolation/a_serializable_child_outlasts_an_update_of_its_parent.py`.
+`tests/stories/foreign_keys/beside_other_transactions.story::a_serializable_child_outlasts_an_update_of_its_parent`.

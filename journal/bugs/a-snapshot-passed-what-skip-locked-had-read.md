@@ -22,4 +22,4 @@ As ordinary reads they would also be checked at each commit with a delta, where 
 
 ## Test
 
-`tests/bugs/isolation/a_snapshot_does_not_move_past_what_skip_locked_has_read.py`. In `crates/sql/session/tests/snapshot_moves.rs`, `the_snapshot_passes_what_became_of_candidates_but_no_new_candidate`.
+`tests/stories/isolation/snapshots.story::a_snapshot_does_not_move_past_what_skip_locked_has_read`. In `crates/sql/session/tests/snapshot_moves.rs`, `the_snapshot_passes_what_became_of_candidates_but_no_new_candidate`.

@@ -14,7 +14,7 @@ No wish for an order is passed below a lock.
 
 ## Tests
 
-`a_sort_outside_a_locking_subquery_locks_all_its_rows.py` in `tests/bugs/locks`.
+`waits/joins_and_subqueries::a_sort_outside_a_locking_subquery_locks_all_its_rows` in `tests/stories`.
 
 ## Attempts to break it
 

@@ -18,4 +18,4 @@ The change that caused it was [undone](../the-fix-of-waiting-joins-that-was-undo
 
 ## Test
 
-`tests/bugs/isolation/a_lateral_subquery_that_notes_its_transaction_computes_from_the_locked_row.py`.
+`tests/stories/waits/joins_and_subqueries.story::a_lateral_subquery_that_notes_its_transaction_computes_from_the_locked_row`.

@@ -24,4 +24,4 @@ A commit checks one more key for each such view. A gateway of 0.4.0 neither touc
 
 ## Test
 
-`tests/bugs/isolation/a_migration_that_switches_a_view_loses_no_write_through_it.py`. In `crates/sql/session/tests/snapshot_moves.rs`, `a_change_of_a_view_meets_those_who_write_through_it`.
+`tests/stories/locks/table_locks.story::a_migration_that_switches_a_view_loses_no_write_through_it`. In `crates/sql/session/tests/snapshot_moves.rs`, `a_change_of_a_view_meets_those_who_write_through_it`.

@@ -22,8 +22,8 @@ give them all back in a cycle. That starved it, and was undone. To take the name
 
 ## Tests
 
-In `tests/bugs/locks`: `a_wait_behind_another_waiter_is_shown.py`, `lock_table_is_not_starved_by_other_lockers.py`, `a_shared_advisory_lock_admits_sharers_once_an_exclusive_waiter_has_left.py`
-and `a_sharer_that_passes_a_waiter_still_keeps_it_out.py`. The checker's part has three stories in `crates/commit/checker/tests/stories.rs`.
+In `tests/bugs/locks` and `tests/stories`: `waits/rechecked_rows::a_wait_behind_another_waiter_is_shown`, `lock_table_is_not_starved_by_other_lockers.py`, `locks/advisory_locks::a_shared_advisory_lock_admits_sharers_once_an_exclusive_waiter_has_left`
+and `waits/rechecked_rows::a_sharer_that_passes_a_waiter_still_keeps_it_out`. The checker's part has three stories in `crates/commit/checker/tests/stories.rs`.
 
 The test of the open cycle held on a busy machine, with 0.4.0 too. Two of its clients sent whole transactions, and the gateway retries such victims. They now send `BEGIN` first.
 

@@ -14,7 +14,7 @@ It gives back only the turns of later rows. It waits for the held parent and the
 
 ## Tests
 
-`tests/bugs/locks/a_waiting_insert_holds_the_parents_of_its_earlier_rows.py`. `a_waiting_child_is_in_no_deadlock_of_our_making.py` guards the other side.
+`tests/stories/foreign_keys/beside_other_transactions.story::a_waiting_insert_holds_the_parents_of_its_earlier_rows`. `locks/deadlocks::a_waiting_child_is_in_no_deadlock_of_our_making` guards the other side.
 
 ## Attempts to break it
 

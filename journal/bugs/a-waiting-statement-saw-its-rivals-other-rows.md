@@ -23,8 +23,8 @@ A delta whose row had been replaced moved its snapshot past that, whatever had r
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_update_computes_and_finds_as_postgresql_does.py`, `a_waiting_query_gives_its_rows_in_the_order_that_it_found.py`, `a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows.py`,
-`every_part_of_a_waiting_statement_keeps_to_its_rows.py` and `a_lone_counter_spares_a_row_that_came_back_and_no_other.py`.
+In `tests/stories`: `waits/rechecked_rows::a_waiting_update_computes_and_finds_as_postgresql_does`, `waits/rechecked_rows::a_waiting_query_gives_its_rows_in_the_order_that_it_found`, `waits/joins_and_subqueries::a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows`,
+`waits/rechecked_rows::every_part_of_a_waiting_statement_keeps_to_its_rows` and `locks/row_locks::a_lone_counter_spares_a_row_that_came_back_and_no_other`.
 
 ## Attempts to break it
 

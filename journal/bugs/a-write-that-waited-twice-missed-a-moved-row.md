@@ -15,7 +15,7 @@ A statement that keeps to its first run asks again before each further look, and
 
 ## Tests
 
-`tests/bugs/locks/a_write_that_waits_twice_misses_no_moved_row.py`.
+`tests/stories/waits/rechecked_rows.story::a_write_that_waits_twice_misses_no_moved_row`.
 
 ## Attempts to break it
 

@@ -22,4 +22,4 @@ Nothing else was tried. It takes two keys more for each such object.
 
 ## Test
 
-`tests/bugs/locks/access_share_holds_up_a_change_of_a_partition_and_of_a_views_table.py`
+`tests/stories/locks/table_locks.story::access_share_holds_up_a_change_of_a_partition_and_of_a_views_table`

@@ -54,7 +54,7 @@ To excuse a line that binds on another table was considered for the second. It w
 The rest held. 48 bodies, among them `DO`, `CALL`, `EXPLAIN ANALYZE`, `DISCARD`, `SET`, `LISTEN` and `TRUNCATE … RESTART IDENTITY`, left sequences, rows, settings, channels and
 advisory locks as they were, at both forms of READ COMMITTED. An ordinary role got only the errors that its own statements would.
 
-The tests are `import/the_imports_check_passes_sound_routines.py` and `locks/the_check_of_a_schema_locks_nothing.py`. The first failed on its first run, since the fix had overlooked `json_to_record`.
+The tests are `import/the_imports_check_passes_sound_routines.py` and `locks/table_locks::the_check_of_a_schema_locks_nothing`. The first failed on its first run, since the fix had overlooked `json_to_record`.
 
 ## Cost
 

@@ -18,4 +18,4 @@ Guards are numbered as they become required, and a savepoint has their count.
 
 ## Test
 
-`tests/bugs/isolation/a_write_that_was_rolled_back_is_not_failed_by_a_change_of_its_table.py`.
+`tests/stories/isolation/concurrent_writes.story::a_write_that_was_rolled_back_is_not_failed_by_a_change_of_its_table`.

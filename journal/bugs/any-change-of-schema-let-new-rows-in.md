@@ -15,7 +15,7 @@ A stable function may read any table, so then all count that the session can nam
 
 ## Tests
 
-`tests/bugs/locks/a_waiting_statement_keeps_to_its_rows_beside_changes_of_schema.py`.
+`tests/stories/locks/table_locks.story::a_waiting_statement_keeps_to_its_rows_beside_changes_of_schema`.
 
 ## Attempts to break it
 

@@ -22,4 +22,4 @@ A delta whose condition adds to its counter evaluates those bounds. A plain `n >
 
 ## Test
 
-`tests/bugs/isolation/deltas_leave_no_row_for_which_a_check_overflows.py`.
+`tests/stories/isolation/concurrent_writes.story::deltas_leave_no_row_for_which_a_check_overflows`.

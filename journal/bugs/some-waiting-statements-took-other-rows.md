@@ -19,7 +19,7 @@ The first three started afresh, in a new transaction or with all of the client's
 
 ## Tests
 
-`the_last_shapes_of_waiting_statement_keep_to_their_rows.py` in `tests/bugs/locks`. In `crates/sql/session/tests/lock_holders.rs`: `a_rivals_change_neither_makes_a_row_match_nor_moves_it_in_the_order` and the four that follow it.
+`waits/rechecked_rows::the_last_shapes_of_waiting_statement_keep_to_their_rows` in `tests/stories`. In `crates/sql/session/tests/lock_holders.rs`: `a_rivals_change_neither_makes_a_row_match_nor_moves_it_in_the_order` and the four that follow it.
 [Anti-joins](a-waiting-statement-saw-its-rivals-other-rows.md) and [loops with a volatile condition](a-loop-did-not-test-a-changed-row-again.md) were mended later.
 
 ## Attempts to break it

@@ -1,0 +1,58 @@
+=== a_write_that_was_rolled_back_is_not_failed_by_a_change_of_its_table
+-- Fixed (S5): Under PostgreSQL's READ COMMITTED, a change of a table fails a transaction with 40001 whose write to that table was rolled back to a savepoint.
+\except rc-snapshot: it is about PostgreSQL's READ COMMITTED
+[buyer] \connect
+[migrator] CREATE TABLE tags (id int PRIMARY KEY);
+--> CREATE TABLE
+[migrator] INSERT INTO tags VALUES (1);
+--> INSERT 0 1
+[migrator] CREATE TABLE orders (id int);
+--> CREATE TABLE
+[buyer] BEGIN;
+--> BEGIN
+[buyer] INSERT INTO orders VALUES (1);
+--> INSERT 0 1
+[buyer] SAVEPOINT s;
+--> SAVEPOINT
+[buyer] INSERT INTO tags VALUES (1);
+--> ERROR 23505
+[buyer] ROLLBACK TO s;
+--> ROLLBACK
+[migrator] ALTER TABLE tags ADD colour text;
+--> ALTER TABLE
+[buyer] COMMIT;
+--> COMMIT
+[buyer] BEGIN;
+--> BEGIN
+[buyer] INSERT INTO orders VALUES (1);
+--> INSERT 0 1
+[buyer] SAVEPOINT s;
+--> SAVEPOINT
+[buyer] DELETE FROM tags;
+--> DELETE 1
+[buyer] ROLLBACK TO s;
+--> ROLLBACK
+[migrator] CREATE INDEX ON tags (colour);
+--> CREATE INDEX
+[buyer] COMMIT;
+--> COMMIT
+
+=== deltas_leave_no_row_for_which_a_check_overflows
+-- Fixed (S2): two deltas that each pass `CHECK (sold + held >= 0)` both commit although the sum then overflows, so the row can no longer be updated or restored.
+\except postgres: there, the `UPDATE sections SET` of session b has to wait
+\except rc-postgresql: there, the `UPDATE sections SET` of session b has to wait
+[b] \connect
+[a] CREATE TABLE sections (id int PRIMARY KEY, name text, sold smallint, held smallint, CHECK (sold + held >= 0));
+--> CREATE TABLE
+[a] INSERT INTO sections VALUES (1, 'floor', 0, 15000);
+--> INSERT 0 1
+[a] BEGIN;
+--> BEGIN
+[a] UPDATE sections SET sold = sold + 10000 WHERE id = 1;
+--> UPDATE 1
+[b] UPDATE sections SET sold = sold + 10000 WHERE id = 1;
+--> UPDATE 1
+[a] COMMIT;
+--> ERROR 40001
+[a] UPDATE sections SET name = 'stalls' WHERE id = 1;
+--> UPDATE 1
