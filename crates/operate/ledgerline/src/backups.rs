@@ -42,7 +42,7 @@ pub struct Backup {
     /// End an earlier --follow for good, so that the cluster keeps no more changes for it
     #[arg(long, conflicts_with_all = ["follow", "part"])]
     stop: bool,
-    /// Put the backup in a new folder of PATH, named by the time, and then delete all but the newest N there
+    /// Put the backup in a new folder of PATH, named by the time, and then delete all but the newest N there [default: write to PATH itself]
     #[arg(long, value_name = "N", conflicts_with_all = ["follow", "part", "stop"])]
     keep: Option<NonZeroUsize>,
 }
