@@ -29,3 +29,18 @@ And two transactions that bumped one counter both committed, although one had fo
 | **Validate only searches that ran out, and leave their candidates out** | Built. A search that got all it wanted told the client of no absence |
 
 The checkers need nothing new: a range with filters and no list of matches already asks "has a row come to match?". Where they object in vain, the refresh that follows compares the rows themselves.
+
+## What it costs
+
+pgbench with 64 prepared clients, as an ordinary role, for 4 s on a default cluster on one machine of 32 cores. Each transaction adds one to the same counter and inserts an order. The two builds ran in turn, three times each. Figures are commits a second, in the order of the runs.
+
+| spelling | da644a2b | 415d031b |
+|---|---|---|
+| The counter first, then an order with a serial id | 5,585, 8,608, 7,055 | **359, 415, 367** |
+| The order first | 5,100, 8,848, 5,226 | 5,850, 8,512, 6,065 |
+| The counter first, and a sequence with `CACHE 32` | 4,996, 9,304, 5,360 | 6,435, 8,263, 6,024 |
+
+So the first spelling is 19 times slower: it now queues for the row, for about 2.7 ms each. The other two are unchanged, within the host's noise. No transaction failed, and the counter equalled the orders each time.
+PostgreSQL was not run beside it. The hold has the draw, the client's round trip and the commit, so drawing ids earlier or committing in groups would shorten it.
+
+The three mutants were planted by hand, two of them together, and the test that each names failed.
