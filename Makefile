@@ -41,6 +41,7 @@ test-sql:
 test-slow-bugs: build
 	cargo build --release --locked --package simulator --bin simulator
 	tests/bugs/run --slow
+	tests/clients/python tests/generators fuzz-outcomes schema-stress
 
 PROMISES = --seconds 700
 
