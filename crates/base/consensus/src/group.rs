@@ -410,6 +410,7 @@ impl Group {
             self.run_timers(context);
             self.send_raft_messages(context);
             next = self.timers.next.min(self.settle_among_followers(context));
+            next = next.min(self.probe_silent_peers(context));
         }
         let has_begun_sync = self.raft.mut_store().submit(&context.waker);
         self.counters.syncs += u64::from(has_begun_sync);

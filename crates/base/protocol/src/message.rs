@@ -120,6 +120,7 @@ impl Message {
                         | cut::ToSequencer::Pace(_)
                         | cut::ToSequencer::Leaving { .. }
                         | cut::ToSequencer::Vouch
+                        | cut::ToSequencer::KeptLog
                         | cut::ToSequencer::Digests(..)
                 )
                 | FromRouter(_)

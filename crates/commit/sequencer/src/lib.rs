@@ -46,10 +46,10 @@ use protocol::message::detour::Detour;
 use protocol::message::replication::Body;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, CutsSeen, Detours, Difference, Epoch, Era, Fatal, Message, Node, NodeId, Position, Report, Time,
-    Topology, limits,
+    ClusterVersion, Context, CutsSeen, Detours, Difference, Epoch, Era, Fatal, Message, Node, NodeId,
+    Position, Report, Time, Topology, limits,
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Beyond this many, requests for old cuts are dropped, and routers ask another replica.
@@ -89,6 +89,12 @@ pub struct Sequencer {
     is_cold: bool,
     /// A fellow replica has said that the group has not restarted as a whole.
     is_vouched_for: bool,
+    /// As the group last said.
+    is_out_of_touch: bool,
+    /// It has been out of touch, and has not seen a leader make a cut since. Both its peers may be on old disks.
+    has_missed_cuts: bool,
+    /// The voters that have said so since this replica started or lost touch, and in the second case itself.
+    kept_logs: BTreeSet<NodeId>,
     /// The leader's log has come from another history, and Raft has taken it for ours since the terms agree. This
     /// replica then takes no further part, and only keeps up the alarm.
     has_diverged: bool,
@@ -131,6 +137,9 @@ impl Sequencer {
             seen: CutsSeen::default(),
             is_cold: !group.has_rejoined(),
             is_vouched_for: false,
+            is_out_of_touch: false,
+            has_missed_cuts: false,
+            kept_logs: BTreeSet::new(),
             has_diverged: false,
             config,
             group,
@@ -165,10 +174,11 @@ impl Sequencer {
         }
     }
 
-    /// Whether all replicas may have restarted, with no cut made since. One machine's fault never brings that about, since
-    /// its replica rejoins by the word of peers that vouch for it. An operator who forces the group has vouched too.
+    /// Whether all replicas that had the last cuts may have restarted, with no cut made since. One machine's fault never
+    /// brings that about, since its replica rejoins by the word of peers that vouch for it. An operator who forces the group
+    /// has vouched too.
     fn owes_roll_call(&self) -> bool {
-        self.is_cold
+        (self.is_cold || self.has_missed_cuts)
             && self.config.calls_roll
             && !self.is_vouched_for
             && Era::of(self.group.term()) <= self.topology.era()
@@ -180,12 +190,35 @@ impl Sequencer {
 
     /// It goes ahead of each answer by which `peer` can rejoin.
     fn vouch(&self, peer: NodeId, body: &Body, context: &mut Context) {
-        if matches!(body, Body::Probe { .. } | Body::Status { .. })
-            && self.group.has_rejoined()
-            && !self.owes_roll_call()
-        {
-            context.send(peer, ToSequencer::Vouch);
+        if !matches!(body, Body::Probe { .. } | Body::Status { .. }) {
+            return;
         }
+        let is_sound = self.group.has_rejoined() && !self.owes_roll_call();
+        let is_old = self.topology.cluster_version < ClusterVersion::V10;
+        if is_sound && (is_old || self.group.has_heard_a_leader(context.now)) {
+            context.send(peer, ToSequencer::Vouch);
+        } else if is_sound || self.kept_logs.contains(&context.me) {
+            context.send(peer, ToSequencer::KeptLog);
+        }
+    }
+
+    /// A replica that has been out of touch needs to be vouched for, like one that has rebooted.
+    fn note_absence(&mut self, me: NodeId) {
+        let was_in_touch = !std::mem::replace(&mut self.is_out_of_touch, self.group.was_out_of_touch());
+        let has_lost_touch = was_in_touch && self.is_out_of_touch;
+        if has_lost_touch && self.topology.cluster_version >= ClusterVersion::V10 && !self.owes_roll_call() {
+            (self.has_missed_cuts, self.is_vouched_for) = (true, false);
+            self.kept_logs.clear();
+            self.note_kept_log(me);
+        }
+    }
+
+    /// Half of the voters vouch together, since no cut was committed without one of them.
+    fn note_kept_log(&mut self, replica: NodeId) {
+        let voters = self.group.voters();
+        self.kept_logs.insert(replica);
+        self.kept_logs.retain(|it| voters.contains(it));
+        self.is_vouched_for |= !voters.is_empty() && 2 * self.kept_logs.len() >= voters.len();
     }
 
     /// To be called once all that is committed has been applied.
@@ -252,6 +285,7 @@ impl Sequencer {
             | ToSequencer::Seen(_)
             | ToSequencer::Pace(_)
             | ToSequencer::Vouch
+            | ToSequencer::KeptLog
             | ToSequencer::Digests(..)
             | ToSequencer::Alarm(_) => {}
         }
@@ -264,7 +298,9 @@ impl Sequencer {
             }
             Event::Commit { data, .. } if data.is_empty() => {}
             Event::Commit { position, data } => {
-                self.is_cold &= self.group.leader().is_none() || position.term < self.group.term();
+                if self.group.leader().is_some() && position.term >= self.group.term() {
+                    (self.is_cold, self.has_missed_cuts) = (false, false);
+                }
                 let (cut, digests) = Cut::from_stored_with_digests(&data)?;
                 self.commit(Arc::new(cut), digests, position.index, context)
             }
@@ -344,6 +380,8 @@ impl Node for Sequencer {
                 }
             }
             Message::Replication(message) => {
+                self.group.watch_for_absence(Some(from), context.now);
+                self.note_absence(context.me);
                 self.vouch(from, &message.body, context);
                 self.group.receive(from, message, context);
                 if self.group.leader() == Some(from) {
@@ -373,6 +411,7 @@ impl Node for Sequencer {
                 leader.hear_seen(from, cuts);
             }
             Message::ToSequencer(ToSequencer::Vouch) => self.is_vouched_for = true,
+            Message::ToSequencer(ToSequencer::KeptLog) => self.note_kept_log(from),
             Message::ToSequencer(ToSequencer::Alarm(losses)) => self.alarm.losses.merge(losses),
             Message::ToSequencer(message) => self.hear_router(from, message, context),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {
@@ -389,6 +428,7 @@ impl Node for Sequencer {
         }
         self.group.withholds_witness = self.owes_roll_call();
         self.group.poll(context)?;
+        self.note_absence(context.me);
         self.leader.take_if(|leader| Some(leader.term) != self.group.leading());
         while let Some(event) = self.group.next_event()? {
             self.apply(event, context)?;
@@ -411,7 +451,7 @@ impl Node for Sequencer {
                     term,
                     history,
                     last,
-                    self.is_cold,
+                    self.is_cold || calls_roll,
                     &Config { calls_roll, ..self.config.clone() },
                     context,
                 )

@@ -56,14 +56,15 @@ struct Record {
     last_cover: Cell<Time>,
 }
 
-/// Leaves out the cuts of the `old` timeline, which the images may hold uncommitted.
-fn watch_cuts(record: Rc<Record>, clock: Clock, old: Timeline) -> Wiretap {
+/// Leaves out the cuts of the `old` timelines: the images may hold some uncommitted, and the last may be on their way.
+fn watch_cuts(record: Rc<Record>, clock: Clock, old: &[Timeline]) -> Wiretap {
+    let old = old.to_vec();
     let mut last: Option<Arc<Cut>> = None;
     Box::new(move |_, _, message| {
         if let Message::FromSequencer(
             FromSequencer::Cut(cut) | FromSequencer::CutWithDigests(DigestedCut { cut, .. }),
         ) = message
-            && cut.link.timeline != old
+            && !old.contains(&cut.link.timeline)
             && last.as_ref().is_none_or(|last| last.epoch < cut.epoch)
         {
             record.last_cut.set(clock.now());
@@ -232,7 +233,8 @@ impl Run {
 
         self.cluster.world.kept_cuts = KeptCuts::All;
         self.note(format_args!("FAULT all but {witnesses:?} go back; memory kept: {keeps_memory}"));
-        self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), timeline);
+        let old = [timeline, self.cluster.oracle.borrow().newest_timeline()];
+        self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), &old);
         let mut others = Vec::from_iter(topology.nodes.keys().copied().chain(gateways));
         others.retain(|id| !witnesses.contains(id));
         let absence = DRAIN_TIME + self.dice.millis(1..=6_000);

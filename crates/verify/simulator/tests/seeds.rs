@@ -161,12 +161,12 @@ fn commits_resume_within_a_second_while_each_zone_is_lost_in_turn() {
 
 #[test]
 fn a_second_history_stops_the_cluster() {
-    check(Scenario::SecondHistory, (0..40).chain([51, 147, 216, 321, 368, 413, 637]));
+    check(Scenario::SecondHistory, (0..40).chain([51, 147, 216, 321, 368, 413, 637, 9_100_043]));
 }
 
 #[test]
 fn a_replica_that_was_out_of_touch_waits_for_both_its_peers() {
-    check(Scenario::OutOfTouch, 0..40);
+    check(Scenario::OutOfTouch, 0..60);
 }
 
 #[test]

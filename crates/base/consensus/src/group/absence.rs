@@ -9,7 +9,8 @@
 
 use super::Group;
 use super::recovery::Recovery;
-use protocol::{NodeId, Time, timing};
+use protocol::message::replication::Body;
+use protocol::{Context, NodeId, Time, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ pub struct Contacts {
     lapses: BTreeMap<NodeId, Time>,
     /// Likewise for whoever leads.
     leaders_lapse: Time,
+    /// When to ask the voters whether they are there, unless one is heard first.
+    probe_at: Time,
     has_read_witness: bool,
 }
 
@@ -29,6 +32,7 @@ impl Group {
     /// There is word of `peer`: its own, or that of a leader which has heard more from it.
     pub(super) fn note_contact(&mut self, peer: NodeId, now: Time) {
         let Some(limit) = self.config.longest_silence else { return };
+        self.contacts.probe_at = now + TOGETHER;
         if self.leader().is_some_and(|leader| leader == peer || leader == self.config.me) {
             self.contacts.leaders_lapse = now + limit;
         }
@@ -63,7 +67,7 @@ impl Group {
     }
 
     /// To be called in each turn, and before a message from `sender` is read, since that may have waited in a buffer.
-    pub(super) fn watch_for_absence(&mut self, sender: Option<NodeId>, now: Time) {
+    pub fn watch_for_absence(&mut self, sender: Option<NodeId>, now: Time) {
         let Some(limit) = self.config.longest_silence else { return };
         if !std::mem::replace(&mut self.contacts.has_read_witness, true)
             && let Some(silence) = self.log().silence_since_every_peer()
@@ -83,6 +87,26 @@ impl Group {
             self.held.clear();
             self.recovery = Some(Recovery::after_absence());
         }
+    }
+
+    /// A peer whose sync has stalled holds back its votes, and so has nothing to say once the leader is dead. It answers a
+    /// probe all the same, which shows that it has outlasted the leader. Returns when to call again.
+    pub(super) fn probe_silent_peers(&mut self, context: &mut Context) -> Time {
+        if self.lapses().is_none() {
+            return Time::NEVER;
+        }
+        if context.now >= self.contacts.probe_at {
+            self.contacts.probe_at = context.now + self.config.timing.heartbeat;
+            for &voter in self.voters().iter().filter(|voter| **voter != self.config.me) {
+                self.send(voter, Body::Probe { copy_after: None }, context);
+            }
+        }
+        self.contacts.probe_at
+    }
+
+    /// Whether it has led, or heard a leader, within [`crate::Config::longest_silence`].
+    pub fn has_heard_a_leader(&self, now: Time) -> bool {
+        now < self.contacts.leaders_lapse
     }
 
     /// Whether it waits for its peers although its process, or its witness, has lasted.

@@ -163,6 +163,8 @@ pub enum ToSequencer {
     Vouch,
     /// Goes ahead of each `Committed`: those of the last few committed batches that have entries. Since version 9.
     Digests(JournalId, Vec<BatchDigest>),
+    /// In place of a `Vouch`, from a replica that has kept its log and may have missed cuts. Since version 10.
+    KeptLog,
 }
 
 /// How soon a journal's batches need a cut. One that has said nothing lately needs it at once.

@@ -32,7 +32,7 @@ impl Run {
         }
         let [stayer, laggard, victim] = replicas[..] else { panic!("the sequencer is {replicas:?}") };
         let long = timing::MAX_DELAY + self.dice.millis(100..=2_000);
-        match self.dice.between(0..=5) {
+        match self.dice.between(0..=8) {
             0 => {
                 self.note(format_args!("FAULT {victim} dies, and well after that {laggard} is {absence:?}"));
                 self.cluster.crash(victim, false);
@@ -61,6 +61,48 @@ impl Run {
                 self.end_the_wait(laggard, victim);
                 self.await_commits(&record);
             }
+            3 => {
+                replicas
+                    .sort_by_key(|id| !self.cluster.world.report(*id).is_some_and(|report| report.leader));
+                let (leader, stalled) = (replicas[0], replicas[1]);
+                self.note(format_args!("FAULT a sync of {stalled} stalls, and {leader} dies"));
+                let (lead, until) = (self.dice.millis(0..=500), self.now() + timing::STEP_TIMEOUT + long);
+                self.cluster.world.stall_disk(stalled, until);
+                self.pass(lead);
+                self.cluster.crash(leader, false);
+                self.pass(until - self.now());
+                self.await_commits(&record);
+            }
+            4 => {
+                let store = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas[0];
+                self.note(format_args!("FAULT {store} and the sequencer are paused, and {victim} reboots"));
+                self.cluster.world.pause(store, true);
+                [stayer, laggard].into_iter().for_each(|id| self.cluster.world.pause(id, true));
+                self.cluster.crash(victim, false);
+                self.pass(long);
+                [stayer, laggard].into_iter().for_each(|id| self.cluster.world.pause(id, false));
+                self.cluster.start_node(victim);
+                self.await_commits(&record);
+            }
+            5 => {
+                let gateway = self.all(Role::Gateway)[0];
+                self.note(format_args!("FAULT {laggard} is {absence:?}, {gateway} pauses, and two reboot"));
+                self.send_away(laggard, stayer, absence);
+                self.pass(long);
+                self.cluster.world.pause(gateway, true);
+                [stayer, victim].into_iter().for_each(|id| self.cluster.crash(id, false));
+                self.pass(DRAIN_TIME);
+                [stayer, victim].into_iter().for_each(|id| self.cluster.start_node(id));
+                let restarted_at = self.now();
+                self.bring_back(laggard, absence);
+                self.pass(NOTICE_TIME);
+                assert!(
+                    record.last_commit.get() < restarted_at,
+                    "commit in a second history: {gateway} had yet to agree"
+                );
+                self.cluster.world.pause(gateway, false);
+                self.await_commits(&record);
+            }
             _ => {
                 self.send_away(laggard, stayer, absence);
                 self.pass(DRAIN_TIME);
@@ -74,7 +116,7 @@ impl Run {
                 self.note(format_args!(
                     "FAULT {laggard} is {absence:?}, {victim} dies, and all others go back"
                 ));
-                self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), timeline);
+                self.cluster.world.wiretap = watch_cuts(record.clone(), self.cluster.clock(), &[timeline]);
                 self.cluster.crash(victim, false);
                 self.cluster.crash(stayer, false);
                 others.retain(|id| !replicas.contains(id));
