@@ -36,6 +36,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 - [What the fixes of 0.5 cost a checkout](the-cost-of-the-fixes-of-0.5.md): about a tenth more processor time, on a noisy host
 
+- [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 ## The fixes since 0.3
 
 - [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)

@@ -30,7 +30,7 @@ So `a_cluster_starts_after_a_loss_of_power_without_one_machine.py` stays marked.
 | Tell a copy by its files' inodes or times of birth | Both tests would pass, since theirs are copies of files. An image of a volume keeps both, and the seat would be sold twice again |
 | Allow reads meanwhile | They would lack acknowledged commits |
 
-Since version 10 the list also has [gateways, routers and checkers](every-witness-is-heard.md#a-start-waits-for-gateways-too).
+Since version 10 the list also has [gateways, routers and checkers](every-witness-is-heard.md#a-start-waits-for-gateways-too), and [a replica that has been out of touch](a-record-with-faults-for-0.5.md#two-images-beside-a-replica-that-was-away) cannot vouch alone.
 
 Under `ledgerline up` there is one machine, so nobody is waited for.
 
