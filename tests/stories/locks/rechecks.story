@@ -624,3 +624,150 @@ COMMIT;
 --> 1090
 --[postgres]> rest:int8
 --[postgres]> 90
+
+=== a_volatile_column_below_a_lock_is_computed_again_whichever_column_has_changed
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE FUNCTION balance_of(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT balance FROM accounts WHERE id = $1); END$$;
+--> CREATE FUNCTION
+CREATE VIEW funds AS SELECT id, balance_of(id) AS fund, balance_of(1) AS first FROM accounts;
+--> CREATE VIEW
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] WITH due AS (SELECT id, balance_of(id) - 10 AS rest FROM accounts ORDER BY rest FOR UPDATE) UPDATE accounts a SET balance = rest FROM due WHERE due.id = a.id RETURNING balance;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> balance:int4
+--> 1090
+BEGIN; UPDATE accounts SET balance = balance + 1000;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT * FROM funds FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | fund:int4 | first:int4
+--> 1 | 2090 | 2090
+BEGIN; UPDATE accounts SET balance = 0;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT id FROM funds WHERE fund > 0 FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+
+=== a_volatile_condition_is_tested_again_after_an_update_that_changes_no_value
+-- Each buyer writes the show's row, so that the next one counts its ticket.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE shows (id int PRIMARY KEY, state text); INSERT INTO shows VALUES (1, 'selling'); CREATE TABLE tickets (show int);
+--> CREATE TABLE
+--> INSERT 0 1
+--> CREATE TABLE
+CREATE FUNCTION sold(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT count(*) FROM tickets WHERE show = $1); END$$;
+--> CREATE FUNCTION
+BEGIN; UPDATE shows SET state = 'selling' WHERE id = 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] WITH room AS (UPDATE shows SET state = 'selling' WHERE id = 1 AND sold(id) < 1 RETURNING id) INSERT INTO tickets SELECT id FROM room;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> INSERT 0 0
+BEGIN; UPDATE shows SET state = 'selling' WHERE id = 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] SELECT id FROM shows WHERE sold(id) < 2 FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+BEGIN; UPDATE shows SET state = 'selling' WHERE id = 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] MERGE INTO shows USING (VALUES (1)) wanted (show) ON id = show WHEN MATCHED AND sold(id) < 3 THEN DELETE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> MERGE 0
+BEGIN; UPDATE shows SET state = 'selling' WHERE id = 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] UPDATE shows SET state = sold(id) RETURNING state;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> state:text
+--> 4
+
+=== a_lateral_subquery_with_a_with_query_loses_no_update
+-- PostgreSQL gives the rest of the old balance.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100), (2, 200);
+--> CREATE TABLE
+--> INSERT 0 2
+BEGIN; UPDATE accounts SET balance = balance + 1000 WHERE id = 2;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT rest FROM accounts a, LATERAL (WITH due AS (SELECT a.balance - 10 AS rest) SELECT rest FROM due) d FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> rest:int4
+--> 1190
+--> 90
+--[postgres]> rest:int4
+--[postgres]> 190
+--[postgres]> 90
+
+=== not_exists_over_one_row_of_values_is_tested_again
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, balance int, state text); INSERT INTO accounts VALUES (1, 100), (2, 100), (3, 100), (4, 100);
+--> CREATE TABLE
+--> INSERT 0 4
+BEGIN; UPDATE accounts SET balance = 1000 WHERE id = 1;
+--> BEGIN
+--> UPDATE 1
+[b] WITH rule AS (SELECT 500 AS most) UPDATE accounts SET state = 'small' WHERE NOT EXISTS (SELECT FROM rule WHERE balance > most);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 3
+BEGIN; UPDATE accounts SET balance = 1000 WHERE id = 2;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT id FROM accounts WHERE NOT EXISTS (SELECT FROM (VALUES (500)) rule (most) WHERE balance > most) FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+--> 3
+--> 4
+BEGIN; UPDATE accounts SET balance = 1000 WHERE id = 3;
+--> BEGIN
+--> UPDATE 1
+[b] DELETE FROM accounts WHERE NOT EXISTS (SELECT WHERE balance > 500) RETURNING id;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+--> 4

@@ -100,17 +100,23 @@ impl Transaction {
         from: Epoch,
         to: Epoch,
     ) -> Result<bool> {
+        Ok(self.has_conflicted(keys, access, from, to).await?.unwrap_or(true))
+    }
+
+    /// The same, but `None` if the checkers have forgotten.
+    pub async fn has_conflicted(&self, keys: &[Key], access: Access, from: Epoch, to: Epoch) -> Result<Option<bool>> {
         let give_up = self.database.now() + self.database.config().read_timeout;
         if from >= to || keys.is_empty() {
-            return Ok(false);
+            return Ok(Some(false));
         }
         loop {
             let topology = self.database.assigned_topology().await?;
             let reads = keys.iter().map(|key| (key.clone(), access)).collect();
             let read_write_sets = self.state().read_write_sets_since(from, reads, &[], &topology);
             match self.database.confirm_read_write_sets(read_write_sets, to).await {
-                Ok(()) => return Ok(false),
-                Err(Refusal::Changed(_) | Refusal::TooOld) => return Ok(true),
+                Ok(()) => return Ok(Some(false)),
+                Err(Refusal::Changed(_)) => return Ok(Some(true)),
+                Err(Refusal::TooOld) => return Ok(None),
                 Err(refusal) => self.pause_after(refusal, give_up).await?,
             }
         }

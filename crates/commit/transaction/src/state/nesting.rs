@@ -47,7 +47,7 @@ impl Transaction {
     }
 
     /// The present snapshot, to [return to](Self::return_to) should it move.
-    pub async fn keep_snapshot(&self) -> Result<Outer> {
+    async fn keep_snapshot(&self) -> Result<Outer> {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
         let snapshot = self.snapshot().await?;
         let locks_before_snapshot = self.state().statements.locks_before_snapshot;

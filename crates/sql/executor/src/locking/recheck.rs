@@ -9,8 +9,9 @@ use bytes::Bytes;
 use context::failure::{Failure, Outcome};
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Expr, Slot};
-use planner::plan::recheck::{Recheck, Step};
-use planner::plan::{Layout, Lock, LockScope, LockWait, Plan, Write};
+use planner::plan::recheck::{Recheck, Step, sees_rivals};
+use planner::plan::{Action, Layout, Lock, LockScope, LockWait, MergeClause, Plan, Slots, Write};
+use protocol::message::check::Access;
 use protocol::{Epoch, Key};
 use smallvec::{SmallVec, smallvec};
 use transaction::{Reading, existence_key};
@@ -27,6 +28,8 @@ pub(crate) struct Target<'a> {
     input: &'a Plan,
     /// Only their keys are locked, so a row stays as it was found unless somebody has locked its key too.
     shares_keys: bool,
+    /// Those of a MERGE, which chooses among them again after a recheck.
+    clauses: &'a [MergeClause],
     /// A changed row is rechecked before it is queued for again, so that one which is left out keeps nobody waiting.
     /// Not so if that has effects, or if it is not known which rows will be taken.
     pub(super) is_rechecked_first: bool,
@@ -49,6 +52,7 @@ struct Run<'a> {
     /// The frame with the row as it was found.
     before: Vec<Value>,
     live: &'a [Slot],
+    always_due: &'a Slots,
     /// The row has not changed, so nothing that has an effect is done again.
     is_verification: bool,
     /// A source has computed something from a column that has changed since.
@@ -69,13 +73,14 @@ impl<'a> Target<'a> {
         let tables = lock.tables.iter().map(|(layout, first)| (&**layout, *first)).collect();
         let (recheck, shares_keys) = (lock.recheck.as_deref(), lock.scope == LockScope::Key);
         let is_rechecked_first = lock.wait != LockWait::Skip && !recheck.is_some_and(Recheck::is_volatile);
-        Target { tables, recheck, input, shares_keys, is_rechecked_first }
+        Target { tables, recheck, input, shares_keys, clauses: &[], is_rechecked_first }
     }
 
     pub fn of_write(write: &'a Write, input: &'a Plan) -> Target<'a> {
         let (tables, recheck) = (smallvec![(&*write.layout, write.first)], write.recheck.as_deref());
         let is_rechecked_first = !recheck.is_some_and(Recheck::is_volatile);
-        Target { tables, recheck, input, shares_keys: false, is_rechecked_first }
+        let clauses = if let Action::Merge(clauses) = &write.action { &clauses[..] } else { &[] };
+        Target { tables, recheck, input, shares_keys: false, clauses, is_rechecked_first }
     }
 
     /// Whether a row that has gone from one key to the other is still in its table.
@@ -131,7 +136,7 @@ impl Execution<'_> {
                 changed.extend(columns);
             }
         }
-        if changed.is_empty() {
+        if changed.is_empty() && !self.was_written_alike(target, keys, found_at).await? {
             return Ok(Some(Fate::Same));
         }
         let Some(recheck) = target.recheck else { return Ok(None) };
@@ -160,6 +165,18 @@ impl Execution<'_> {
             }
         }
         Ok(())
+    }
+
+    /// For a row whose values are the same: whether a rival has held it, and a routine could tell what else that has done.
+    /// Checkers do not tell `SET n = n` from `FOR UPDATE`. Where they have forgotten, no routine is called a second time.
+    async fn was_written_alike(&self, target: &Target<'_>, keys: &[Key], since: Epoch) -> Outcome<bool> {
+        let mut conditions = target.clauses.iter().flat_map(|clause| &clause.condition);
+        let could_tell = target.recheck.is_some_and(Recheck::sees_rivals) || conditions.any(sees_rivals);
+        if target.shares_keys || !could_tell {
+            return Ok(false);
+        }
+        let (now, access) = (self.transaction.snapshot().await?, Access::reading(protocol::row::Columns::ALL));
+        Ok(Box::pin(self.transaction.has_conflicted(keys, access, since, now)).await? == Some(true))
     }
 
     async fn was_key_locked(&self, key: &Key, since: Epoch) -> Outcome<bool> {
@@ -203,7 +220,7 @@ impl Execution<'_> {
         self.restore(&input.live, row);
         recheck.as_found.iter().for_each(|&(copy, slot)| self.set(copy, self.get(slot)));
         let (before, outdated) = (self.frame.borrow().clone(), Cell::new(Outdated::Nothing));
-        let run = Run { before, live: &input.live, is_verification, outdated };
+        let run = Run { before, live: &input.live, always_due: &recheck.always_due, is_verification, outdated };
         changed.into_iter().for_each(|(slot, value)| self.set(slot, value));
         let mut made = self.run_steps(&recheck.steps, &run, is_verification).await?.then(Vec::new);
         made.iter_mut().for_each(|made| self.save(&input.live, made));
@@ -228,7 +245,7 @@ impl Execution<'_> {
                             return Ok(false);
                         }
                     }
-                    Step::Compute(slot, value) if is_due(value) => {
+                    Step::Compute(slot, value) if is_due(value) || run.always_due.contains(slot) && !run.is_verification => {
                         self.set(*slot, self.evaluate(value).await?)
                     }
                     Step::Test(_) | Step::Compute(..) => {}

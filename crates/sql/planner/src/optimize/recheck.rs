@@ -11,11 +11,15 @@ use types::{Kind, Text, Type};
 use super::row_by_row::has_volatile_expression;
 use super::{as_semi_join, each_operator};
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::recheck::{OuterJoin, Recheck, Step, any_step};
+use crate::plan::recheck::{OuterJoin, Recheck, Step, any_step, sees_rivals};
 use crate::plan::{Action, JoinKind, Node, Plan, Program, SetCall, Slots};
 
 pub(crate) fn add_rechecks(program: &mut Program) {
     let mut slot_names = std::mem::take(&mut program.slot_names);
+    let mut constant_ctes = Vec::new();
+    for cte in &mut program.ctes {
+        constant_ctes.push(is_constant_row(&mut cte.plan, &constant_ctes));
+    }
     each_operator(program, &mut |Plan { node, inputs, .. }| {
         let (locked, recheck, is_merge) = match node {
             Node::Lock(lock) => {
@@ -30,7 +34,7 @@ pub(crate) fn add_rechecks(program: &mut Program) {
             }
             _ => return,
         };
-        *recheck = Builder::new(locked, &mut slot_names).build(&mut inputs[0], is_merge).map(Box::new);
+        *recheck = Builder::new(locked, &constant_ctes, &mut slot_names).build(&mut inputs[0], is_merge).map(Box::new);
     });
     program.slot_names = slot_names;
 }
@@ -41,9 +45,12 @@ struct Builder<'a> {
     /// Those, and all that the steps so far may change.
     varying: Slots,
     as_found: Vec<(Slot, Slot)>,
+    always_due: Slots,
     /// A locked table is within a subquery that is not merged. PostgreSQL tests further conditions after the lock, so
     /// they make no joins here. Nor may they go ahead of a barrier's.
     is_past_subquery: bool,
+    /// For each WITH query, whether it [is one row of values](is_constant_row).
+    constant_ctes: &'a [bool],
     slot_names: &'a mut Vec<Text>,
 }
 
@@ -88,8 +95,8 @@ impl Block {
 }
 
 impl<'a> Builder<'a> {
-    fn new(locked: Slots, slot_names: &'a mut Vec<Text>) -> Self {
-        Builder { varying: locked.clone(), locked, as_found: Vec::new(), is_past_subquery: false, slot_names }
+    fn new(locked: Slots, constant_ctes: &'a [bool], slot_names: &'a mut Vec<Text>) -> Self {
+        Builder { varying: locked.clone(), locked, as_found: Vec::new(), always_due: Slots::new(), is_past_subquery: false, constant_ctes, slot_names }
     }
 
     /// `None` if a locked row does not reach the lock as it is, which leaves nothing but to start afresh.
@@ -102,7 +109,7 @@ impl<'a> Builder<'a> {
             }
             _ => self.add(input, &mut block)?,
         }
-        Some(Recheck { as_found: self.as_found, steps: block.into_steps() })
+        Some(Recheck { as_found: self.as_found, steps: block.into_steps(), always_due: self.always_due })
     }
 
     fn has_locked_table(&self, plan: &mut Plan) -> bool {
@@ -136,7 +143,10 @@ impl<'a> Builder<'a> {
             }
             Node::Project(values) => {
                 self.add(&mut inputs[0], block)?;
-                values.iter().for_each(|(slot, value)| self.add_value(*slot, value, block));
+                for (slot, value) in values {
+                    self.always_due.extend((has_locked_table && sees_rivals(value)).then_some(*slot));
+                    self.add_value(*slot, value, block);
+                }
             }
             Node::Filter(conjuncts) => {
                 self.add(&mut inputs[0], block)?;
@@ -162,7 +172,7 @@ impl<'a> Builder<'a> {
     }
 
     fn add_value(&mut self, slot: Slot, value: &Expr, block: &mut Block) {
-        if self.varies(value) || block.is_only_computed {
+        if self.varies(value) || block.is_only_computed || self.always_due.contains(&slot) {
             self.varying.insert(slot);
             block.put_off.push((slot, value.clone()));
         }
@@ -287,7 +297,7 @@ impl<'a> Builder<'a> {
         let Some((kind, mut partners, _)) = as_semi_join(conjunct).filter(|_| !is_in_policy) else {
             return Some(test);
         };
-        if !is_plainly_correlated(&mut partners) {
+        if !is_plainly_correlated(&mut partners) || is_constant_row(&mut partners, self.constant_ctes) {
             return Some(test);
         } else if kind == JoinKind::Anti {
             return None;
@@ -373,6 +383,22 @@ fn is_plainly_correlated(plan: &mut Plan) -> bool {
     matches!(plan.node, Node::Filter(_))
         && !matches!(plan.inputs[0].node, Node::Aggregate { .. })
         && plan.inputs[0].free(&[]).is_subset(&generations(&mut plan.inputs[0]))
+}
+
+/// Whether `plan` has no more than a row of values to select from. PostgreSQL puts those into the conditions, and so
+/// is left with no partner to keep.
+fn is_constant_row(plan: &mut Plan, constant_ctes: &[bool]) -> bool {
+    let mut is_so = true;
+    plan.walk(&mut |plan| {
+        is_so &= match &plan.node {
+            Node::Unit | Node::Filter(_) | Node::Project(_) | Node::Join(_) | Node::With { .. } => true,
+            Node::Values { rows, .. } => rows.len() == 1,
+            Node::Functions { .. } => is_merged(plan),
+            Node::CteScan { cte, .. } => constant_ctes.get(*cte) == Some(&true),
+            _ => false,
+        }
+    });
+    is_so
 }
 
 /// The slots by which `plan` reads WITH queries.

@@ -5,7 +5,7 @@
 //!
 //! Invariant: after the steps, no value that has reached the lock is computed from the row as it was before the change.
 
-use super::expression::{Expr, Slot};
+use super::expression::{Expr, Op, Slot};
 use super::parts::Parts;
 use super::{Node, Plan, Slots};
 
@@ -14,6 +14,8 @@ pub struct Recheck {
     /// The first slot of each pair is given what the second held when the row was found.
     pub as_found: Vec<(Slot, Slot)>,
     pub steps: Vec<Step>,
+    /// These are computed again whichever column has changed, since their routines see what the rival has done elsewhere.
+    pub always_due: Slots,
 }
 
 #[derive(Clone, Debug)]
@@ -78,6 +80,11 @@ pub(crate) fn prune(steps: &mut Vec<Step>, read: &Slots) -> bool {
     has_pruned
 }
 
+/// Whether `expr` may read tables at a snapshot of its own.
+pub fn sees_rivals(expr: &Expr) -> bool {
+    expr.is_volatile() && expr.any(&mut |it| matches!(it.op, Op::Routine(_) | Op::Subquery(_)))
+}
+
 impl Recheck {
     /// All that it reads counts as read by its lock, and so each row brings that along.
     pub(super) fn add_parts<'a>(&'a mut self, parts: &mut Parts<'a>) {
@@ -93,6 +100,12 @@ impl Recheck {
         )
     }
 
+    /// Whether a row may come out otherwise although a rival has left its values as they were.
+    pub fn sees_rivals(&self) -> bool {
+        !self.always_due.is_empty()
+            || any_step(&self.steps, &|step| matches!(step, Step::Test(it) if sees_rivals(it)))
+    }
+
     pub fn may_start_afresh(&self) -> bool {
         any_step(&self.steps, &|step| matches!(step, Step::Source { .. }))
     }
@@ -102,12 +115,15 @@ impl Recheck {
     pub fn unreliable_slots(&self, input: &Plan, mut locked: Slots) -> Slots {
         let mut plan = input.clone();
         let mut unreliable = &plan.written() - &input.live.iter().copied().collect();
+        let starts_afresh = |slot| {
+            any_step(&self.steps, &|it| matches!(it, Step::Source { output: None, inputs, .. } if inputs.contains(&slot)))
+        };
         plan.walk(&mut |plan| {
             let Node::Project(values) = &plan.node else { return };
             for (slot, value) in values {
                 let is_watched =
                     |step: &Step| matches!(step, Step::Source { output, .. } if *output == Some(*slot));
-                if value.reads(|read| locked.contains(&read)) {
+                if value.reads(|read| locked.contains(&read) && !starts_afresh(read)) {
                     locked.insert(*slot);
                     unreliable.extend(
                         (!value.is_volatile() && !any_step(&self.steps, &is_watched)).then_some(slot),
