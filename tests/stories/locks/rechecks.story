@@ -771,3 +771,77 @@ COMMIT;
 [b] ...
 --> id:int4
 --> 4
+
+=== a_volatile_condition_of_a_join_is_tested_again
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE shows (id int PRIMARY KEY, hall int, sales int); INSERT INTO shows VALUES (1, 1, 0); CREATE TABLE tickets (show int);
+--> CREATE TABLE
+--> INSERT 0 1
+--> CREATE TABLE
+CREATE TABLE halls AS SELECT 1 AS hall; CREATE TABLE doors AS SELECT 1 AS hall, door FROM generate_series(1, 2) door;
+--> SELECT 1
+--> SELECT 2
+CREATE FUNCTION sold(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT count(*) FROM tickets WHERE show = $1); END$$;
+--> CREATE FUNCTION
+BEGIN; UPDATE shows SET sales = sales + 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] UPDATE shows s SET sales = sales + 1 FROM doors d WHERE d.hall = s.hall AND sold(id) < 1;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 0
+BEGIN; UPDATE shows SET sales = sales + 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] SELECT id, door FROM shows s LEFT JOIN doors USING (hall) WHERE sold(id) < 2 ORDER BY door FOR UPDATE OF s;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | door:int4
+BEGIN; UPDATE shows SET sales = sales + 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] DELETE FROM shows s USING halls h, doors d WHERE h.hall = s.hall AND d.hall = h.hall AND sold(id) < h.hall + 2;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> DELETE 0
+BEGIN; UPDATE shows SET sales = sales + 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] MERGE INTO shows s USING halls h ON h.hall = s.hall AND sold(id) < 4 WHEN MATCHED THEN DELETE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> MERGE 0
+BEGIN; UPDATE shows SET sales = sales + 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] SELECT id, h.hall FROM shows s LEFT JOIN halls h ON h.hall = s.hall AND sold(id) < 5 JOIN doors d ON d.hall = s.hall FOR UPDATE OF s;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | hall:int4
+--> 1 | NULL
+--> 1 | NULL
+BEGIN; UPDATE shows SET sales = sales + 1; INSERT INTO tickets VALUES (1);
+--> BEGIN
+--> UPDATE 1
+--> INSERT 0 1
+[b] UPDATE shows s SET sales = sales + 1 FROM (SELECT * FROM halls WHERE sold(hall) < 6) h WHERE h.hall = s.hall;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 0

@@ -123,7 +123,7 @@ impl<'a> Builder<'a> {
     fn add(&mut self, plan: &mut Plan, block: &mut Block) -> Option<()> {
         let has_locked_table = self.has_locked_table(plan);
         if !has_locked_table && !block.is_only_computed {
-            if plan.free(&[]).is_disjoint(&self.varying) {
+            if plan.free(&[]).is_disjoint(&self.varying) && !has_condition_that_sees_rivals(plan) {
                 return Some(());
             } else if !is_merged(plan) {
                 self.add_source(plan, block);
@@ -182,7 +182,12 @@ impl<'a> Builder<'a> {
     fn add_conditions(&mut self, conjuncts: &[Expr], makes_joins: bool, block: &mut Block) {
         for conjunct in conjuncts {
             if conjunct.is_volatile() {
-                block.volatile_tests.push(conjunct.clone());
+                // A join remembers the answer for each row, but that is from before the wait.
+                let test = match &conjunct.op {
+                    Op::Subquery(memo) if memo.keeps_all_answers => &memo.output,
+                    _ => conjunct,
+                };
+                block.volatile_tests.push(test.clone());
             } else if block.is_only_computed {
                 block.test(conjunct.clone());
             } else if !self.varies(conjunct) {
@@ -355,6 +360,17 @@ fn is_merged(plan: &Plan) -> bool {
             Node::Functions { calls, .. } => calls.iter().all(gives_one_value),
             _ => false,
         }
+}
+
+/// Whether a part of `plan` that is merged into its query has a condition that [sees rivals](sees_rivals).
+fn has_condition_that_sees_rivals(plan: &Plan) -> bool {
+    governor::work(1);
+    let conjuncts = match &plan.node {
+        Node::Filter(conjuncts) => &conjuncts[..],
+        Node::Join(join) => &join.condition,
+        _ => &[],
+    };
+    is_merged(plan) && (conjuncts.iter().any(sees_rivals) || plan.inputs.iter().any(has_condition_that_sees_rivals))
 }
 
 /// Whether `plan` has nothing but conditions and values, as in `LATERAL (SELECT …)` without a FROM.

@@ -1,0 +1,43 @@
+# Testing the recheck
+
+[The recheck at the lock](one-recheck-at-the-lock.md) replaced a design that had lost updates. So a model that had written none of it tried to break it for over half an hour, with PostgreSQL 15 beside it.
+
+## What was tried
+
+| method | amount | judged by |
+|---|---|---|
+| Random histories: one statement, cursor or loop behind one or two holders | COUNT | Rows, answers, notices and audit rows equal PostgreSQL's behind the same waits, or in some serial order. PostgreSQL's lost updates do not count |
+| Cases written after reading the code | About 420 | The same |
+| Eight sessions that add to accounts and take jobs, in 27 spellings | STRESS | Each account, its ledger and its trigger's rows equal the acknowledged sum. Each job is taken once |
+
+The histories mixed six kinds of table, triggers, policies, views, joins, `LATERAL`, `MERGE`, upserts and writing `WITH` queries. Holders changed, moved, swapped, deleted and reinserted rows, and some rolled back.
+Half ran under `ledgerline.verify_rechecks`. Where PostgreSQL gives 40001 for a row that has changed its partition, a table without partitions stood in.
+
+## What was found
+
+All four wrong answers were at PostgreSQL's READ COMMITTED. Each now has a story in `tests/stories/locks/rechecks.story`, and a mutant.
+
+| what went wrong | why | the fix |
+|---|---|---|
+| `SELECT balance_of(id) - 10 AS rest … ORDER BY rest FOR UPDATE` lost an update, and so did a view's volatile column | A value was computed again only if its arguments had changed | A volatile routine above a locked table is always due |
+| `UPDATE shows … FROM doors WHERE sold(id) < 1` sold a second ticket | A join remembers a volatile condition's answer for each row, and the recheck asked that memory. A joined subquery's own conditions were no steps at all | The step is the bare condition |
+| The same without a join, behind `SET state = 'selling'` | The row had the same values, so it counted as unchanged | If a condition calls a volatile routine, the checkers are asked whether a rival has held the row |
+| `NOT EXISTS (SELECT FROM rule WHERE balance > most)` wrote a row that no longer fitted, where `rule` is one row of values | It was taken for a join, but PostgreSQL folds that row into the condition | It is tested again |
+
+The verification also raised a false alarm for a `WITH` inside `LATERAL`.
+
+The first 5,000 histories found only that false alarm. Their volatile functions read no table, so a skipped call looked like a repeated one. The join's bug showed within a minute of adding one that reads.
+The other three came from reading the code. Nothing was found at the default level, and the stress found nothing.
+
+## What the fixes cost
+
+Checkers do not tell an update that changes nothing from a `FOR UPDATE`. So behind a holder that has only locked the row, a volatile routine in a condition is called twice, where PostgreSQL calls it once.
+A skipped guard oversells, while PostgreSQL too repeats the call behind any holder that writes. Where a checker has forgotten that time, a row with the same values counts as unchanged, or a long statement would repeat its calls with no rival at all.
+The question costs a round trip for each such row, and is asked only after the statement has met a change.
+
+## Differences that were left
+
+- Behind a barrier view, PostgreSQL sorts and filters the changed rows. Here they are treated as a table's rows are, in both systems.
+- Where the answer depends on PostgreSQL's plan, as for `n IN (SELECT 200 UNION ALL SELECT 1200)`, ours is that of the other plan.
+- A `LATERAL` subquery that has a `LEFT JOIN` of its own keeps the partner that it chose by the old values.
+- `pg_blocking_pids` gave no blocker for an update that held 40,000 locks, since a gateway reports 16,384 at most.
