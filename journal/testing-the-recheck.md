@@ -6,9 +6,9 @@
 
 | method | amount | judged by |
 |---|---|---|
-| Random histories: one statement, cursor or loop behind one or two holders | COUNT | Rows, answers, notices and audit rows equal PostgreSQL's behind the same waits, or in some serial order. PostgreSQL's lost updates do not count |
-| Cases written after reading the code | About 420 | The same |
-| Eight sessions that add to accounts and take jobs, in 27 spellings | STRESS | Each account, its ledger and its trigger's rows equal the acknowledged sum. Each job is taken once |
+| Random histories: one statement, cursor or loop behind one or two holders | About 7,700 at READ COMMITTED, and 2,100 at the default level | Rows, answers, notices and audit rows equal PostgreSQL's behind the same waits, or in some serial order. PostgreSQL's lost updates do not count |
+| Cases written after reading the code | About 430 | The same |
+| Eight sessions that add to accounts and take jobs, in 28 spellings | 14,800 transactions in eight runs, two of them with 17 kills and pauses of checkers and sequencers | Each account, its ledger and its trigger's rows equal the acknowledged sum. Each job is taken once |
 
 The histories mixed six kinds of table, triggers, policies, views, joins, `LATERAL`, `MERGE`, upserts and writing `WITH` queries. Holders changed, moved, swapped, deleted and reinserted rows, and some rolled back.
 Half ran under `ledgerline.verify_rechecks`. Where PostgreSQL gives 40001 for a row that has changed its partition, a table without partitions stood in.
@@ -24,7 +24,7 @@ All four wrong answers were at PostgreSQL's READ COMMITTED. Each now has a story
 | The same without a join, behind `SET state = 'selling'` | The row had the same values, so it counted as unchanged | If a condition calls a volatile routine, the checkers are asked whether a rival has held the row |
 | `NOT EXISTS (SELECT FROM rule WHERE balance > most)` wrote a row that no longer fitted, where `rule` is one row of values | It was taken for a join, but PostgreSQL folds that row into the condition | It is tested again |
 
-The verification also raised a false alarm for a `WITH` inside `LATERAL`.
+The first three came with the new design, since 0.4.1 passes their stories. It fails the fourth. The verification also raised a false alarm for a `WITH` inside `LATERAL`.
 
 The first 5,000 histories found only that false alarm. Their volatile functions read no table, so a skipped call looked like a repeated one. The join's bug showed within a minute of adding one that reads.
 The other three came from reading the code. Nothing was found at the default level, and the stress found nothing.
@@ -37,7 +37,8 @@ The question costs a round trip for each such row, and is asked only after the s
 
 ## Differences that were left
 
-- Behind a barrier view, PostgreSQL sorts and filters the changed rows. Here they are treated as a table's rows are, in both systems.
+- PostgreSQL locks all rows of a barrier view before `ORDER BY … LIMIT` or a subquery's condition picks among them, and so goes by their new values. We give what both systems give for a table.
+  About ten histories differed so. Each row that they returned was locked, current and met its conditions, which is all that the level promises. To copy PostgreSQL, a queue behind such a view would lock all of its jobs.
 - Where the answer depends on PostgreSQL's plan, as for `n IN (SELECT 200 UNION ALL SELECT 1200)`, ours is that of the other plan.
 - A `LATERAL` subquery that has a `LEFT JOIN` of its own keeps the partner that it chose by the old values.
 - `pg_blocking_pids` gave no blocker for an update that held 40,000 locks, since a gateway reports 16,384 at most.

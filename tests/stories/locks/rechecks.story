@@ -845,3 +845,28 @@ COMMIT;
 --> COMMIT
 [b] ...
 --> UPDATE 0
+
+=== a_barrier_view_picks_its_rows_to_lock_as_a_table_does
+-- PostgreSQL locks all rows of the view first, and so sorts by the new values.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE jobs (id int PRIMARY KEY, rank int); INSERT INTO jobs VALUES (1, 1), (2, 2); CREATE VIEW own WITH (security_barrier) AS SELECT * FROM jobs WHERE id > 0;
+--> CREATE TABLE
+--> INSERT 0 2
+--> CREATE VIEW
+BEGIN; UPDATE jobs SET rank = 3 WHERE id = 1;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT * FROM jobs ORDER BY rank LIMIT 1 FOR SHARE;
+--> waits
+[c] SELECT * FROM own ORDER BY rank LIMIT 1 FOR SHARE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | rank:int4
+--> 1 | 3
+[c] ...
+--> id:int4 | rank:int4
+--> 1 | 3
+--[postgres]> id:int4 | rank:int4
+--[postgres]> 2 | 2

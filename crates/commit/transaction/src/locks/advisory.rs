@@ -104,7 +104,13 @@ impl Transaction {
     }
 
     /// The same, but `None` if the checkers have forgotten.
-    pub async fn has_conflicted(&self, keys: &[Key], access: Access, from: Epoch, to: Epoch) -> Result<Option<bool>> {
+    pub async fn has_conflicted(
+        &self,
+        keys: &[Key],
+        access: Access,
+        from: Epoch,
+        to: Epoch,
+    ) -> Result<Option<bool>> {
         let give_up = self.database.now() + self.database.config().read_timeout;
         if from >= to || keys.is_empty() {
             return Ok(Some(false));

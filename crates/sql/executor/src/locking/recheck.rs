@@ -175,7 +175,8 @@ impl Execution<'_> {
         if target.shares_keys || !could_tell {
             return Ok(false);
         }
-        let (now, access) = (self.transaction.snapshot().await?, Access::reading(protocol::row::Columns::ALL));
+        let (now, access) =
+            (self.transaction.snapshot().await?, Access::reading(protocol::row::Columns::ALL));
         Ok(Box::pin(self.transaction.has_conflicted(keys, access, since, now)).await? == Some(true))
     }
 
@@ -220,7 +221,8 @@ impl Execution<'_> {
         self.restore(&input.live, row);
         recheck.as_found.iter().for_each(|&(copy, slot)| self.set(copy, self.get(slot)));
         let (before, outdated) = (self.frame.borrow().clone(), Cell::new(Outdated::Nothing));
-        let run = Run { before, live: &input.live, always_due: &recheck.always_due, is_verification, outdated };
+        let run =
+            Run { before, live: &input.live, always_due: &recheck.always_due, is_verification, outdated };
         changed.into_iter().for_each(|(slot, value)| self.set(slot, value));
         let mut made = self.run_steps(&recheck.steps, &run, is_verification).await?.then(Vec::new);
         made.iter_mut().for_each(|made| self.save(&input.live, made));
@@ -245,7 +247,9 @@ impl Execution<'_> {
                             return Ok(false);
                         }
                     }
-                    Step::Compute(slot, value) if is_due(value) || run.always_due.contains(slot) && !run.is_verification => {
+                    Step::Compute(slot, value)
+                        if is_due(value) || run.always_due.contains(slot) && !run.is_verification =>
+                    {
                         self.set(*slot, self.evaluate(value).await?)
                     }
                     Step::Test(_) | Step::Compute(..) => {}

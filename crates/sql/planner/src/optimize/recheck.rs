@@ -34,7 +34,9 @@ pub(crate) fn add_rechecks(program: &mut Program) {
             }
             _ => return,
         };
-        *recheck = Builder::new(locked, &constant_ctes, &mut slot_names).build(&mut inputs[0], is_merge).map(Box::new);
+        *recheck = Builder::new(locked, &constant_ctes, &mut slot_names)
+            .build(&mut inputs[0], is_merge)
+            .map(Box::new);
     });
     program.slot_names = slot_names;
 }
@@ -96,7 +98,15 @@ impl Block {
 
 impl<'a> Builder<'a> {
     fn new(locked: Slots, constant_ctes: &'a [bool], slot_names: &'a mut Vec<Text>) -> Self {
-        Builder { varying: locked.clone(), locked, as_found: Vec::new(), always_due: Slots::new(), is_past_subquery: false, constant_ctes, slot_names }
+        Builder {
+            varying: locked.clone(),
+            locked,
+            as_found: Vec::new(),
+            always_due: Slots::new(),
+            is_past_subquery: false,
+            constant_ctes,
+            slot_names,
+        }
     }
 
     /// `None` if a locked row does not reach the lock as it is, which leaves nothing but to start afresh.
@@ -370,7 +380,8 @@ fn has_condition_that_sees_rivals(plan: &Plan) -> bool {
         Node::Join(join) => &join.condition,
         _ => &[],
     };
-    is_merged(plan) && (conjuncts.iter().any(sees_rivals) || plan.inputs.iter().any(has_condition_that_sees_rivals))
+    is_merged(plan)
+        && (conjuncts.iter().any(sees_rivals) || plan.inputs.iter().any(has_condition_that_sees_rivals))
 }
 
 /// Whether `plan` has nothing but conditions and values, as in `LATERAL (SELECT …)` without a FROM.

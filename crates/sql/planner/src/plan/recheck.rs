@@ -116,7 +116,10 @@ impl Recheck {
         let mut plan = input.clone();
         let mut unreliable = &plan.written() - &input.live.iter().copied().collect();
         let starts_afresh = |slot| {
-            any_step(&self.steps, &|it| matches!(it, Step::Source { output: None, inputs, .. } if inputs.contains(&slot)))
+            any_step(
+                &self.steps,
+                &|it| matches!(it, Step::Source { output: None, inputs, .. } if inputs.contains(&slot)),
+            )
         };
         plan.walk(&mut |plan| {
             let Node::Project(values) = &plan.node else { return };
