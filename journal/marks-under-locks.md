@@ -53,6 +53,11 @@ Three details each cost a wrong first guess:
 
 A staged load leaves no marks, since a million of them would push everything else out of the checkers' history. It changes its table's storage, so a transaction that has locked a parent validates the definitions of all the tables that it has read.
 
+## Triggers
+
+PostgreSQL locks a row `FOR UPDATE` before it fires a `BEFORE DELETE` trigger, or a `BEFORE UPDATE` trigger of a statement that names a unique column. At first, children passed here if the key then stayed as it was. So a soft delete that counted them missed one.
+Such a statement now takes that lock with its rows. To take it just before each trigger would have been shorter, but costs a round trip for each row, and a wait there would fire the earlier rows' triggers again.
+
 ## What it costs
 
 - Each child adds one key to its check and one change to its entry for each parent. In a transaction block that is not yet learned, it also sends one lock request to each checker with a parent.
@@ -64,7 +69,6 @@ A staged load leaves no marks, since a million of them would push everything els
 
 - `FOR KEY SHARE` still locks the whole row, so it holds up updates that PostgreSQL lets pass.
 - A parent's `DELETE` does not wait for an open child. One of them fails with 40001, as before.
-- PostgreSQL locks a row `FOR UPDATE` before it fires a `BEFORE DELETE` trigger, or a `BEFORE UPDATE` trigger of a statement that names a unique column. If the key then stays as it was, children pass here.
 - Without an index on the foreign key, a parent's `DELETE` conflicts with any write of the children's table. Under PostgreSQL's READ COMMITTED only matching rows count now.
   At the default level that scan is all that tells of a child which has come and gone, so narrowing it would trade a 40001 for a missed commit.
 - A check of a foreign key still counts after `ROLLBACK TO`, so a parent's removal can fail a transaction that has taken its child back.

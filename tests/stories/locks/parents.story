@@ -129,3 +129,94 @@ SET lock_timeout = '300ms';
 COPY lines (order_id) FROM STDIN;
 <-- "2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n2\n1\n"
 --> ERROR 55P03
+
+=== a_trigger_that_keeps_a_deleted_row_counts_every_child
+CREATE TABLE orders (id int PRIMARY KEY, code int UNIQUE); CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders); CREATE TABLE closed (lines bigint); INSERT INTO orders VALUES (1);
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE FUNCTION count_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO closed SELECT count(*) FROM lines WHERE order_id = OLD.id; RETURN NEW; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER count_lines BEFORE UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION count_lines();
+--> CREATE TRIGGER
+BEGIN; INSERT INTO lines VALUES (1, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] BEGIN; DELETE FROM orders WHERE id = 1;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> BEGIN
+--> DELETE 0
+[c] INSERT INTO lines VALUES (2, 1);
+--> waits
+[b] COMMIT;
+--> COMMIT
+[c] ...
+--> INSERT 0 1
+SELECT lines FROM closed;
+--> lines:int8
+--> 1
+
+=== a_trigger_of_an_update_that_names_a_key_counts_every_child
+CREATE TABLE orders (id int PRIMARY KEY, code int UNIQUE); CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders); CREATE TABLE closed (lines bigint); INSERT INTO orders VALUES (1);
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE FUNCTION count_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO closed SELECT count(*) FROM lines WHERE order_id = OLD.id; RETURN NEW; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER count_lines BEFORE UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION count_lines();
+--> CREATE TRIGGER
+BEGIN; INSERT INTO lines VALUES (1, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] BEGIN; UPDATE orders SET code = code WHERE id = 1;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> BEGIN
+--> UPDATE 1
+[c] INSERT INTO lines VALUES (2, 1);
+--> waits
+[b] COMMIT;
+--> COMMIT
+[c] ...
+--> INSERT 0 1
+SELECT lines FROM closed;
+--> lines:int8
+--> 1
+
+=== a_trigger_of_a_merge_into_partitions_counts_every_child
+CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE all_orders PARTITION OF orders DEFAULT; CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders); CREATE TABLE closed (lines bigint); INSERT INTO orders VALUES (1);
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE FUNCTION count_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO closed SELECT count(*) FROM lines WHERE order_id = OLD.id; RETURN NEW; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER count_lines BEFORE UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION count_lines();
+--> CREATE TRIGGER
+BEGIN; INSERT INTO lines VALUES (1, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] BEGIN; MERGE INTO orders USING (VALUES (1)) v (n) ON id = n WHEN MATCHED THEN DELETE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> BEGIN
+--> MERGE 0
+[c] INSERT INTO lines VALUES (2, 1);
+--> waits
+[b] COMMIT;
+--> COMMIT
+[c] ...
+--> INSERT 0 1
+SELECT lines FROM closed;
+--> lines:int8
+--> 1

@@ -634,6 +634,11 @@ impl Index {
         self.kind != IndexKind::Plain && self.exclusion.is_none()
     }
 
+    /// As in PostgreSQL, to change a row's key in such an index is to lock the row `FOR UPDATE`.
+    pub fn could_be_referenced(&self) -> bool {
+        self.is_unique() && self.predicate.is_none() && self.columns().is_some()
+    }
+
     pub fn is_constraint(&self) -> bool {
         matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey | IndexKind::Exclusion)
     }

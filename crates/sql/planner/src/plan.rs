@@ -9,6 +9,7 @@ pub mod expression;
 mod family;
 pub(crate) mod implication;
 mod inverted;
+mod key_lock;
 mod layout;
 pub mod lowered;
 mod opened;

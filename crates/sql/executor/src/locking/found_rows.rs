@@ -155,16 +155,28 @@ impl Execution<'_> {
     }
 
     async fn lock_found(&self, write: &Write, rows: &[Key]) -> Outcome<()> {
+        match &write.action {
+            Action::Update(update) if !update.counters.is_empty() => Ok(()),
+            _ => self.lock_to_change(rows, self.keeps_out_children(write)).await,
+        }
+    }
+
+    /// Whether it locks its rows as `FOR UPDATE` would, before it knows what becomes of their keys.
+    pub(crate) fn keeps_out_children(&self, write: &Write) -> bool {
+        matches!(write.action, Action::Delete) && self.context.locks_keys() || write.fires_under_key_lock()
+    }
+
+    pub(crate) async fn lock_to_change(&self, rows: &[Key], keeps_out_children: bool) -> Outcome<()> {
         let both;
-        let (keys, mode) = match &write.action {
+        let (keys, mode) = match keeps_out_children {
             _ if rows.is_empty() => return Ok(()),
-            Action::Update(update) if !update.counters.is_empty() => return Ok(()),
-            Action::Delete if self.context.locks_keys() => {
+            true if self.context.locks_keys() => {
                 // Asked for at once, a row is given back if whoever shares its key turns out to wait for it.
                 both = self.in_scope(rows.to_vec(), LockScope::Both);
                 (&both[..], LockMode::Update)
             }
-            _ => (rows, LockMode::Write),
+            true => (rows, LockMode::UpdateParent),
+            false => (rows, LockMode::Write),
         };
         Ok(lock_rows_to_write(self.transaction, keys, mode, self.context.lock_wait(), MOST_LOCKS).await?)
     }

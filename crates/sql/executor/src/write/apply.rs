@@ -289,11 +289,6 @@ pub(crate) fn write_in_place(
     Ok(())
 }
 
-/// As in PostgreSQL, to change a row's key in such an index is to lock the row `FOR UPDATE`.
-pub(super) fn could_be_referenced(index: &catalog::Index) -> bool {
-    index.is_unique() && index.predicate.is_none() && index.columns().is_some()
-}
-
 /// The rows that are written would lack their entries in an index that is made before they commit.
 fn guard_definition(transaction: &Transaction, table: &Table) {
     transaction.guard_schema(TableId(table.oid));
@@ -402,8 +397,8 @@ pub(crate) async fn write_part(
             // Children that name the primary key itself are kept out by its retirement.
             if layout.is_referenced
                 && before != after
-                && could_be_referenced(definition)
-                && layout.table.indexes[1..].iter().any(could_be_referenced)
+                && definition.could_be_referenced()
+                && layout.table.indexes[1..].iter().any(catalog::Index::could_be_referenced)
             {
                 rekeyed.extend(row_keys[0].clone().filter(|_| new.is_some()));
             }

@@ -10,14 +10,12 @@ use protocol::Key;
 use protocol::row::Columns;
 use transaction::{LockMode, Transaction, existence_key};
 
-use super::apply::could_be_referenced;
 use crate::locking::{catch_up_if_stale, lock_rows, uncharged_if_many};
 
 /// PostgreSQL then locks the row `FOR UPDATE`, whatever value the key gets.
 fn assigns_key(layout: &Layout, clause: &OnConflict) -> bool {
-    let keys = layout.table.indexes.iter().filter(|index| could_be_referenced(index));
-    let columns = Vec::from_iter(keys.filter_map(catalog::Index::columns).flatten());
-    clause.update.iter().flat_map(|update| &update.assignments).any(|(place, _)| columns.contains(place))
+    let assignments = clause.update.iter().flat_map(|update| &update.assignments);
+    layout.has_key_among(&Vec::from_iter(assignments.map(|it| it.0)))
 }
 
 /// For each key in an index, the key and contents of the row that has it. Waits its turn for

@@ -7,16 +7,16 @@ use std::rc::Rc;
 use catalog::IndexKind;
 use context::failure::Outcome;
 use context::pace;
-use planner::plan::{Action, Layout, LockScope, MergeClause, Plan, Update, Write};
+use planner::plan::{Action, Layout, MergeClause, Plan, Update, Write};
 use protocol::{Epoch, Key};
 use transaction::{Isolation, LockMode};
 use types::{Error, Value, code};
 
 use super::apply::Change;
 use crate::Execution;
+use crate::locking::lock_rows;
 use crate::locking::recheck::Target;
 use crate::locking::waiting::{Found, Locked};
-use crate::locking::{MOST_LOCKS, lock_rows, lock_rows_to_write};
 use crate::query::memory::{Reservation, Spool};
 use crate::routine::trigger::Operation;
 
@@ -34,10 +34,6 @@ struct Step<'a> {
 impl Step<'_> {
     fn row<'r>(&'r self, rows: &'r Spool) -> &'r [Value] {
         self.renewed.as_deref().map_or(rows.row(self.place), |renewed| &renewed.0)
-    }
-
-    fn deletes(&self) -> bool {
-        matches!(self.write.action, Action::Delete)
     }
 }
 
@@ -98,7 +94,7 @@ impl Execution<'_> {
             match found_at {
                 Some(_) => steps = Box::pin(self.lock_and_choose_again(merging, rows, steps)).await?,
                 None => {
-                    self.lock_for_steps(steps.iter().filter_map(|it| Some((it.key.as_ref()?, it.deletes()))))
+                    self.lock_for_steps(steps.iter().filter_map(|it| Some((it.key.as_ref()?, it.write))))
                         .await?
                 }
             }
@@ -160,7 +156,7 @@ impl Execution<'_> {
         let matched = steps.iter().enumerate().filter_map(|(index, step)| Some((index, [step.key.clone()?])));
         let (mut found, target) = (Found::new(found_at, matched), Target::of_write(merge, input));
         let lock = async |keys: &[[Key; 1]], indexes: &[usize]| {
-            let wanted = keys.iter().zip(indexes).map(|([key], &index)| (key, steps[index].deletes()));
+            let wanted = keys.iter().zip(indexes).map(|([key], &index)| (key, steps[index].write));
             self.lock_for_steps(wanted).await.map(|()| (0..keys.len()).collect())
         };
         let row_at = |index: usize| rows.row(steps[index].place);
@@ -220,22 +216,14 @@ impl Execution<'_> {
         Ok(None)
     }
 
-    /// Takes the locks that an UPDATE and a DELETE of the same `rows` would. Each key comes with whether its row is deleted.
-    async fn lock_for_steps(&self, rows: impl Iterator<Item = (&Key, bool)>) -> Outcome<()> {
+    /// Takes the locks that an UPDATE and a DELETE of the same `rows` would.
+    async fn lock_for_steps(&self, rows: impl Iterator<Item = (&Key, &Write)>) -> Outcome<()> {
         let (mut whole, mut contents) = (Vec::new(), Vec::new());
-        for (key, is_deleted) in rows {
-            if is_deleted && self.context.locks_keys() { &mut whole } else { &mut contents }
-                .push(key.clone());
+        for (key, write) in rows {
+            if self.keeps_out_children(write) { &mut whole } else { &mut contents }.push(key.clone());
         }
-        for (keys, mode) in
-            [(self.in_scope(whole, LockScope::Both), LockMode::Update), (contents, LockMode::Write)]
-        {
-            if !keys.is_empty() {
-                lock_rows_to_write(self.transaction, &keys, mode, self.context.lock_wait(), MOST_LOCKS)
-                    .await?;
-            }
-        }
-        Ok(())
+        self.lock_to_change(&whole, true).await?;
+        self.lock_to_change(&contents, false).await
     }
 }
 

@@ -160,8 +160,9 @@ fn lock_mode(node: &Node) -> Option<LockMode> {
     match node {
         Node::Lock(lock) if lock.wait != LockWait::Skip => Some(lock.marking_mode()),
         Node::Write(write) => match &write.action {
-            Action::Update(update) if update.counters.is_empty() => Some(LockMode::Write),
-            Action::Delete => Some(LockMode::Write),
+            Action::Update(update) if !update.counters.is_empty() => None,
+            _ if write.fires_under_key_lock() => Some(LockMode::UpdateParent),
+            Action::Update(_) | Action::Delete => Some(LockMode::Write),
             _ => None,
         },
         _ => None,
