@@ -6,7 +6,7 @@ It found **one way to a second history, and one outage that needed an operator.*
 ## The runs
 
 Each was made by a recorder with a model, kept outside the repository: five machines as network namespaces, TLS, and about 110 clients in one database for each meaning of READ COMMITTED.
-They ran on eight cores of a host with 32, which builds and other tests kept saturated, and runs 3 to 6 overlapped. *Load* is the host's mean load average, and *pressure* the share of time in which some task waited for a processor.
+They ran on eight cores of a host with 32, which builds and other tests kept saturated, and some runs overlapped. *Load* is the host's mean load average, and *pressure* the share of time in which some task waited for a processor.
 
 | run | commit | seed | faults | load, pressure | commits | longest read, gap | verdict |
 |---|---|---|---|---|--:|---|---|
@@ -16,12 +16,15 @@ They ran on eight cores of a host with 32, which builds and other tests kept sat
 | 4 | 13bfde8e | 504 | All, for 100 s with twice the crowd: 2 were dealt | 144, 81% | 95,532 | 2.06 s, 0.24 s | **Failed:** c, d |
 | 5 | 13bfde8e | 505 | 17 blackouts, which lose all that was not synced | 121, 57% | 36,096 | 1.11 s, none | Held |
 | 6 | 13bfde8e | 506 | 7 old disks | 156, 89% | 27,724 | 0.56 s, 0.50 s | Held |
+| 7 | 0.4.1 | 501 | As in run 1, for comparison | 127, 81% | 352,978 | 1.74 s, 0.10 s | **Failed:** a, and b for the listeners |
+| 8 | 13bfde8e | 508 | 23 crashes, pauses, cuts, lost disks and flurries in 150 s | 142, 82% | 120,624 | 1.86 s, 0.44 s | **Failed:** c |
+| 9 | 56dcabe4 with the two fixes, less optimized | 509 | 19 blackouts, crashes, pauses, cuts and flurries in 150 s, at half the pace | 142, 81% | 46,282 | 1.91 s, 0.75 s | **Failed:** c |
 
-**No run lost a commit, applied one twice or in part, panicked, or needed an operator.** A `scale` in a flurry took 83 to 114 s, which is why so few faults were dealt. These were the breaches:
+**No run lost a commit, applied one twice or in part, panicked, or needed an operator.** A `scale` in a flurry took 83 to 114 s, and 65 s on 0.4.1, which is why so few faults were dealt. These were the breaches:
 
-- **a. A rolling restart of 37 processes had not ended after the recorder's 180 s (D11).** It was at the 31st. That of run 3 took 162 s.
+- **a. A rolling restart of 37 processes had not ended after the recorder's 180 s (D11).** It was at the 31st, and 0.4.1 at the 33rd. That of run 3 took 162 s.
 - **b. A consumer and two listeners heard no more (D76, D33).** Their gateway's machine had been frozen and replaced, and they had neither a timeout nor keepalives, which the promises ask of clients. So the model judged little of one database in run 1. From run 3 on, a silent consumer connected again after 15 s.
-- **c. Twice, at PostgreSQL's READ COMMITTED, an `UPDATE` by key changed no row, although a row had that key throughout.** Each had waited for a transaction that deleted or moved the row, and inserted another under its key. PostgreSQL does not find that new row either (D116), and version 15 gave `UPDATE 0` when the move was tried on it. The model does not allow for that.
+- **c. Four times, at PostgreSQL's READ COMMITTED, an `UPDATE` by key changed no row, although a row had that key throughout.** Each had waited for a transaction that deleted or moved the row, and inserted another under its key. PostgreSQL does not find that new row either (D116), and version 15 gave `UPDATE 0` when the move was tried on it. That is [as documented](../docs/read-committed.md), and the model does not allow for it.
 - **d. One read failed with 40001 after 2.063 s (B6),** at the gateway of a machine that had just been cut off. The gateway gives up after 1.7 s, and the processors were 98% busy, but the load was not shown to be the cause.
 
 ## What was found
@@ -82,7 +85,7 @@ A cut of the first history was still on its way when the disks went back. The ch
 | Marks of locks, and parent locks | By reading, also for how 0.4.1's stores, caches and logs take a mark | Nothing |
 | `promote`'s claim and handover | Only by reading | Nothing |
 
-Mixed versions were not run. Two prices remain, and both are in [the promises](../docs/promises.md#beyond-one-failure):
+Neither mixed versions nor a blackout during `scale` were run, and no optimized build with the fixes was recorded. Two prices remain, and both are in [the promises](../docs/promises.md#beyond-one-failure):
 
 - If one replica of the sequencer dies, and a second pauses within a second of that for over 2 s, the cluster needs an operator.
 - A start of the whole cluster waits for a dead machine's router, even if that has been relieved and `status` was healthy.
