@@ -66,5 +66,5 @@ A model read the first differences of each. In most, PostgreSQL commits where Le
 
 A pass of 636 stories took 690 processor-seconds at optimization level 1, which was 261 s on four cores of a busy machine. It was not timed with the release build, which is two to three times faster.
 
-The simulator has no sockets, threads or RocksDB, which each reproduction had. So `make test` also runs the stories once on a real cluster, one after another.
+The simulator has no sockets, threads or RocksDB, which each reproduction had. So `make test` also runs the stories on a real cluster, one after another, with [each meaning of READ COMMITTED](checks-changed-for-0.5.md#the-reproductions-that-became-stories).
 Parameters are sent as text, and a story cannot yet check a notice. The stories that `crates/sql/session/tests` tells in Rust, at three isolation levels, have not been converted.
