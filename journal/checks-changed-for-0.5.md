@@ -2,7 +2,7 @@
 
 A test that is changed along with the code may hide the bug that it was meant to find. So a second reader, who had written none of them, read every change to an existing
 test, check or mutant since 0.4.1. **Four were weaker than before, and have been made strict again.** The reader was a model, so these verdicts are model-labelled.
-They come from reading the diffs. The scripts and reproductions that became stories had another reader, and are not listed here.
+They come from reading the diffs. A further reading covers [the later changes](#later-changes) and [a tenth of the reproductions that became stories](#the-reproductions-that-became-stories).
 
 ## Weaker, and restored
 
@@ -48,3 +48,48 @@ Of these changes, only the router's stories above were weaker. The simulator's w
 
 One older weakness remains. `a_former_owner_of_0_4_0_loses_her_columns_by_the_upgrade` checks nothing while the changelog mentions the leftover right.
 The test of the review covers that case.
+
+## Later changes
+
+Another language model, which had written none of them, read these diffs. Its verdicts are model-labelled too. It ran none of these tests, and planted no mutant.
+
+### Less is checked
+
+These follow from [giving up version 8](giving-up-version-8.md), and have not been restored.
+
+| check | what is lost | what remains |
+|---|---|---|
+| `no_request_for_a_transaction_id_fails_during_a_rolling_upgrade` begins at 0.4.1 | It no longer shows its first bug, which needed a planned stop at version 8 | The same demands, in an upgrade that really rolls. A killed checker has its own test |
+| `a_domains_unvalidated_check_stays_so_under_0_4_0` is deleted | It went back to 0.4.0, which is no longer possible | `cluster/upgrades` demands a format that shuts 0.4.0 out |
+| `an_ordinary_cluster_is_upgraded_with_no_flag_and_no_mark` | The dump may now have marks before `upgrade`, also when it comes from 0.4.1 | Any mark afterwards fails it |
+| `session/tests/upgrades.rs` makes old objects by a mark | No version rises in it. In the test of what is printed, two `RETURN` bodies became quoted ones, and two views are wrapped in subqueries | The same answers. The real 0.4.0 makes such objects only in the slow set |
+| `a_standard_body_from_before_the_upgrade_keeps_its_meaning` uses the real 0.4.0 | It is in the slow set, so `make test` no longer runs it | The same checks |
+
+### As strict, or stricter
+
+| change | why |
+|---|---|
+| Three tests of a standby, and `an_upgrade_that_fails…`, begin at 0.4.1 | Only the version's number changes in their checks. Delays and limits are the same |
+| 0.4.0 itself begins the backup in `a_backup_notices_a_copy…`, and prints the old checks in `an_upgrade_renews…` | The checks are the same, and the old state is the real one |
+| The review of rights expects version 9 of a directory of 0.4.0 | It is still one exact number, which a refusal must leave alone |
+| The journal's stories match slices with digests, and one of placement no longer sets version 9 | Their assertions are the same |
+| Eight mutants follow new text | Each plants the same bug |
+| The four restorations above | They only add demands |
+| `second-history` ignores the cuts of the timeline that was newest at the fault | Those belong to the first history, since a second one draws another nonce. The seed that was wrongly accused is now in the test |
+| `out-of-touch` has three more cases, and 60 seeds for 40 | A seed may draw another case than before, but each old case is expected as often |
+| Nobody listed it: the mutant "a MERGE that turns to deleting does not lock the key" is gone, and another names a new story | That lock was needless and is deleted. Its story remains |
+
+## The reproductions that became stories
+
+The same model compared 52 of the 521 with their stories. It drew them by Python's `random.Random(20270110).sample`, from the sorted paths of the deleted files that have a story.
+**All 52 have the same statements, sessions, roles and order, and demand every answer that the file did.** Many demand more. No variant or exemption excuses an answer that the file forbade.
+Only polls of `pg_locks` and queries for a process id are left out. Timeouts of 10 or 20 s became 30 s, and none of them was the check.
+
+**Two of the 52 had lost their configuration, which is now restored.** They are `a_row_that_does_not_match_is_not_locked` and `a_child_finds_a_parent_whose_partition_has_made_its_index_a_primary_key`.
+Their files chose PostgreSQL's READ COMMITTED. The stories hold with either meaning, so they are exempt from neither, and the real cluster ran them with the default.
+The simulator has PostgreSQL's meaning only without the fast paths, or with prepared statements, an ordinary role and tiny sizes. A search of all 521 found 24 such stories.
+
+So `make test` now runs the stories on a real cluster with each meaning. All 641 of that time passed the new run at the first try, in 398 s summed over four clusters, at optimization level 1 on a busy machine.
+An exemption for the 24 would have cost no time, but would have ended their runs with the default.
+
+The other 469 reproductions were not compared, and neither were the scripts.
