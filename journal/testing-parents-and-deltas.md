@@ -36,7 +36,28 @@ To have `FOR UPDATE` always give the parent lock back would mend all at once. It
 
 - `ADD COLUMN … serial` after an update of the table's counter failed with 0A000. The lock before the first draw looked like a write.
 - At PostgreSQL's READ COMMITTED, a `COPY` of children committed while `FOR UPDATE` held their parent: 50 wrong totals in 3 s, and 92 on 0.4.1. It now queues for its parents, up to 262,144 of them, also when it is staged.
-  It takes hints, since a load is promised to outlast a checker. So it can still pass `FOR UPDATE` if that checker fails during the `COPY`.
+  It takes hints, since a load is promised to outlast a checker. That left the gaps of the next section.
+
+## A load that holds no lock on a parent
+
+`crates/sql/session/tests/loaded_children.rs` has a holder count the children while a load is open, and then commits both. Both commits succeeded in four cases:
+a staged `COPY` after a checker's restart, a `COPY` beyond the limit on parents (lowered to 10), a staged `COPY` with a deferred key, and a staged `INSERT … SELECT` into a table with rows.
+We had expected only the first two. An unstaged `COPY` of 3,000 rows did not show the first, since it does not outlast the restart.
+
+Only the last option was built.
+
+| option | |
+|---|---|
+| Have `FOR UPDATE` take the parent lock here too | A third key for each row, and a staged load leaves no marks there |
+| Validate the children's definition, as the default level does | Each staged load and each `CREATE INDEX` would fail holders, which this level promises not to do |
+| Change the parents' definition when a hint is lost | Fails that table's writers too, and all other loads of its children |
+| Leave a shared mark on a key that holders read | A checker lets readers pass shared marks |
+| **A second guard for the parents' table, which only `FOR UPDATE` requires** | The commit proves its hints by their lease ids, as it does its locks. It touches the guard only if it cannot |
+
+Two loads that touch one guard conflict, so the later one rereads at a new snapshot. That works only for an unstaged load that has done nothing but insert.
+A staged load moves its snapshot just before its commit, so it fails only if the two commit at nearly the same moment.
+
+It costs `FOR UPDATE` of a referenced table one more key in its check, at a checker that is asked anyway. A load keeps up to 262,144 more keys in memory. Neither was measured.
 
 ## What is left
 

@@ -166,6 +166,9 @@ impl Transaction {
         let (lanes, mut give_up, mut hurry_until) = (self.lanes(), None, None);
         loop {
             self.database.ensure_unsealed()?;
+            if !self.state().loaded_parents.is_empty() {
+                self.state().touch_guards_of_unheld_parents();
+            }
             self.ensure_room()?;
             self.check_rows_of_deltas().await?;
             if !lanes.is_empty() {
@@ -191,7 +194,7 @@ impl Transaction {
                         rarely(|| unless_stopped(stop, self.pass_harmless_change(key.clone()))).await;
                     passed.inspect_err(|_| self.note_loss_to_parents_holder(&key))?
                 }
-                Step::ConfirmLocks => rarely(|| self.confirm_locks()).await?,
+                Step::ConfirmLocks => rarely(|| self.confirm_locks_and_loaded_parents()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {
                         return Err(machine.obstacle);

@@ -93,6 +93,8 @@ pub struct Config {
     pub huge_commit_bytes: usize,
     /// Checkers are sent a summary of more reads than this, and are asked about a refresh in parts of this size.
     pub most_exact_reads: usize,
+    /// A load queues for no more parents than this. See [`crate::parents_guard`].
+    pub most_loaded_parents: usize,
     /// A longer row is sent to its journal in pieces of this size.
     pub row_piece_bytes: usize,
     /// Must be well under the checkers' lease.
@@ -133,6 +135,7 @@ impl Default for Config {
             large_commit_bytes: 256 << 10,
             huge_commit_bytes: 16 << 20,
             most_exact_reads: 16_384,
+            most_loaded_parents: crate::MOST_LOCKS_OF_BULK_WORK,
             row_piece_bytes: 128 << 10,
             renew_locks_every: timing::STALL,
             hold_after: timing::IDLE_TIMEOUT,

@@ -30,6 +30,7 @@ pub use commit::read_write_set::Expected;
 pub use database::{Config, Database};
 pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;
+pub use locks::loaded_parents::parents_guard;
 pub use locks::queue_entries::RowLock;
 pub use locks::regaining::Regained;
 pub use locks::turn::Losses;

@@ -11,6 +11,7 @@ pub(crate) mod earlier_deltas;
 mod escalation;
 pub(crate) mod hand_over;
 pub(crate) mod intention;
+pub(crate) mod loaded_parents;
 pub(crate) mod lockers;
 pub(crate) mod lost;
 pub(crate) mod marks;
@@ -185,9 +186,10 @@ impl Transaction {
     /// has lasted. To lock the same keys afterwards costs nothing.
     ///
     /// [`LockMode::Child`] shares the existence of these parents, and never has the statement run again.
+    /// [`LockMode::ChildAtCommit`] only notes them. Either way they count as [a load's](loaded_parents).
     pub async fn hint(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        if mode == LockMode::Child {
-            return rarely(|| self.queue_for_existence(keys, wait)).await;
+        if matches!(mode, LockMode::Child | LockMode::ChildAtCommit) {
+            return rarely(|| self.queue_for_existence(keys, mode, wait)).await;
         }
         match self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
             // The checker may be full of those who wait for the client's transaction that this one serves.

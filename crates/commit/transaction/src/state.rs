@@ -39,6 +39,7 @@ mod vouching;
 
 use crate::admission::Class;
 use crate::admission::limiter::Permit;
+use crate::locks::loaded_parents::LoadedParents;
 use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
 use crate::locks::queue_entries::{Locked, QueueEntries};
@@ -163,6 +164,7 @@ pub(crate) struct State {
     pub predictor: Predictor,
     pub trace: Trace,
     pub schema: SchemaUse,
+    pub loaded_parents: LoadedParents,
     redefined: Redefined,
     left_behind: LeftBehind,
     pub queue_entries: QueueEntries,

@@ -143,16 +143,17 @@ impl<'a> Load<'a> {
         if self.rows.len() < BATCH_ROWS { Ok(()) } else { Box::pin(self.write_if_due()).await }
     }
 
-    /// An `INSERT` locks them later, since it can run again.
     fn note_parents(&mut self, row: &[Value]) {
-        if self.wait().is_none() && self.context.locks_keys() {
+        if self.context.locks_keys() {
             self.parents.note(&self.layout.table, row);
         }
     }
 
     async fn queue_for_parents(&mut self) -> Outcome<()> {
         let (parents, table) = (std::mem::take(&mut self.parents), self.layout.table.clone());
-        self.alongside(parents.queue(self.context, self.transaction, &table)).await
+        // An `INSERT` can run again.
+        let locks_later = self.wait().is_some();
+        self.alongside(parents.queue(self.context, self.transaction, &table, locks_later)).await
     }
 
     fn has_many_rows(&self) -> bool {

@@ -397,6 +397,10 @@ pub(super) async fn lock_first(
             Box::pin(transaction.catch_up_if_forgotten(&keys, present)).await?;
         }
         transaction.note_lock_is_asked_for();
+        if context.locks_keys() && lock.marking_mode() == LockMode::UpdateParent {
+            let storages = taken.iter().flat_map(|&place| &rows[place]).filter_map(Key::table);
+            storages.for_each(|storage| transaction.guard_schema(transaction::parents_guard(storage)));
+        }
         // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
         for (layout, _) in &lock.tables {
             let leaves = layout.family.iter().flat_map(|family| &family.leaves).map(|leaf| &leaf.layout);

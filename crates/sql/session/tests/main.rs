@@ -12,6 +12,7 @@ mod deltas;
 mod exclusions;
 mod inverted_indexes;
 mod isolation;
+mod loaded_children;
 mod loads;
 mod lock_holders;
 mod lock_marks;

@@ -131,6 +131,11 @@ impl Cluster {
         self.start_gateway(Some(&machine), |_| Vec::new()).1
     }
 
+    /// That of the gateways which are added from now on.
+    pub fn gateway_config(&mut self) -> &mut transaction::Config {
+        &mut self.plan.settings.gateway
+    }
+
     /// Freezes every node in `role`.
     pub fn pause(&mut self, role: Role) {
         self.plan.topology.nodes_in(role).for_each(|node| self.world.pause(node, true));

@@ -16,6 +16,7 @@
 //! Invariant: a new attempt is made only once the last is known never to commit, so at most one does.
 
 use super::attempts::Fate;
+use crate::locks::loaded_parents::is_parents_guard;
 use crate::state::buffer::{Write, Writes};
 use crate::{Config, Error, Isolation, Result};
 use flow::Backoff;
@@ -141,6 +142,11 @@ impl Machine {
                 self.validation = Validation::Reads;
                 self.obstacle = Error::Conflict(key.clone());
                 Step::Rebase(key)
+            }
+            // Another load has touched it, which is nothing to this one.
+            Some(Write::Touch) if is_parents_guard(&key) => {
+                self.obstacle = Error::SnapshotTooOld;
+                Step::Reread
             }
             None if key.is_parent_lock() => {
                 self.obstacle = Error::Conflict(key.clone());

@@ -11,6 +11,7 @@
 use super::buffer::{Read, Target, Write};
 use super::refresh::seen;
 use super::{State, covered, row_beside};
+use crate::locks::loaded_parents::is_parents_guard;
 use crate::state::snapshot::Grounds;
 use crate::{Database, Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
@@ -129,7 +130,7 @@ impl State {
             return None;
         }
         let mut dependences = Vec::new();
-        for (key, write) in pace.over(self.writes.iter()) {
+        for (key, write) in pace.over(self.writes.iter()).filter(|(key, _)| !is_parents_guard(key)) {
             let Write::Put(_) = write else { return None };
             dependences.push((key.clone(), Dependence::Vacancy));
         }

@@ -1,4 +1,4 @@
-//! Queueing for the parents of a `COPY` whose rows make no ordinary writes, where keys are locked.
+//! Queueing for the parents of a load whose rows make no ordinary writes, where keys are locked.
 
 use catalog::Table;
 use context::Context;
@@ -25,17 +25,17 @@ impl CopiedParents {
         self.0.iter().any(|keys| keys.len() >= limits::KEYS_PER_TURN)
     }
 
-    pub async fn queue(self, context: &Context, transaction: &Transaction, table: &Table) -> Outcome<()> {
-        for (key, keys) in table.foreign_keys.iter().zip(self.0).filter(|it| !context.is_deferred(it.0)) {
-            if transaction.locks_held() + keys.len() > transaction::MOST_LOCKS_OF_BULK_WORK {
-                break;
-            }
+    /// The parents of a deferred key are only noted for the commit, and so are all if the statement `locks_later`.
+    pub async fn queue(self, context: &Context, transaction: &Transaction, table: &Table, locks_later: bool) -> Outcome<()> {
+        for (key, keys) in table.foreign_keys.iter().zip(self.0) {
+            let is_later = locks_later || context.is_deferred(key);
+            let mode = if is_later { LockMode::ChildAtCommit } else { LockMode::Child };
             let mut parents = parents_without_nulls(context, key, keys)?;
             if context.catalog().table(key.parent).indexes[0].oid != key.parent_index {
                 let found = transaction.get(&parents, Reading::Schema).await?;
                 parents.extend(rows_behind_entries(&context.catalog(), key, &parents, &found)?);
             }
-            transaction.hint(&parents, LockMode::Child, context.lock_wait()).await?;
+            transaction.hint(&parents, mode, context.lock_wait()).await?;
         }
         Ok(())
     }
