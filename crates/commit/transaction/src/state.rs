@@ -39,9 +39,9 @@ mod vouching;
 
 use crate::admission::Class;
 use crate::admission::limiter::Permit;
-use crate::locks::loaded_parents::LoadedParents;
 use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
+use crate::locks::loaded_parents::LoadedParents;
 use crate::locks::queue_entries::{Locked, QueueEntries};
 use crate::predict::Predictor;
 use crate::read::inflow::SharedInflow;

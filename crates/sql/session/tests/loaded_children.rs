@@ -54,7 +54,8 @@ fn restart_checkers(world: &mut World, loaders: &[&Connection]) {
 
 /// Locks an order, and counts its lines.
 fn hold(world: &mut World, holder: &mut Connection, order: u32) -> String {
-    let lock = format!("BEGIN; SET LOCAL lock_timeout = '1s'; SELECT FROM orders WHERE id = {order} FOR UPDATE");
+    let lock =
+        format!("BEGIN; SET LOCAL lock_timeout = '1s'; SELECT FROM orders WHERE id = {order} FOR UPDATE");
     world.cluster.block_on(holder.run(&lock)).unwrap();
     world.ask(holder, &format!("SELECT count(*) FROM lines WHERE parent = {order}"))
 }

@@ -27,7 +27,12 @@ pub(crate) struct Holding<Keys = Key> {
 
 impl State {
     pub(crate) fn holdings(&self, topology: &Topology) -> SmallVec<[Holding; 2]> {
-        gather_with(self.queue_entries.locks().chain(self.hints_on_loaded_parents()), topology, Key::clone, |_, _| {})
+        gather_with(
+            self.queue_entries.locks().chain(self.hints_on_loaded_parents()),
+            topology,
+            Key::clone,
+            |_, _| {},
+        )
     }
 }
 

@@ -174,7 +174,12 @@ impl Transaction {
 
     /// For a `COPY` where keys are locked, and `FOR UPDATE` takes a parent's existence key in place of its parent lock. If that
     /// key has changed, the commit fails, since it requires the key to stay as it was.
-    pub(super) async fn queue_for_existence(&self, parents: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+    pub(super) async fn queue_for_existence(
+        &self,
+        parents: &[Key],
+        mode: LockMode,
+        wait: Wait,
+    ) -> Result<()> {
         let is_exposed =
             |parent: &&Key| !self.holds_exclusively(parent) && !self.state().staged.contains(parent);
         let keys = Vec::from_iter(parents.iter().filter(is_exposed).map(existence_key));

@@ -251,3 +251,27 @@ impl Retry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `FOR UPDATE` holds the parent lock while it waits for the row, so the other order makes a cycle.
+    #[test]
+    fn a_turn_takes_a_parent_lock_before_its_row() {
+        let row = Key::new(7, TableId::FIRST_FOR_USERS, b"order");
+        for is_row_own in [false, true] {
+            let losses = Losses::default();
+            losses.time_needed.set(Some(Duration::from_millis(1)));
+            losses.note_row(&row, is_row_own);
+            losses.note(&row.parent_lock(), std::iter::empty());
+            for count in 2..=LOSSES_BEFORE_TABLES {
+                losses.note(&row, std::iter::empty());
+                let order =
+                    losses.next_turn().map(|it| Vec::from_iter(it.own_rows.into_iter().chain(it.rows)));
+                let expected = (count >= LOSSES_BEFORE_ROWS).then(|| vec![row.parent_lock(), row.clone()]);
+                assert_eq!(order, expected, "after {count} losses");
+            }
+        }
+    }
+}

@@ -26,7 +26,13 @@ impl CopiedParents {
     }
 
     /// The parents of a deferred key are only noted for the commit, and so are all if the statement `locks_later`.
-    pub async fn queue(self, context: &Context, transaction: &Transaction, table: &Table, locks_later: bool) -> Outcome<()> {
+    pub async fn queue(
+        self,
+        context: &Context,
+        transaction: &Transaction,
+        table: &Table,
+        locks_later: bool,
+    ) -> Outcome<()> {
         for (key, keys) in table.foreign_keys.iter().zip(self.0) {
             let is_later = locks_later || context.is_deferred(key);
             let mode = if is_later { LockMode::ChildAtCommit } else { LockMode::Child };
