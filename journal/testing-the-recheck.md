@@ -6,7 +6,7 @@
 
 | method | amount | judged by |
 |---|---|---|
-| Random histories: one statement, cursor or loop behind one or two holders | About 7,700 at READ COMMITTED, and 2,100 at the default level | Rows, answers, notices and audit rows equal PostgreSQL's behind the same waits, or in some serial order. PostgreSQL's lost updates do not count |
+| Random histories: one statement, cursor or loop behind one or two holders | About 7,700 at READ COMMITTED, and 3,200 at the default level | Rows, answers, notices and audit rows equal PostgreSQL's behind the same waits, or in some serial order. PostgreSQL's lost updates do not count |
 | Cases written after reading the code | About 430 | The same |
 | Eight sessions that add to accounts and take jobs, in 28 spellings | 14,800 transactions in eight runs, two of them with 17 kills and pauses of checkers and sequencers | Each account, its ledger and its trigger's rows equal the acknowledged sum. Each job is taken once |
 
