@@ -19,6 +19,8 @@ They ran on eight cores of a host with 32, which builds and other tests kept sat
 | 7 | 0.4.1 | 501 | As in run 1, for comparison | 127, 81% | 352,978 | 1.74 s, 0.10 s | **Failed:** a, and b for the listeners |
 | 8 | 13bfde8e | 508 | 23 crashes, pauses, cuts, lost disks and flurries in 150 s | 142, 82% | 120,624 | 1.86 s, 0.44 s | **Failed:** c |
 | 9 | 56dcabe4 with the two fixes, less optimized | 509 | 19 blackouts, crashes, pauses, cuts and flurries in 150 s, at half the pace | 142, 81% | 46,282 | 1.91 s, 0.75 s | **Failed:** c |
+| 10 | 902aee43, which has the fixes, less optimized | 510 | 13 crashes, pauses, cuts, old disks and flurries in 80 s, at half the pace | 102, 73% | 66,910 | 1.73 s, 0.31 s | Held |
+| 11 | 319ca6e9, which lacks them | 511 | 14 of as many kinds, in 90 s | 130, 68% | 125,346 | 1.73 s, 0.48 s | Held |
 
 **No run lost a commit, applied one twice or in part, panicked, or needed an operator.** A `scale` in a flurry took 83 to 114 s, and 65 s on 0.4.1, which is why so few faults were dealt. These were the breaches:
 
