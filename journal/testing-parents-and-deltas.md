@@ -59,6 +59,8 @@ A staged load moves its snapshot just before its commit, so it fails only if the
 
 It costs `FOR UPDATE` of a referenced table one more key in its check, at a checker that is asked anyway. A load keeps up to 262,144 more keys in memory. Neither was measured.
 
+No test loses a hint alone. A restart of all checkers takes the load's table lock too, which has the commit ask about its hints anyway. So a mutant that left the hints out of the commit's lease ids survived.
+
 ## What is left
 
 - A transaction that reads a parent and then adds a child gets 40001 if `FOR UPDATE` changed what it read: half of them in the mix above, and none on 0.4.1. That follows from the promise.
