@@ -38,6 +38,7 @@ pub(crate) struct State {
     scope: Scope,
     idle_scope: Scope,
     next_round: Time,
+    last_survey: Time,
     next_survey: Time,
     /// When to ask the sequencers, if nobody else is being asked.
     next_follow: Time,
@@ -84,6 +85,7 @@ impl Monitor {
             scope,
             idle_scope: scope,
             next_round: Time::ZERO,
+            last_survey: Time::ZERO,
             next_survey: Time::ZERO,
             next_follow: Time::ZERO,
             schema_changed: Epoch::default(),
@@ -119,6 +121,21 @@ impl Monitor {
     /// must be [`Scope::Everyone`].
     pub async fn hear_everyone(&self) {
         while !self.0.borrow().has_heard_everyone() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// Asks every node in the next round, and waits for those that have been answering.
+    pub(crate) async fn hear_afresh(&self) {
+        let before = self.0.borrow().last_survey;
+        self.0.borrow_mut().next_survey = Time::ZERO;
+        while self.0.borrow().last_survey == before {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        let began = self.0.borrow().last_survey;
+        let is_due =
+            |it: &Contact| matches!(it.word, Word::Heard { .. }) && it.asked.is_some_and(|at| at <= began);
+        while self.0.borrow().contacts.values().any(is_due) {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     }
@@ -201,7 +218,7 @@ impl State {
         self.schema_changed = changes.fold(self.schema_changed, Epoch::max);
         let survey_is_due = context.now >= self.next_survey;
         if survey_is_due {
-            self.next_survey = context.now + SURVEY_INTERVAL;
+            (self.last_survey, self.next_survey) = (context.now, context.now + SURVEY_INTERVAL);
         }
         let mut nodes = topology.sequencer.clone();
         if self.scope == Scope::Everyone {

@@ -208,6 +208,10 @@ impl Console {
         }
         self.last_visit.set(Some(Instant::now()));
         self.monitor.set_scope(Scope::Everyone);
+        // Prometheus dates its samples by its own clock.
+        if path == "/metrics" {
+            self.monitor.hear_afresh().await;
+        }
         self.monitor.hear_everyone().await;
         match path {
             "/" => ok("text/html", include_str!("../page/index.html").into()),
