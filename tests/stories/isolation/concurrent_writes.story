@@ -56,3 +56,48 @@
 --> ERROR 40001
 [a] UPDATE sections SET name = 'stalls' WHERE id = 1;
 --> UPDATE 1
+
+=== sold_out_is_not_said_after_a_rewrite_has_restocked
+CREATE TABLE tiers (id int PRIMARY KEY, unsold int CHECK (unsold >= 0)); CREATE TABLE wallets (id int); INSERT INTO tiers VALUES (1, 0);
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+BEGIN; SELECT count(*) FROM wallets;
+--> BEGIN
+--> count:int8
+--> 0
+[b] ALTER TABLE tiers ALTER unsold TYPE bigint USING 3;
+--> ALTER TABLE
+UPDATE tiers SET unsold = unsold - 1 WHERE id = 1;
+--> UPDATE 1
+--[rc-snapshot]> ERROR 40001
+
+=== sold_out_is_not_said_to_an_upsert_after_a_rewrite_has_restocked
+CREATE TABLE tiers (id int PRIMARY KEY, unsold int CHECK (unsold >= 0)); CREATE TABLE wallets (id int); INSERT INTO tiers VALUES (1, 0);
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+BEGIN; SELECT count(*) FROM wallets;
+--> BEGIN
+--> count:int8
+--> 0
+[b] ALTER TABLE tiers ALTER unsold TYPE bigint USING 3;
+--> ALTER TABLE
+INSERT INTO tiers VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET unsold = tiers.unsold - 1;
+--> INSERT 0 1
+--[rc-snapshot]> ERROR 40001
+
+=== sold_out_is_not_said_to_a_handler_after_a_rewrite_has_restocked
+CREATE TABLE tiers (id int PRIMARY KEY, unsold int CHECK (unsold >= 0)); CREATE TABLE wallets (id int); INSERT INTO tiers VALUES (1, 0);
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+BEGIN; SELECT count(*) FROM wallets;
+--> BEGIN
+--> count:int8
+--> 0
+[b] ALTER TABLE tiers ALTER unsold TYPE bigint USING 3;
+--> ALTER TABLE
+DO $$ BEGIN UPDATE tiers SET unsold = unsold - 1 WHERE id = 1; EXCEPTION WHEN check_violation THEN RAISE 'sold out'; END $$;
+--> DO
+--[rc-snapshot]> ERROR 40001

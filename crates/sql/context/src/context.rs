@@ -5,6 +5,7 @@ mod deferral;
 mod exports;
 mod packed_keys;
 mod plan_cache_key;
+mod refusal;
 mod relations;
 mod rerun;
 mod rights;

@@ -366,14 +366,19 @@ impl<'a> Activation<'a> {
     ) -> Outcome<Answer> {
         self.admit(program)?;
         let plain = program.without_deltas.as_ref().map(|plain| (plain, self.caller.context.mark()));
-        match (self.afresh(|| self.execute(program, parameters, wanted)).await, plain) {
+        let done = match (self.afresh(|| self.execute(program, parameters, wanted)).await, plain) {
             // It has written nothing yet, since a statement with deltas calls nothing that writes before its end.
             (Err(Failure::CounterMatters), Some((plain, mark))) => {
                 self.caller.context.go_back_to(&mark);
                 rarely(|| self.afresh(|| self.execute(plain, parameters, wanted))).await
             }
             (done, _) => done,
+        };
+        let (context, transaction) = (self.caller.context, self.caller.transaction);
+        if program.writes && done.as_ref().is_err_and(|failure| context.may_be_outdated_refusal(transaction, failure)) {
+            rarely(|| context.confirm_refusal(transaction)).await?;
         }
+        done
     }
 
     async fn afresh<F: Future<Output = Outcome<Answer>>>(
