@@ -2,7 +2,7 @@
 
 One page for each key decision: the problem, the options with their measurements, and what we guessed wrong.
 A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand now.
-[`patches`](patches) has the code of the designs that lost, and [`figures`](figures) the plots.
+[`patches`](patches) has the code of the designs that lost or [are not yet merged](built-and-not-merged.md), and [`figures`](figures) the plots.
 Every *review* on these pages was made by a language model, separately from the work that it examined.
 
 ## Versions
@@ -36,6 +36,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Testing the locks of parents and deltas](testing-parents-and-deltas.md): what held under stress, and the cycles of waits that did not
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 - [What the fixes of 0.5 cost a checkout](the-cost-of-the-fixes-of-0.5.md): about a tenth more processor time, on a noisy host
+- [Failed runs of 0.5](failed-runs-of-0.5.md): each run of the suite or the drill that failed, and why
+- [Built, and not yet merged](built-and-not-merged.md): the pass, deltas in any statement, and [sorted files](sorted-files.md)
 
 - [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 ## The fixes since 0.3
