@@ -21,6 +21,7 @@ They ran on eight cores of a host with 32, which builds and other tests kept sat
 | 9 | 56dcabe4 with the two fixes, less optimized | 509 | 19 blackouts, crashes, pauses, cuts and flurries in 150 s, at half the pace | 142, 81% | 46,282 | 1.91 s, 0.75 s | **Failed:** c |
 | 10 | 902aee43, which has the fixes, less optimized | 510 | 13 crashes, pauses, cuts, old disks and flurries in 80 s, at half the pace | 102, 73% | 66,910 | 1.73 s, 0.31 s | Held |
 | 11 | 319ca6e9, which lacks them | 511 | 14 of as many kinds, in 90 s | 130, 68% | 125,346 | 1.73 s, 0.48 s | Held |
+| 12 | 9bf9b6da, optimized and with the fixes. Started by a model that wrote other parts of 0.5, on twelve cores | 601 | All, for 180 s: 14 were dealt | About 90 | 394,075 | 1.71 s, 0.47 s | Held |
 
 **No run lost a commit, applied one twice or in part, panicked, or needed an operator.** A `scale` in a flurry took 83 to 114 s, and 65 s on 0.4.1, which is why so few faults were dealt. These were the breaches:
 

@@ -375,7 +375,9 @@ impl<'a> Activation<'a> {
             (done, _) => done,
         };
         let (context, transaction) = (self.caller.context, self.caller.transaction);
-        if program.writes && done.as_ref().is_err_and(|failure| context.may_be_outdated_refusal(transaction, failure)) {
+        if program.writes
+            && done.as_ref().is_err_and(|failure| context.may_be_outdated_refusal(transaction, failure))
+        {
             rarely(|| context.confirm_refusal(transaction)).await?;
         }
         done

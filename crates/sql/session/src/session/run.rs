@@ -383,7 +383,9 @@ impl Session {
                         rarely(|| transaction.confirm_earlier_statements()).await?;
                         return Err(error.into());
                     }
-                    (Err(failure), _) if program.writes && self.context.may_be_outdated_refusal(transaction, &failure) => {
+                    (Err(failure), _)
+                        if program.writes && self.context.may_be_outdated_refusal(transaction, &failure) =>
+                    {
                         rarely(|| self.context.confirm_refusal(transaction)).await?;
                         return Err(failure);
                     }
