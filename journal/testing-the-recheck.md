@@ -32,7 +32,10 @@ The other three came from reading the code. Nothing was found at the default lev
 ## What the fixes cost
 
 Checkers do not tell an update that changes nothing from a `FOR UPDATE`. So behind a holder that has only locked the row, a volatile routine in a condition is called twice, where PostgreSQL calls it once.
-A skipped guard oversells, while PostgreSQL too repeats the call behind any holder that writes. Where a checker has forgotten that time, a row with the same values counts as unchanged, or a long statement would repeat its calls with no rival at all.
+A skipped guard oversells, while PostgreSQL too repeats the call behind any holder that writes.
+Where a checker has forgotten that time, storage's change log tells whether the row was written. At first such a row counted as unchanged, which skipped the guard.
+To count it as changed would have had a long statement repeat its calls with no rival at all. That is now left for when storage cannot tell either.
+The test that forces this found a second place: a write's lock compared only the values where its checker had forgotten, and so never came to the recheck.
 The question costs a round trip for each such row, and is asked only after the statement has met a change.
 
 ## Differences that were left

@@ -15,7 +15,7 @@ pub fn span(lookup: &Lookup) -> KeyRange {
     match lookup {
         Lookup::Key(key) => KeyRange::only(cut(key)),
         Lookup::Merge(merge) => KeyRange::only(cut(&merge.scan.range.start)),
-        Lookup::Departures(query) => KeyRange::only(cut(&query.keys.start)),
+        Lookup::Departures(query) | Lookup::Writes(query) => KeyRange::only(cut(&query.keys.start)),
         Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => {
             let start = cut(&range.start);
             KeyRange { end: cut(&range.end).max(start.successor()), start }

@@ -66,9 +66,8 @@ fn is_answered_ahead(asker: Asker, subject: &Subject, ahead: Option<&Ahead>) -> 
             let run = if *reverse { known.leading_to(&range.end) } else { known.around(&range.start) };
             run.is_some() && !range.is_empty()
         }
-        Subject::Read(Lookup::Size(_) | Lookup::Departures(_) | Lookup::Merge(_)) | Subject::Probe(_) => {
-            false
-        }
+        Subject::Read(Lookup::Size(_) | Lookup::Departures(_) | Lookup::Writes(_) | Lookup::Merge(_))
+        | Subject::Probe(_) => false,
     }
 }
 
@@ -353,10 +352,11 @@ impl Reader {
                         / (4 * READS_PER_TURN);
                 asker.answer(Answer::Page(page), context);
             }
-            (Subject::Read(Lookup::Departures(query)), _) => {
+            (Subject::Read(ref lookup @ (Lookup::Departures(ref query) | Lookup::Writes(ref query))), _) => {
+                let tells_writes = matches!(lookup, Lookup::Writes(_));
                 // Even an empty page may have taken this much work.
                 self.charge(asker, self.config.page_bytes, context.now);
-                asker.answer(store.departures(&query, self.config.page_bytes)?, context);
+                asker.answer(store.departures(query, tells_writes, self.config.page_bytes)?, context);
             }
             (Subject::Read(Lookup::Size(asked)), Some(version))
                 if let Some(keys) =

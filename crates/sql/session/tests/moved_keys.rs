@@ -157,6 +157,36 @@ fn a_slow_write_runs_once_if_the_forgotten_change_was_of_another_row() {
     assert_eq!(runs, "1");
 }
 
+const GUARD: &str = "
+    CREATE TABLE tickets (cart int); ALTER DATABASE ledgerline SET shop.calls = 0;
+    CREATE FUNCTION has_room(int) RETURNS bool LANGUAGE plpgsql AS 'DECLARE is_so bool; BEGIN
+      is_so := NOT EXISTS (SELECT FROM tickets WHERE cart = $1);
+      IF set_config(''shop.calls'', (current_setting(''shop.calls'')::int + 1)::text, false) = ''1''
+      THEN PERFORM pg_sleep(6); END IF;
+      RETURN is_so; END'";
+
+#[test]
+fn a_guard_is_called_again_behind_a_forgotten_update_that_changed_no_value() {
+    let sale = "UPDATE carts SET owner = owner WHERE id = 1; INSERT INTO tickets VALUES (1)";
+    let answers = [
+        "UPDATE carts SET owner = 'own' WHERE id + 0 = 1 AND has_room(id)",
+        "DELETE FROM carts WHERE id + 0 = 1 AND has_room(id)",
+        "SELECT count(*) FROM (SELECT FROM carts WHERE id + 0 = 1 AND has_room(id) FOR UPDATE) free",
+        "MERGE INTO carts USING (VALUES (1)) s (n) ON id + 0 = n WHEN MATCHED AND has_room(id) THEN DELETE",
+    ]
+    .map(|write| write_past_forgotten(GUARD, write, sale).2);
+    assert_eq!(answers, ["UPDATE 0", "DELETE 0", "0", "MERGE 0"]);
+}
+
+#[test]
+fn a_guard_is_called_once_if_no_forgotten_update_was_of_its_row() {
+    let setup = format!("{GUARD}; INSERT INTO carts SELECT generate_series(4, 30)");
+    let write = "UPDATE carts SET owner = 'own' WHERE id <> 2 AND has_room(id)";
+    let (mut world, mut writer, answer) =
+        write_past_forgotten(&setup, write, "UPDATE carts SET owner = owner WHERE id = 2");
+    assert_eq!([answer, world.ask(&mut writer, "SHOW shop.calls")], ["UPDATE 29", "29"]);
+}
+
 #[test]
 fn a_statement_fails_if_storage_has_forgotten_too() {
     let retention = std::time::Duration::from_millis(200);

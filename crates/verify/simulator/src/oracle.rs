@@ -311,7 +311,7 @@ impl Oracle {
             // An estimate has no truth.
             (Lookup::Size(_), _) => Ok(()),
             // A client judges what it makes of these.
-            (Lookup::Departures(_), _) => Ok(()),
+            (Lookup::Departures(_) | Lookup::Writes(_), _) => Ok(()),
             (Lookup::Scan(_) | Lookup::Merge(_), _) => Err("that is no page".into()),
         };
         verdict

@@ -28,6 +28,8 @@ pub enum Lookup {
     Size(KeyRange),
     Departures(Box<DepartureQuery>),
     Merge(Box<Merge>),
+    /// Answered as [`Lookup::Departures`] is, but every write counts, even one that changed no value. From version 10.
+    Writes(Box<DepartureQuery>),
 }
 
 /// The same scan in several buckets, of which only the first rows in the order of their columns are wanted.

@@ -1,4 +1,4 @@
-//! Tells from the change log which rows have been deleted or moved.
+//! Tells from the change log which rows have been deleted or moved, or written at all.
 
 use super::Store;
 use crate::change_log::{self, Logged};
@@ -12,7 +12,12 @@ const PASSED_BYTES_PER_SENT: usize = 2;
 
 impl<E: Engine> Store<E> {
     /// One page of the answer, which takes about as much work as `page_bytes` of rows.
-    pub fn departures(&self, query: &DepartureQuery, page_bytes: usize) -> Result<Answer> {
+    pub fn departures(
+        &self,
+        query: &DepartureQuery,
+        tells_writes: bool,
+        page_bytes: usize,
+    ) -> Result<Answer> {
         let DepartureQuery { table, keys, from, through } = query;
         if *through > self.applied {
             return Ok(Answer::Elsewhere);
@@ -33,7 +38,11 @@ impl<E: Engine> Store<E> {
                 return Break(());
             }
             work += key.len();
-            if let Logged::Departed(to) = logged
+            let told = match logged {
+                Logged::Departed(to) => Some(to),
+                Logged::Written => tells_writes.then_some(None),
+            };
+            if let Some(to) = told
                 && key[1..].starts_with(&table)
                 && keys.contains(key)
             {

@@ -104,7 +104,7 @@ impl Transaction {
     }
 
     /// The same, but `None` if the checkers have forgotten.
-    pub async fn has_conflicted(
+    pub(crate) async fn has_conflicted(
         &self,
         keys: &[Key],
         access: Access,

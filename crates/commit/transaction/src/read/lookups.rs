@@ -268,7 +268,7 @@ impl Reads {
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
             | (Answer::Page(_), Lookup::Scan(_) | Lookup::Merge(_))
-            | (Answer::Departures { .. }, Lookup::Departures(_))
+            | (Answer::Departures { .. }, Lookup::Departures(_) | Lookup::Writes(_))
             | (Answer::Size { .. }, Lookup::Size(_)) => {
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 if pending.asks.len() > 1 && pending.inflow.borrow().is_flowing(now) {
@@ -727,7 +727,7 @@ fn range_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a RangeSpec {
 fn piece_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a (KeyRange, RangeSpec) {
     match lookup {
         Lookup::Key(key) => topology.ranges.get(key),
-        Lookup::Departures(query) => topology.ranges.get(&query.keys.start),
+        Lookup::Departures(query) | Lookup::Writes(query) => topology.ranges.get(&query.keys.start),
         Lookup::Size(keys) => topology.ranges.get(&keys.start),
         Lookup::Merge(merge) if merge.scan.reverse => topology.ranges.get(&merge.scan.range.end),
         Lookup::Merge(merge) => topology.ranges.get(&merge.scan.range.start),

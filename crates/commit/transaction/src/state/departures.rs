@@ -1,21 +1,30 @@
-//! Reads from storage's change log which rows have been deleted or moved, where a checker no longer remembers that.
+//! Reads from storage's change log which rows have been deleted, moved or written, where a checker no longer remembers that.
 //!
 //! A replica walks its log for each question, however few keys that is about. So a statement keeps what it has read.
 
 use super::existence_key;
 use crate::{Error, Result, Transaction};
-use protocol::message::check::Fate;
+use protocol::message::check::{Access, Fate};
 use protocol::message::probe::LogPosition;
 use protocol::message::read::{Answer, Departure, DepartureQuery, Lookup};
-use protocol::{Epoch, Key, KeyRange, Node, TableId};
+use protocol::row::Columns;
+use protocol::{ClusterVersion, Epoch, Key, KeyRange, Node, TableId};
 use std::collections::BTreeMap;
 
 /// A statement asks about this many rows one by one, and then about whole ranges. One that is about a few rows thus
 /// never has to hold the keys of a rival's huge deletion.
 const MOST_SINGLE_ROWS: usize = 8;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Subject {
+    Departures,
+    /// Every write counts as a departure.
+    Writes,
+}
+
 /// All departures from some keys of one table, in the epochs after `after` and up to `through`.
 pub(crate) struct LogExcerpt {
+    subject: Subject,
     table: TableId,
     keys: KeyRange,
     after: Epoch,
@@ -25,17 +34,42 @@ pub(crate) struct LogExcerpt {
 }
 
 impl LogExcerpt {
-    fn tells_of(&self, key: &Key, from: Epoch) -> bool {
-        key.table() == Some(self.table) && self.keys.contains(key) && self.after <= from
+    fn tells_of(&self, subject: Subject, key: &Key, from: Epoch) -> bool {
+        self.subject == subject
+            && key.table() == Some(self.table)
+            && self.keys.contains(key)
+            && self.after <= from
     }
 }
 
 impl Transaction {
+    /// False only if it is certain that no rival has written any of these `rows` between `from` and the snapshot. A write
+    /// that changed no value counts, and a mere lock may.
+    pub async fn may_have_been_written(&self, rows: &[Key], from: Epoch) -> Result<bool> {
+        let to = self.snapshot().await?;
+        if let Some(is_so) = self.has_conflicted(rows, Access::reading(Columns::ALL), from, to).await? {
+            return Ok(is_so);
+        } else if self.database.cluster_version() < ClusterVersion::V10 {
+            return Ok(true);
+        }
+        for row in rows {
+            match self.first_departure(Subject::Writes, row, from, to).await {
+                Ok(None) => {}
+                Ok(Some(_)) | Err(Error::RowsUntraceable) => return Ok(true),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+
     /// What first became of the row that was at `key` at `from`, by the snapshot, which is `to`.
     pub(super) async fn fate_in_storage(&self, key: &Key, from: Epoch, to: Epoch) -> Result<Fate> {
-        let own = self.first_departure(key, from, to).await?;
+        let own = self.first_departure(Subject::Departures, key, from, to).await?;
         // A commit that puts another row in its place deletes only the key beside it.
-        let replaced = self.first_departure(&existence_key(key), from, to).await?.map(|(epoch, _)| epoch);
+        let replaced = self
+            .first_departure(Subject::Departures, &existence_key(key), from, to)
+            .await?
+            .map(|(epoch, _)| epoch);
         Ok(match (own, replaced) {
             (Some((epoch, Some(moved))), _) if replaced.is_none_or(|it| epoch <= it) => {
                 Fate::Moved(moved, epoch)
@@ -47,11 +81,12 @@ impl Transaction {
 
     async fn first_departure(
         &self,
+        subject: Subject,
         key: &Key,
         from: Epoch,
         to: Epoch,
     ) -> Result<Option<(Epoch, Option<Key>)>> {
-        let mut excerpt = self.take_excerpt_for(key, from);
+        let mut excerpt = self.take_excerpt_for(subject, key, from);
         self.extend_excerpt(&mut excerpt, to).await?;
         let mut within = excerpt.departures.range((key.clone(), from.next())..=(key.clone(), to));
         let first = within.next().map(|((_, epoch), moved)| (*epoch, moved.clone()));
@@ -59,9 +94,9 @@ impl Transaction {
         Ok(first)
     }
 
-    fn take_excerpt_for(&self, key: &Key, from: Epoch) -> LogExcerpt {
+    fn take_excerpt_for(&self, subject: Subject, key: &Key, from: Epoch) -> LogExcerpt {
         let excerpts = &mut self.state().statements.log_excerpts;
-        if let Some(index) = excerpts.iter().rposition(|excerpt| excerpt.tells_of(key, from)) {
+        if let Some(index) = excerpts.iter().rposition(|excerpt| excerpt.tells_of(subject, key, from)) {
             return excerpts.remove(index);
         }
         let mut keys = self.database.topology().ranges.get(key).0.clone();
@@ -69,7 +104,7 @@ impl Transaction {
             keys = KeyRange { start: key.clone(), end: keys.end.min(existence_key(key).successor()) };
         }
         let table = key.table().expect("a row is in a table");
-        LogExcerpt { table, keys, after: from, through: from, departures: BTreeMap::new() }
+        LogExcerpt { subject, table, keys, after: from, through: from, departures: BTreeMap::new() }
     }
 
     async fn extend_excerpt(&self, excerpt: &mut LogExcerpt, to: Epoch) -> Result<()> {
@@ -77,8 +112,11 @@ impl Transaction {
         while let Some(from) = next {
             let query =
                 [DepartureQuery { table: excerpt.table, keys: excerpt.keys.clone(), from, through: to }];
-            let answers =
-                self.look_up(&query, |_, query| Some(Lookup::Departures(query.clone().into())), Some(to));
+            let lookup = match excerpt.subject {
+                Subject::Departures => Lookup::Departures,
+                Subject::Writes => Lookup::Writes,
+            };
+            let answers = self.look_up(&query, |_, query| Some(lookup(query.clone().into())), Some(to));
             let answer = match answers.await {
                 Err(Error::SnapshotTooOld) => return Err(Error::RowsUntraceable),
                 answers => answers?.pop().flatten(),

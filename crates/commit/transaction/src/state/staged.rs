@@ -74,7 +74,7 @@ impl Staged {
             Lookup::Scan(scan) => &scan.range.start,
             Lookup::Size(keys) => &keys.start,
             Lookup::Merge(merge) => &merge.scan.range.start,
-            Lookup::Departures(_) => return snapshot,
+            Lookup::Departures(_) | Lookup::Writes(_) => return snapshot,
         };
         self.epoch_of(key).unwrap_or(snapshot)
     }

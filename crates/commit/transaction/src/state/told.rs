@@ -93,7 +93,7 @@ impl Transaction {
                 Lookup::Key(key) => key,
                 Lookup::Scan(scan) => &scan.range.start,
                 Lookup::Merge(merge) => &merge.scan.range.start,
-                Lookup::Size(_) | Lookup::Departures(_) => return None,
+                Lookup::Size(_) | Lookup::Departures(_) | Lookup::Writes(_) => return None,
             };
             first.table().filter(|&table| table >= TableId::FIRST_FOR_USERS)?;
             let state = self.state();

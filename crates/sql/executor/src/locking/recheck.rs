@@ -11,7 +11,6 @@ use futures_util::future::LocalBoxFuture;
 use planner::expression::{Expr, Slot};
 use planner::plan::recheck::{Recheck, Step, sees_rivals};
 use planner::plan::{Action, Layout, Lock, LockScope, LockWait, MergeClause, Plan, Slots, Write};
-use protocol::message::check::Access;
 use protocol::{Epoch, Key};
 use smallvec::{SmallVec, smallvec};
 use transaction::{Reading, existence_key};
@@ -87,6 +86,12 @@ impl<'a> Target<'a> {
     pub(super) fn may_move(&self, from: &Key, to: &Key) -> bool {
         let mut families = self.tables.iter().filter_map(|table| table.0.family.as_ref());
         from.table() == to.table() || families.any(|it| it.place_at(from).and(it.place_at(to)).is_some())
+    }
+
+    /// Whether a row may come out otherwise after a rival's write that changed none of its values.
+    pub(super) fn could_tell_of_any_write(&self) -> bool {
+        let mut conditions = self.clauses.iter().flat_map(|clause| &clause.condition);
+        !self.shares_keys && (self.recheck.is_some_and(Recheck::sees_rivals) || conditions.any(sees_rivals))
     }
 
     /// What a `row` of the input has brought along for `slot`.
@@ -168,16 +173,12 @@ impl Execution<'_> {
     }
 
     /// For a row whose values are the same: whether a rival has held it, and a routine could tell what else that has done.
-    /// Checkers do not tell `SET n = n` from `FOR UPDATE`. Where they have forgotten, no routine is called a second time.
+    /// Checkers do not tell `SET n = n` from `FOR UPDATE`.
     async fn was_written_alike(&self, target: &Target<'_>, keys: &[Key], since: Epoch) -> Outcome<bool> {
-        let mut conditions = target.clauses.iter().flat_map(|clause| &clause.condition);
-        let could_tell = target.recheck.is_some_and(Recheck::sees_rivals) || conditions.any(sees_rivals);
-        if target.shares_keys || !could_tell {
+        if !target.could_tell_of_any_write() {
             return Ok(false);
         }
-        let (now, access) =
-            (self.transaction.snapshot().await?, Access::reading(protocol::row::Columns::ALL));
-        Ok(Box::pin(self.transaction.has_conflicted(keys, access, since, now)).await? == Some(true))
+        Ok(Box::pin(self.transaction.may_have_been_written(keys, since)).await?)
     }
 
     async fn was_key_locked(&self, key: &Key, since: Epoch) -> Outcome<bool> {

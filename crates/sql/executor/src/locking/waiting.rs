@@ -107,7 +107,17 @@ impl Execution<'_> {
                 }
             }
             let found_at = found.snapshots.map(|snapshots| snapshots.0);
-            let locking = lock(found.keys.make_contiguous(), found.places.make_contiguous());
+            let locking = async {
+                let (rows, places) = (&*found.keys.make_contiguous(), found.places.make_contiguous());
+                let taken = lock(rows, places).await?;
+                // Where the checkers have forgotten, a write's lock goes by the values alone.
+                let present = self.transaction.present_if_snapshot_is_old();
+                if let Some(present) = present.filter(|_| target.could_tell_of_any_write()) {
+                    let keys = Vec::from_iter(taken.iter().flat_map(|&index| rows[index].as_ref()).cloned());
+                    Box::pin(self.transaction.catch_up_if_forgotten(&keys, present)).await?;
+                }
+                Ok(taken)
+            };
             match self.lock_or_wait(found_at, locking).await? {
                 Some(taken) => break (taken, fates),
                 None => found.may_differ = true,
