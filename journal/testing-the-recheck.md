@@ -38,10 +38,23 @@ To count it as changed would have had a long statement repeat its calls with no 
 The test that forces this found a second place: a write's lock compared only the values where its checker had forgotten, and so never came to the recheck.
 The question costs a round trip for each such row, and is asked only after the statement has met a change.
 
+## Partners that depend on PostgreSQL's plan
+
+Two more answers were at first left as differences: `n IN (SELECT 200 UNION ALL SELECT 1200)`, and a `LATERAL` subquery with a `LEFT JOIN` of its own.
+To find their kind, a matrix crossed 25 sorts of source with 13 ways to join them, added 34 `LATERAL` subqueries, and ran each behind four rivals. It compared 2,916 outcomes with those of PostgreSQL 15 and 18, and of running after the rival. 372 fitted none.
+
+| cause | what PostgreSQL does |
+|---|---|
+| A `UNION ALL`, also in a view, a `WITH` or a function | It remembers no row of one, and so finds new partners. We had guessed that only branches without a table are read again |
+| An `IN` or `EXISTS` in a `LATERAL` subquery | It makes no join of one that reads only the outer row. We did, and so returned rows that no longer fitted |
+| A `LATERAL` subquery whose outer join reads the row | It keeps the whole subquery's row. We kept the join's, and tested the subquery's `WHERE` again |
+| `IN (VALUES …)` behind a `SELECT`, an `IN` within an `EXISTS` | It makes joins of them, and we did not |
+
+Starting afresh for the third broke a test that demands PostgreSQL's row, so such a subquery now counts as not merged.
+To copy the other rules would need joins in the recheck, and they differ between versions. So in those cases the statement starts afresh if a value that chose the partners has changed, which is a serial order whatever the plan. Now all 2,916 fit.
+
 ## Differences that were left
 
 - PostgreSQL locks all rows of a barrier view before `ORDER BY … LIMIT` or a subquery's condition picks among them, and so goes by their new values. We give what both systems give for a table.
   About ten histories differed so. Each row that they returned was locked, current and met its conditions, which is all that the level promises. To copy PostgreSQL, a queue behind such a view would lock all of its jobs.
-- Where the answer depends on PostgreSQL's plan, as for `n IN (SELECT 200 UNION ALL SELECT 1200)`, ours is that of the other plan.
-- A `LATERAL` subquery that has a `LEFT JOIN` of its own keeps the partner that it chose by the old values.
 - `pg_blocking_pids` gave no blocker for an update that held 40,000 locks, since a gateway reports 16,384 at most.

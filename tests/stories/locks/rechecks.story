@@ -870,3 +870,187 @@ COMMIT;
 --> 1 | 3
 --[postgres]> id:int4 | rank:int4
 --[postgres]> 2 | 2
+
+=== a_changed_row_finds_its_new_partner_in_a_union_all
+-- Fixed (S2): the row kept its old partner or had none, which was the answer of neither PostgreSQL nor any serial order.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 200);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE tiers (balance int PRIMARY KEY, fee int); INSERT INTO tiers VALUES (200, 1), (1200, 2);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE VIEW halves AS SELECT * FROM tiers WHERE fee = 1 UNION ALL SELECT * FROM tiers WHERE fee = 2;
+--> CREATE VIEW
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] UPDATE accounts SET shop = 0 WHERE balance IN (SELECT 200 UNION ALL SELECT 1200);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 1
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] DELETE FROM accounts a WHERE NOT EXISTS (SELECT FROM halves h WHERE h.balance = a.balance AND fee = 2);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> DELETE 0
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] UPDATE accounts a SET shop = fee FROM halves h WHERE h.balance = a.balance RETURNING shop;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> shop:int4
+--> 2
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] WITH h AS (SELECT 200 AS balance, 1 AS fee UNION ALL SELECT 1200, 2) SELECT fee FROM accounts a JOIN h USING (balance) FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 2
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT fee FROM accounts a LEFT JOIN halves h ON h.balance = a.balance - 1000 FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 1
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT fee FROM accounts a, LATERAL (SELECT 1 AS fee WHERE a.balance = 200 UNION ALL SELECT 2 WHERE a.balance = 1200) h FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 2
+
+=== a_lateral_subquery_with_an_outer_join_goes_by_one_version_of_the_row
+-- Fixed (S2): its outer join kept the partner of the old row, while its other conditions went by the new one.
+-- As in PostgreSQL, it keeps its whole row if that join tests the locked one. Otherwise the statement runs as if after its rival.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 200);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE tiers (balance int PRIMARY KEY, fee int); INSERT INTO tiers VALUES (200, 1), (1200, 2);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE FUNCTION fees_of(amount int) RETURNS TABLE (fee int) LANGUAGE sql STABLE AS 'SELECT t.fee FROM shops s LEFT JOIN tiers t ON t.balance = amount WHERE s.id = 1';
+--> CREATE FUNCTION
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT d.fee FROM accounts a, LATERAL (SELECT t.fee FROM shops s LEFT JOIN tiers t ON t.balance = a.balance WHERE s.id = 1) d FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 1
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET shop = 2;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT d.fee FROM accounts a, LATERAL (SELECT s.fee + t.fee AS fee FROM shops s LEFT JOIN tiers t ON t.balance = a.balance WHERE s.id = a.shop) d FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 11
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET shop = 2;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT d.fee FROM accounts a LEFT JOIN LATERAL (SELECT s.fee FROM shops s LEFT JOIN tiers t ON t.balance = a.balance WHERE s.id = a.shop AND s.id > 1) d ON true FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> NULL
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT fee FROM accounts a, LATERAL fees_of(a.balance) FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 2
+--[postgres]> fee:int4
+--[postgres]> 1
+
+=== a_subquery_in_a_lateral_subquerys_condition_is_asked_again
+-- Fixed (S2): it was taken for a join, so a row was returned that no longer fitted, and another left out that still did.
+\except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
+CREATE TABLE accounts (id int PRIMARY KEY, shop int, balance int); INSERT INTO accounts VALUES (1, 1, 200);
+--> CREATE TABLE
+--> INSERT 0 1
+CREATE TABLE tiers (balance int PRIMARY KEY, fee int); INSERT INTO tiers VALUES (200, 1), (1200, 2);
+--> CREATE TABLE
+--> INSERT 0 2
+CREATE TABLE shops (id int PRIMARY KEY, fee int); INSERT INTO shops VALUES (1, 10), (2, 20);
+--> CREATE TABLE
+--> INSERT 0 2
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT d.fee FROM accounts a, LATERAL (SELECT fee FROM shops WHERE id = 1 AND NOT EXISTS (SELECT FROM tiers WHERE balance = a.balance AND fee = 2)) d FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+UPDATE accounts SET shop = 1, balance = 200;
+--> UPDATE 1
+BEGIN; UPDATE accounts SET balance = 1200;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT d.fee FROM accounts a, LATERAL (SELECT fee FROM shops WHERE id = 1 AND a.balance IN (SELECT balance FROM tiers)) d FOR UPDATE OF a;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> fee:int4
+--> 10

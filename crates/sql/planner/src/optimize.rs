@@ -16,6 +16,7 @@ mod order;
 mod outer_join;
 mod own_changes;
 mod partition;
+mod partners;
 mod postpone;
 mod read_in_part;
 mod recheck;

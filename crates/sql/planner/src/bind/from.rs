@@ -50,7 +50,11 @@ impl<'a> Binder<'a> {
                 }
                 let hidden = if subselect.lateral { 0 } else { self.level().relations.len() };
                 let query = self.hiding(hidden, |binder| binder.select(select))?;
-                let Query { plan, outputs: columns } = self.materialize_outputs(query)?;
+                let Query { mut plan, outputs: columns } = self.materialize_outputs(query)?;
+                if subselect.lateral {
+                    let beside = plan.free(&[]).split_off(&self.level().first_slot);
+                    plan.is_unmerged |= is_tested_within_outer_join(&plan, &beside, false);
+                }
                 let plan = if subselect.lateral { self.keep_lateral(plan) } else { plan };
                 let is_constant = !select.values_lists.is_empty();
                 ((plan, Relation { columns, is_constant, ..Relation::default() }), &subselect.alias)
@@ -663,4 +667,21 @@ pub fn rename_columns(columns: &mut [Output], relation: &str, names: &[ast::Node
     }
     columns.iter_mut().zip(strings(names)?).for_each(|(column, name)| column.name = name.into());
     Ok(())
+}
+
+/// Whether a condition of an outer join in `plan`, or one below such a join, reads some of `slots`. PostgreSQL does not
+/// merge a `LATERAL` subquery that reads the tables beside it there.
+fn is_tested_within_outer_join(plan: &Plan, slots: &crate::plan::Slots, mut is_within: bool) -> bool {
+    governor::work(1);
+    let conjuncts = match &plan.node {
+        _ if plan.is_unmerged => return false,
+        Node::Filter(conjuncts) => &conjuncts[..],
+        Node::Join(join) => {
+            is_within |= join.kind != JoinKind::Inner;
+            &join.condition
+        }
+        _ => &[],
+    };
+    is_within && conjuncts.iter().any(|it| it.reads(|slot| slots.contains(&slot)))
+        || plan.inputs.iter().any(|input| is_tested_within_outer_join(input, slots, is_within))
 }

@@ -2,12 +2,14 @@
 //!
 //! It follows PostgreSQL. A subquery that is merged into its query there has its conditions tested again. Any other is a
 //! *source*, like a table or a function, and keeps the row that it gave. PostgreSQL then also keeps what a source has
-//! computed from the old row, and so loses updates. Here the statement starts afresh in that case.
+//! computed from the old row, and so loses updates. Here the statement starts afresh in that case. It also does
+//! where a row's [partners are in doubt](super::partners).
 
 use std::collections::BTreeMap;
 
 use types::{Kind, Text, Type};
 
+use super::partners::{WithQueries, has_varying_outer_join};
 use super::row_by_row::has_volatile_expression;
 use super::{as_semi_join, each_operator};
 use crate::plan::expression::{Expr, Op, Slot};
@@ -16,10 +18,7 @@ use crate::plan::{Action, JoinKind, Node, Plan, Program, SetCall, Slots};
 
 pub(crate) fn add_rechecks(program: &mut Program) {
     let mut slot_names = std::mem::take(&mut program.slot_names);
-    let mut constant_ctes = Vec::new();
-    for cte in &mut program.ctes {
-        constant_ctes.push(is_constant_row(&mut cte.plan, &constant_ctes));
-    }
+    let ctes = WithQueries::of(&mut program.ctes);
     each_operator(program, &mut |Plan { node, inputs, .. }| {
         let (locked, recheck, is_merge) = match node {
             Node::Lock(lock) => {
@@ -34,9 +33,7 @@ pub(crate) fn add_rechecks(program: &mut Program) {
             }
             _ => return,
         };
-        *recheck = Builder::new(locked, &constant_ctes, &mut slot_names)
-            .build(&mut inputs[0], is_merge)
-            .map(Box::new);
+        *recheck = Builder::new(locked, &ctes, &mut slot_names).build(&mut inputs[0], is_merge).map(Box::new);
     });
     program.slot_names = slot_names;
 }
@@ -51,9 +48,26 @@ struct Builder<'a> {
     /// A locked table is within a subquery that is not merged. PostgreSQL tests further conditions after the lock, so
     /// they make no joins here. Nor may they go ahead of a barrier's.
     is_past_subquery: bool,
-    /// For each WITH query, whether it [is one row of values](is_constant_row).
-    constant_ctes: &'a [bool],
+    /// The slots of the sources that PostgreSQL [reads again](WithQueries::is_read_again), and what is computed from them.
+    read_again: Slots,
+    ctes: &'a WithQueries,
     slot_names: &'a mut Vec<Text>,
+}
+
+/// Where a condition stands, which decides whether PostgreSQL makes a join of a subquery in it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// In the WHERE or an inner join of a query that reads a locked table.
+    Query,
+    /// Likewise, of a query that reads the locked row only from outside.
+    Lateral,
+    OuterJoin,
+}
+
+impl Place {
+    fn of_inner(has_locked_table: bool) -> Place {
+        if has_locked_table { Place::Query } else { Place::Lateral }
+    }
 }
 
 /// The steps of a whole recheck, or of one side of an outer join. Their order spares a row that is hidden or rejected
@@ -70,6 +84,8 @@ struct Block {
     tables: Slots,
     /// See [`OuterJoin::is_only_computed`]. It then needs all of its steps.
     is_only_computed: bool,
+    /// Some step is there because partners are in doubt.
+    has_doubt: bool,
 }
 
 impl Block {
@@ -89,6 +105,13 @@ impl Block {
         self.steps.push(Step::Test(conjunct));
     }
 
+    /// Has the statement start afresh if one of these slots, by which partners were chosen, has changed.
+    fn doubt(&mut self, inputs: Slots) {
+        self.provide(inputs.clone());
+        self.steps.push(Step::Source { output: None, inputs: Vec::from_iter(inputs), is_volatile: false });
+        self.has_doubt = true;
+    }
+
     fn into_steps(mut self) -> Vec<Step> {
         std::mem::take(&mut self.volatile_tests).into_iter().for_each(|conjunct| self.test(conjunct));
         self.provide(self.put_off.iter().map(|value| value.0).collect());
@@ -97,14 +120,15 @@ impl Block {
 }
 
 impl<'a> Builder<'a> {
-    fn new(locked: Slots, constant_ctes: &'a [bool], slot_names: &'a mut Vec<Text>) -> Self {
+    fn new(locked: Slots, ctes: &'a WithQueries, slot_names: &'a mut Vec<Text>) -> Self {
         Builder {
             varying: locked.clone(),
             locked,
             as_found: Vec::new(),
             always_due: Slots::new(),
             is_past_subquery: false,
-            constant_ctes,
+            read_again: Slots::new(),
+            ctes,
             slot_names,
         }
     }
@@ -133,7 +157,17 @@ impl<'a> Builder<'a> {
     fn add(&mut self, plan: &mut Plan, block: &mut Block) -> Option<()> {
         let has_locked_table = self.has_locked_table(plan);
         if !has_locked_table && !block.is_only_computed {
-            if plan.free(&[]).is_disjoint(&self.varying) && !has_condition_that_sees_rivals(plan) {
+            let inputs = &plan.free(&[]) & &self.varying;
+            let is_read_again = self.ctes.is_read_again(plan);
+            if is_read_again {
+                self.read_again.extend(plan.written());
+            }
+            let is_settled =
+                inputs.is_empty() || is_read_again || has_varying_outer_join(plan, &self.varying);
+            if is_settled && !inputs.is_empty() {
+                block.doubt(inputs);
+            }
+            if is_settled && !has_condition_that_sees_rivals(plan) {
                 return Some(());
             } else if !is_merged(plan) {
                 self.add_source(plan, block);
@@ -160,7 +194,7 @@ impl<'a> Builder<'a> {
             }
             Node::Filter(conjuncts) => {
                 self.add(&mut inputs[0], block)?;
-                self.add_conditions(conjuncts, true, block);
+                self.add_conditions(conjuncts, Place::of_inner(has_locked_table), block);
             }
             Node::Join(join) => {
                 let [left, right] = &mut inputs[..] else { unreachable!("a join has two inputs") };
@@ -182,15 +216,21 @@ impl<'a> Builder<'a> {
     }
 
     fn add_value(&mut self, slot: Slot, value: &Expr, block: &mut Block) {
+        if value.reads(|slot| self.read_again.contains(&slot)) {
+            self.read_again.insert(slot);
+        }
         if self.varies(value) || block.is_only_computed || self.always_due.contains(&slot) {
             self.varying.insert(slot);
             block.put_off.push((slot, value.clone()));
         }
     }
 
-    /// PostgreSQL `makes_joins` of some subqueries in them, unless they are those of an outer join.
-    fn add_conditions(&mut self, conjuncts: &[Expr], makes_joins: bool, block: &mut Block) {
+    fn add_conditions(&mut self, conjuncts: &[Expr], place: Place, block: &mut Block) {
+        let makes_joins = place != Place::OuterJoin && !self.is_past_subquery;
         for conjunct in conjuncts {
+            if self.varies(conjunct) && conjunct.reads(|slot| self.read_again.contains(&slot)) {
+                block.doubt(&slots_of(conjunct) & &self.varying);
+            }
             if conjunct.is_volatile() {
                 // A join remembers the answer for each row, but that is from before the wait.
                 let test = match &conjunct.op {
@@ -207,8 +247,10 @@ impl<'a> Builder<'a> {
                 && slots_of(conjunct).is_subset(&block.tables)
             {
                 block.plain_tests.push(Step::Test(conjunct.clone()));
-            } else if !makes_joins || self.is_past_subquery {
+            } else if !makes_joins {
                 block.test(conjunct.clone());
+            } else if self.ctes.has_doubtful_partners(conjunct, &self.varying, place == Place::Lateral) {
+                block.doubt(&slots_of(conjunct) & &self.varying);
             } else if let Some(test) = self.as_after_join(conjunct) {
                 block.test(test);
             }
@@ -216,8 +258,9 @@ impl<'a> Builder<'a> {
     }
 
     fn add_inner_join(&mut self, condition: &[Expr], inputs: &mut [Plan], block: &mut Block) -> Option<()> {
+        let place = Place::of_inner(inputs.iter_mut().any(|input| self.has_locked_table(input)));
         inputs.iter_mut().try_for_each(|input| self.add(input, block))?;
-        self.add_conditions(condition, true, block);
+        self.add_conditions(condition, place, block);
         Some(())
     }
 
@@ -229,17 +272,22 @@ impl<'a> Builder<'a> {
         block: &mut Block,
     ) -> Option<()> {
         self.add(kept, block)?;
-        let mut read = nullable.free(&[]);
+        let (mut read, varying) = (nullable.free(&[]), self.varying.clone());
         let inputs = Vec::from_iter(read.intersection(&self.varying).copied());
         let is_only_computed = is_only_computed(nullable);
         let mut side = Block { is_only_computed, ..Block::default() };
         self.add(nullable, &mut side)?;
-        self.add_conditions(condition, false, &mut side);
+        self.add_conditions(condition, Place::OuterJoin, &mut side);
+        let has_doubt = side.has_doubt;
         let steps = side.into_steps();
         if steps.is_empty() {
             return Some(());
         }
         condition.iter().for_each(|conjunct| conjunct.add_slots_to(&mut read));
+        // A row that had no partner runs none of the side's steps.
+        if has_doubt {
+            block.doubt(&read & &varying);
+        }
         block.provide(read);
         // A function that gave no row has computed that from the old values too.
         if any_step(&steps, &|step| matches!(step, Step::Source { output: None, .. })) {
@@ -312,7 +360,7 @@ impl<'a> Builder<'a> {
         let Some((kind, mut partners, _)) = as_semi_join(conjunct).filter(|_| !is_in_policy) else {
             return Some(test);
         };
-        if !is_plainly_correlated(&mut partners) || is_constant_row(&mut partners, self.constant_ctes) {
+        if !is_plainly_correlated(&mut partners) || is_constant_row(&mut partners, &self.ctes.are_constant) {
             return Some(test);
         } else if kind == JoinKind::Anti {
             return None;
@@ -406,7 +454,7 @@ fn key_of_each_row(plan: &Plan) -> Option<Slot> {
 }
 
 /// Whether a subquery names the outer row only in its WHERE, and has nothing above that.
-fn is_plainly_correlated(plan: &mut Plan) -> bool {
+pub(super) fn is_plainly_correlated(plan: &mut Plan) -> bool {
     matches!(plan.node, Node::Filter(_))
         && !matches!(plan.inputs[0].node, Node::Aggregate { .. })
         && plan.inputs[0].free(&[]).is_subset(&generations(&mut plan.inputs[0]))
@@ -414,7 +462,7 @@ fn is_plainly_correlated(plan: &mut Plan) -> bool {
 
 /// Whether `plan` has no more than a row of values to select from. PostgreSQL puts those into the conditions, and so
 /// is left with no partner to keep.
-fn is_constant_row(plan: &mut Plan, constant_ctes: &[bool]) -> bool {
+pub(super) fn is_constant_row(plan: &mut Plan, constant_ctes: &[bool]) -> bool {
     let mut is_so = true;
     plan.walk(&mut |plan| {
         is_so &= match &plan.node {
