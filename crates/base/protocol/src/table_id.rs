@@ -17,6 +17,8 @@ impl TableId {
     pub const OUTCOMES: TableId = TableId(3);
     /// Large commits lock these to take turns. Nothing is ever written.
     pub const LANES: TableId = TableId(4);
+    /// The rights that gateways use without asking. They are of this cluster's processes, so no backup has them.
+    pub const PASSES: TableId = TableId(5);
     /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
     pub const EMPTIED: TableId = TableId(9);
     /// Each key is one notification, which its transaction touches. Nothing is stored. The row log keeps the order of those

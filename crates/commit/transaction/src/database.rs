@@ -428,7 +428,7 @@ impl Database {
         self.parts().stream.topology().distance.min(timing::STEP_TIMEOUT)
     }
 
-    pub(crate) fn hears_the_cluster(&self) -> bool {
+    pub fn hears_the_cluster(&self) -> bool {
         let parts = self.parts();
         parts.stream.is_flowing(parts.now)
     }

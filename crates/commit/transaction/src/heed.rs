@@ -1,6 +1,6 @@
 //! Telling every gateway of a change of schema before its author returns.
 //!
-//! A client's statement asks for the present before it runs, but the statements of a routine go by what their gateway
+//! A client's statement asks for the present before it runs, or has a pass for which the author waits. But the statements of a routine go by what their gateway
 //! has heard. A change such as a REVOKE must stop those too. So its author returns only once every thread has [promised
 //! to heed it](Database::heed_change), or the cluster's epoch is a [`LEASE`] beyond it.
 

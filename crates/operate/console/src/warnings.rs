@@ -33,9 +33,24 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
         .chain(disks.into_values())
         .chain(slow_disks(processes))
         .chain(failing_logs(processes))
+        .chain(overdue_passes(processes))
         .chain(slots)
         .chain(rest)
         .collect()
+}
+
+fn overdue_passes(processes: &[Process]) -> impl Iterator<Item = String> {
+    let names = processes.iter().flat_map(|process| process.metrics.keys());
+    let holders = names.filter_map(|name| {
+        name.strip_prefix("gateway_overdue_passes{holder=\"")?.strip_suffix("\"}")?.split_once("\",process=\"")
+    });
+    BTreeSet::from_iter(holders).into_iter().map(|(gateway, process)| {
+        let holder = processes.iter().find(|it| it.node.to_string() == gateway);
+        let place = holder.map_or("which has left the cluster".to_owned(), |it| format!("on {}", it.machine));
+        format!(
+            "a REVOKE waits for a pass of gateway {gateway}, {place}: if its machine is gone for good, run SELECT ledgerline_release_passes('{process}')"
+        )
+    })
 }
 
 fn failing_logs(processes: &[Process]) -> impl Iterator<Item = String> {

@@ -1,6 +1,6 @@
 //! `ledgerline node`: one process in one role, as the supervisor starts it.
 
-use crate::directory::{Directory, Site};
+use crate::directory::{Directory, Place, Site};
 use crate::ports;
 use anyhow::{Context, Result};
 use consensus::{Disk, FileDisk};
@@ -8,8 +8,9 @@ use protocol::{Fatal, Node, NodeId, NodeSpec, Role, Topology};
 use runtime::{Access, Endpoint, Route};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,6 +85,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             };
             transactions.subscriber.host = Some(me);
             gateway::run(gateway::Config {
+                seat: seat(&site, &data),
                 guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
                 seed,
                 endpoint,
@@ -115,7 +117,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             let visitor = endpoint.reporting_visitor();
             // On a thread of its own, so that no cut waits for a plan.
             std::thread::Builder::new().name("placement".into()).spawn(|| drive(placement, visitor))?;
-            let calls_roll = matches!(site.place, crate::directory::Place::Machine { .. });
+            let calls_roll = matches!(site.place, Place::Machine { .. });
             let config = sequencer::Config { calls_roll, ..Default::default() };
             drive(sequencer::Sequencer::open(me, seed, disk, config)?, endpoint)
         }
@@ -145,6 +147,20 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             )
         }
     })
+}
+
+/// One supervisor at a time has a directory, and starts a gateway only once its last process has ended. A copy of a
+/// machine's directory has another seat, since the machine that it was taken from may yet wake.
+fn seat(site: &Site, data: &Path) -> u64 {
+    if matches!(site.place, Place::Loopback(_)) {
+        // A copy of this directory is a cluster of its own.
+        return 0;
+    }
+    let identity = |it: std::fs::Metadata| {
+        let born = it.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|it| !it.is_zero())?;
+        Some(born.as_nanos() as u64 ^ it.ino().rotate_left(32))
+    };
+    data.metadata().ok().and_then(identity).unwrap_or_else(rand::random)
 }
 
 fn open_log(data: &Path) -> Result<Box<FileDisk>> {

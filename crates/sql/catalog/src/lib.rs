@@ -12,6 +12,7 @@ pub mod format;
 mod object;
 mod oids;
 mod operator_class;
+pub mod pass;
 mod password;
 mod revocation;
 pub mod system;

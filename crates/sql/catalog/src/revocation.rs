@@ -89,7 +89,7 @@ impl Catalog {
         self.get(oid).is_some_and(is_withdrawn) && role.is_none_or(|role| !later.acts_as(role, owner()))
     }
 
-    fn is_lasting(&self, oid: Oid) -> bool {
+    pub(crate) fn is_lasting(&self, oid: Oid) -> bool {
         match self.get(oid) {
             Some(object) => !self.is_temporary(oid) && !self.is_temporary(object.identity().1),
             None => oid < crate::oids::FIRST_OID,
@@ -227,7 +227,7 @@ impl Catalog {
 }
 
 /// Whether it may call `has_table_privilege` or its kin, to which any object's end is a loss.
-fn asks_for_privileges(object: &Object) -> bool {
+pub(crate) fn asks_for_privileges(object: &Object) -> bool {
     let asks = |text: &str| text.to_lowercase().contains("_privilege");
     object.sql().iter().any(|(_, sql)| asks(&sql.text))
         || matches!(object, Object::Routine(it) if asks(&it.body))

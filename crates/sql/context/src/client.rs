@@ -10,6 +10,7 @@ use futures_util::future::LocalBoxFuture;
 use planner::plan::OutputColumn;
 use types::{Environment, Error, Result, Value};
 
+use crate::services::passes::PassHolder;
 use crate::survey::{Question, Survey};
 use crate::temporary::{InMemory, TemporaryFile};
 
@@ -45,6 +46,11 @@ pub trait Host {
     /// The same, but the survey is incomplete unless it has covered the gateways of this version of the topology.
     fn survey_as_of(&self, question: &Question, _topology_version: u64) -> LocalBoxFuture<'static, Survey> {
         self.survey(question)
+    }
+
+    /// In whose name this thread takes passes. Without one, every statement asks about its rights.
+    fn holder(&self) -> Option<PassHolder> {
+        None
     }
 
     /// This thread's part of its gateway's memory.

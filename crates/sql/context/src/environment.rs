@@ -113,6 +113,10 @@ impl BindContext for Context {
         Context::require_unnamed(self, catalog, wanted, object)
     }
 
+    fn note_late_use_of_rights(&self) {
+        self.rights.note_unknown_use()
+    }
+
     fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
         self.rights_then_and_now()
     }

@@ -44,6 +44,9 @@ impl Failure {
                  owner runs ALTER DATABASE ... SET {READ_COMMITTED} = 'postgresql'."
             ));
         }
+        if cause == Cause::OutcomeUnknown {
+            error = context.name_silent_holder(error);
+        }
         if cause == Cause::BehindToldPosition {
             error = error.with_hint(
                 "Retry the transaction. To avoid this, call pg_current_wal_lsn() before it reads any table.",

@@ -7,6 +7,7 @@ mod catalogs;
 pub mod leases;
 mod next_number;
 pub(crate) mod oids;
+pub mod passes;
 mod queues;
 pub mod retries;
 pub mod sequence_block;
@@ -50,6 +51,7 @@ pub struct Services {
     pub queues: queues::Queues,
     pub bulk: BulkSizes,
     pub leases: Leases,
+    pub passes: passes::Passes,
     pub traffic: traffic::Traffic,
     pub samples: statistics::Samples,
     /// The size of the statements and plans that the newer generation of their cache has taken in.
@@ -86,6 +88,7 @@ impl Services {
             row_id: Cell::new((0, host.random())),
             bulk: host.bulk_sizes(),
             leases: Leases::default(),
+            passes: Default::default(),
             traffic: Default::default(),
             host,
             sequences: SequenceBlocks::default(),

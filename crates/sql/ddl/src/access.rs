@@ -330,7 +330,7 @@ impl Editor<'_> {
         refuse([(takes_from_owner, "revoking an owner's own privileges")])
     }
 
-    fn grant_targets(&self, grant: &ast::GrantStmt) -> Result<Vec<Object>> {
+    pub(super) fn grant_targets(&self, grant: &ast::GrantStmt) -> Result<Vec<Object>> {
         use ast::ObjectType::{ObjectDatabase, ObjectSchema, ObjectSequence, ObjectTable};
         let (kind, mut targets) = (grant.objtype(), Vec::new());
         for target in &grant.objects {

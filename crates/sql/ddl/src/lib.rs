@@ -7,6 +7,7 @@
 
 pub mod abandoned;
 mod access;
+mod aim;
 mod alter;
 mod collation;
 mod column_grants;
@@ -176,6 +177,7 @@ pub async fn run(
         editor.rewriting = Rewriting::Beginning;
     }
     editor.is_concurrent = is_alone && writers::is_concurrent(statement);
+    let aim = editor.aim_of(statement);
     let tag = match statement {
         Syntax::VacuumStmt(vacuum) => {
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
@@ -285,6 +287,7 @@ pub async fn run(
     };
     let before = context.catalog();
     editor.publish().await?;
+    aim.into_iter().for_each(|aim| context.rights.note_aim(aim));
     context.audit_change(tag, || statement.clone());
     context.state.borrow_mut().staged.new_labels.extend(editor.new_label);
     editor.check_new_body()?;

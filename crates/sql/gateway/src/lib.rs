@@ -45,6 +45,8 @@ pub struct Config {
     pub seed: Arc<Topology>,
     /// The process's own place in the topology.
     pub endpoint: Endpoint,
+    /// The same only for processes of this gateway of which each has ended before the next began.
+    pub seat: u64,
     pub client_listener: std::net::TcpListener,
     /// For clients on this machine, which need no TLS.
     pub local_listener: Option<UnixListener>,

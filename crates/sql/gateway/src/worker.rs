@@ -66,6 +66,9 @@ pub struct Crew {
     thread_bytes: usize,
     pub guard: Option<Guard>,
     pub gateway: NodeId,
+    /// See [`session::PassHolder`].
+    seat: u64,
+    process: u64,
     pub connections: Arc<Connections>,
     /// To the first thread.
     pub surveys: mpsc::Sender<survey::Event>,
@@ -121,6 +124,8 @@ impl Crew {
             snapshot_requests: RequestCount::default(),
             guard: config.guard.clone(),
             gateway: config.endpoint.id(),
+            seat: config.seat,
+            process: rand::random(),
             connections: Connections::new(config.endpoint.id(), config.max_sessions, config.memory_bytes),
             surveys,
         });
@@ -255,7 +260,7 @@ struct Listing {
 
 impl Worker {
     fn new(crew: Arc<Crew>, index: usize, database: Database, handshakes: Handshakes) -> Rc<Worker> {
-        let engine = Engine::new(database.clone(), Rc::new(Machine(crew.clone())));
+        let engine = Engine::new(database.clone(), Rc::new(Machine(crew.clone(), index)));
         let (counters, timings, sessions) = Default::default();
         Rc::new(Worker {
             busy_sessions: Cell::new(0),
@@ -374,8 +379,9 @@ impl Worker {
         report.metrics.extend(self.timings.metrics().chain([("gateway_workers".to_owned(), 1)]));
         report.metrics.push(("gateway_transactions_under_way".into(), self.busy_sessions.get() as u64));
         report.metrics.extend(self.watch.borrow().metrics.iter().cloned());
+        report.metrics.extend(self.engine.metrics());
         *self.crew.members[self.index].status() = Status {
-            is_drained: self.crew.is_stopping() && self.busy_sessions.get() == 0,
+            is_drained: self.crew.is_stopping() && self.engine.retire_passes() && self.busy_sessions.get() == 0,
             report,
             topology: self.database.topology(),
         };
@@ -425,8 +431,8 @@ impl Worker {
     }
 }
 
-/// The real clock, real randomness, and the way to the other workers.
-struct Machine(Arc<Crew>);
+/// The real clock, real randomness, and the way to the other workers, for the worker with this index.
+struct Machine(Arc<Crew>, usize);
 
 impl session::Host for Machine {
     fn now_micros(&self) -> i64 {
@@ -435,6 +441,11 @@ impl session::Host for Machine {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn holder(&self) -> Option<session::PassHolder> {
+        let Crew { gateway, seat, process, .. } = *self.0;
+        Some(session::PassHolder { gateway, seat, process, clears_seat: self.1 == 0, questions: session::QUESTIONS_FOR_A_PASS })
     }
 
     fn thread_bytes(&self) -> usize {

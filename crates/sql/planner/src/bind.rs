@@ -107,6 +107,9 @@ pub trait BindContext: Environment {
     /// Likewise for the session's role, but without USAGE on the schema, since the object has not been named.
     fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()>;
 
+    /// What is being bound may look at rights while it runs, and not only at those that are required of it now.
+    fn note_late_use_of_rights(&self) {}
+
     /// Present if a right has been lost since the snapshot: the committed catalog there, and the newest.
     fn reduction(&self) -> Option<[Rc<Catalog>; 2]> {
         None
@@ -499,6 +502,7 @@ impl<'a> Binder<'a> {
             without_deltas: None,
             may_rewrite,
             nesting,
+            needs_of_a_pass: None,
             assumptions: Vec::new(),
             lowered: None,
             short_write: None,

@@ -143,6 +143,8 @@ pub struct Program {
     /// It is an UPDATE or a DELETE that could be done by writing its whole table afresh.
     pub may_rewrite: bool,
     pub nesting: Nesting,
+    /// The objects that a pass must cover, if one can spare it the question whether its rights still hold.
+    pub needs_of_a_pass: Option<Box<[catalog::Oid]>>,
     /// Empty if keys alone decide the plan, which then never changes.
     pub assumptions: Vec<Assumption>,
     /// The same plan in a form that is cheaper to run, if it is short.
@@ -753,6 +755,7 @@ impl Program {
             assumptions: Vec::new(),
             lowered: None,
             short_write: None,
+            needs_of_a_pass: None,
         }
     }
 

@@ -28,6 +28,7 @@ mod open_writers;
 mod outcome_oracle;
 mod outcomes;
 mod partitions;
+mod passes;
 mod plans;
 mod published_partitions;
 mod read_committed;

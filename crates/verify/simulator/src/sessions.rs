@@ -10,7 +10,8 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use session::{BulkSizes, Completion, Engine, Formats, OutputColumn, Question, Session, Survey};
+use protocol::NodeId;
+use session::{BulkSizes, Completion, Engine, Formats, PassHolder, OutputColumn, Question, Session, Survey};
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use transaction::Database;
@@ -36,6 +37,12 @@ impl session::Host for Host {
 
     fn random(&self) -> u64 {
         self.dice.borrow_mut().number()
+    }
+
+    /// The first question earns a pass, where the engine tends its passes. No process succeeds another.
+    fn holder(&self) -> Option<PassHolder> {
+        let process = self.started_micros as u64;
+        Some(PassHolder { gateway: NodeId(0), seat: process, process, clears_seat: false, questions: 1 })
     }
 
     fn bulk_sizes(&self) -> BulkSizes {

@@ -3,17 +3,21 @@
 //! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in a catalog that is
 //! no older than the statement. So neither an open transaction nor an imported snapshot outlives a REVOKE.
 //! A client's statement does not begin until it has heard of that second catalog: even the time that it takes tells of rows.
+//! Only a [`pass`] spares it that, since a REVOKE does not return while a pass has the right.
 //!
 //! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
 //! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
 
 mod authors;
+mod pass;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use catalog::pass::Aim;
 use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, denied, security_has_changed};
-use protocol::Epoch;
+use protocol::{Epoch, NodeId};
 use transaction::Transaction;
 use types::{Error, Result, code};
 
@@ -21,13 +25,16 @@ pub(crate) use self::authors::Authors;
 use super::Context;
 use crate::failure::Outcome;
 use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set};
-use crate::survey::Question;
 
 /// What has become of the roles since the transaction's snapshot.
 #[derive(Default)]
 pub struct Rights {
+    /// The schema version at the snapshot.
+    version: Cell<Epoch>,
     /// The schema version up to which this is known.
     known_until: Cell<Epoch>,
+    /// The snapshot of the transaction's last review.
+    reviewed_at: Cell<Epoch>,
     /// The client may know of a REVOKE, or a `setval`, that this gateway has not heard of yet.
     may_be_behind: Cell<bool>,
     /// So may the running statement, from something that it has heard on its way. Only sequences mind that.
@@ -42,6 +49,12 @@ pub struct Rights {
     reduced: RefCell<Option<Reduction>>,
     /// The last answer of [`Context::rights_then_and_now`].
     amended: RefCell<Option<Amended>>,
+    /// While a statement is bound: the objects whose rights it depends on, if those are known.
+    used: RefCell<Option<BTreeSet<Oid>>>,
+    /// What the transaction's statements were meant to revoke.
+    aim: RefCell<Option<Aim>>,
+    /// The gateway and the process for whose pass a commit has waited in vain, until the client is told.
+    silent_holder: Cell<Option<(NodeId, u64)>>,
 }
 
 struct Reduction {
@@ -58,7 +71,9 @@ struct Amended {
 impl Rights {
     /// Starts afresh, for a transaction whose snapshot has this schema version and this catalog.
     pub fn start_at(&self, version: Epoch, catalog: Rc<Catalog>) {
+        self.version.set(version);
         self.known_until.set(version);
+        self.reviewed_at.take();
         self.at_snapshot.replace(Some(catalog));
         self.set_reduction(None);
     }
@@ -108,6 +123,7 @@ impl Rights {
         self.set_behind(false);
         self.has_news.set(false);
         self.at_snapshot.take();
+        self.aim.take();
         self.set_reduction(None);
     }
 
@@ -173,11 +189,13 @@ impl Context {
     pub async fn review_rights(&self, transaction: &Transaction) -> Outcome<()> {
         let Some(at_snapshot) = self.rights.at_snapshot.borrow().clone() else { return Ok(()) };
         let load = async |reader: &Transaction| -> Outcome<_> {
-            Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
+            let catalog = self.services.catalog(reader, self.database).await?;
+            Ok((reader.snapshot().await?, reader.schema_version().await?, catalog))
         };
         self.rights.note_locks_of(transaction);
-        let (version, newest) = transaction.delegate(self.services.database.begin_internal(), load).await?;
+        let (epoch, version, newest) = transaction.delegate(self.services.database.begin_internal(), load).await?;
         self.rights.note_look();
+        self.rights.reviewed_at.set(epoch);
         if self.rights.known_until.replace(version) == version {
             return Ok(());
         }
@@ -199,17 +217,6 @@ impl Context {
         };
         self.rights.amended.replace(Some(Amended { own, catalogs: catalogs.clone() }));
         Some(catalogs)
-    }
-
-    /// Due after the commit of a transaction that began with the catalog `before`, and has changed it.
-    pub async fn enforce_revocations(&self, before: &Catalog) -> Outcome<()> {
-        if !before.loses_lasting_rights_in(&self.catalog()) {
-            return Ok(());
-        }
-        let tell_everyone = async |change, topology_version| {
-            self.services.host.survey(&Question::Heed { change, topology_version }).await.is_complete()
-        };
-        Ok(self.services.database.enforce_changes(tell_everyone).await?)
     }
 
     /// Fails if the session could no longer become who it is: its role has been dropped, or it has lost the right by
@@ -288,6 +295,7 @@ impl Context {
 
     /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
     pub fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
+        self.rights.note_use(object);
         catalog.require(role, wanted, object)?;
         match self.rights_then_and_now() {
             // Neither catalog has the objects that this transaction has made itself.
@@ -308,6 +316,7 @@ impl Context {
         wanted: Privileges,
         object: Oid,
     ) -> Result<()> {
+        self.rights.note_use(object);
         catalog.require_unnamed_under(catalog, role, wanted, object)?;
         match self.rights_then_and_now() {
             Some([then, now]) => then.require_unnamed_under(&now, role, wanted, object),
@@ -317,6 +326,7 @@ impl Context {
 
     /// Fails if a view or a routine has since been changed in a way that may take rights from the session.
     pub fn require_not_withdrawn(&self, object: Oid) -> Result<()> {
+        self.rights.note_use(object);
         let Some(Reduction { at_snapshot, newest }) = &*self.rights.reduced.borrow() else { return Ok(()) };
         if self.rights.has_own_catalog.get() {
             return Ok(());

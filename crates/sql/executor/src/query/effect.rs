@@ -44,6 +44,7 @@ impl Execution<'_> {
             Effect::CancelBackend
                 | Effect::TerminateBackend
                 | Effect::ResetStatements
+                | Effect::ReleasePasses
                 | Effect::CreateSlot
                 | Effect::AdvanceSlot
                 | Effect::DropSlot
@@ -76,6 +77,7 @@ impl Execution<'_> {
                 context::sequence::call(context, self.transaction, effect, arguments, self.drawer()).await?
             }
             Effect::CheckSchema => Box::pin(self.check_schema()).await?,
+            Effect::ReleasePasses => Box::pin(context.release_passes(arguments[0].text())).await?.into(),
             Effect::QueueUsage => {
                 Box::pin(context.notification_queue_usage(self.transaction.snapshot().await?)).await.into()
             }
@@ -91,7 +93,13 @@ impl Execution<'_> {
                 } else if ALWAYS_COMMITTED.contains(&id) {
                     Some(transaction::Outcome::Committed)
                 } else {
-                    services.database.outcome(id).await?
+                    match services.database.outcome(id).await? {
+                        // To its client, a REVOKE that is committed is one that is in force.
+                        Some(transaction::Outcome::Committed) if !Box::pin(services.is_in_force(id)).await? => {
+                            Some(transaction::Outcome::InProgress)
+                        }
+                        outcome => outcome,
+                    }
                 };
                 let word = |outcome| match outcome {
                     transaction::Outcome::InProgress => "in progress",

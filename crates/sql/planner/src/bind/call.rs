@@ -53,6 +53,7 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_notify", Effect::Notify, &[Type::TEXT, Type::TEXT], 2, Type::VOID),
     ("pg_notification_queue_usage", Effect::QueueUsage, &[], 0, Type::FLOAT8),
     ("ledgerline_check_schema", Effect::CheckSchema, &[], 0, Type::JSONB),
+    ("ledgerline_release_passes", Effect::ReleasePasses, &[Type::TEXT], 1, Type::INT8),
 ];
 
 /// Each names its lock by one bigint or two integers.
@@ -327,6 +328,7 @@ impl Binder<'_> {
                 arguments.into_iter().zip(parameters).enumerate().map(coerce).collect::<Result<_>>()?;
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             self.has_effects = true;
+            self.context.note_late_use_of_rights();
             self.notifies |= effect == Effect::Notify;
             self.draws_numbers |= matches!(effect, Effect::NextValue | Effect::SetValue);
             if effect == Effect::CheckSchema {
@@ -421,6 +423,9 @@ impl Binder<'_> {
         let arguments = self.coerce_arguments(&function, arguments)?;
         self.choose_letters(&mut function, &arguments)?;
         let (name, ty) = (function.name, function.result);
+        if types::is_inquiry(name) {
+            self.context.note_late_use_of_rights();
+        }
         let seeks_element =
             matches!(name, "array_position" | "array_positions" | "array_remove" | "array_replace");
         if seeks_element {

@@ -160,6 +160,7 @@ pub enum Effect {
     Notify,
     QueueUsage,
     CheckSchema,
+    ReleasePasses,
     /// The hidden key of a table that has no primary key.
     RowId,
 }

@@ -90,6 +90,7 @@ impl Lowered {
             assumptions: _,
             lowered: _,
             short_write: _,
+            needs_of_a_pass: _,
         } = program;
         if *writes || !ctes.is_empty() || !are_calm(outputs) {
             return None;

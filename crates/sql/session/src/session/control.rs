@@ -152,6 +152,7 @@ impl Session {
             rarely(|| self.spill(spill)).await.inspect_err(|_| self.rollback())?;
         }
         let Some(open) = &self.open else { return Ok(()) };
+        let mut revocation = None;
         let checked = async {
             if open.transaction.has_changed_schema() {
                 if self.context.has_stale_authors() {
@@ -185,6 +186,10 @@ impl Session {
                 })
                 .await?;
             }
+            if self.context.may_revoke(&open.before.catalog) {
+                revocation =
+                    rarely(|| self.context.prepare_revocation(&open.transaction, &open.before.catalog)).await?.map(Box::new);
+            }
             Ok(())
         };
         let checked = checked.await;
@@ -212,11 +217,11 @@ impl Session {
         let open = self.open.as_ref().expect("it has not been rolled back");
         let began = open.transaction.id().began;
         let has_new_catalog = !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog);
-        let committed = match committed {
-            Ok(epoch) if has_new_catalog => {
-                rarely(|| self.context.enforce_revocations(&open.before.catalog)).await.map(|()| epoch)
+        let committed = match (committed, revocation) {
+            (Ok(epoch), Some(revocation)) => {
+                rarely(|| self.context.enforce(*revocation, &open.before.catalog)).await.map(|()| epoch)
             }
-            committed => committed,
+            (committed, _) => committed,
         };
         if committed.as_ref().is_err_and(Failure::is_in_doubt) {
             self.is_in_doubt |= self.has_changed_itself();

@@ -10,7 +10,7 @@ use context::failure::stoppable;
 use context::services::Services;
 use context::survey::{Answer, Question};
 use ddl::abandoned::reclaim_leases;
-use futures_util::future::{join, join3, join4};
+use futures_util::future::{join, join3, join5};
 use parser::parse;
 use protocol::{HashMap, HashSet};
 use transaction::Database;
@@ -88,6 +88,7 @@ impl Engine {
             }
             &Question::Heed { change, .. } => {
                 self.services.database.heed_change(change);
+                self.services.passes.heed();
                 Answer::Done
             }
             Question::OldestSnapshot => Answer::OldestSnapshot(self.services.database.oldest_snapshot()),
@@ -102,7 +103,21 @@ impl Engine {
         let locks = join(services.tend_locks(), self.sessions.confirm_long_holders(&services.database));
         let sequences = join(services.restock_sequences(), services.watch_for_recalls());
         let retired = join(services.empty_retired(), services.delete_retired_rights());
-        join4(retired, locks, leases, sequences).await;
+        join5(retired, locks, leases, sequences, self.tend_passes()).await;
+    }
+
+    /// The part of that work which takes passes and gives them back.
+    pub async fn tend_passes(&self) {
+        self.services.tend_passes().await
+    }
+
+    /// Gives them back for good. Returns whether the process need wait for that no longer.
+    pub fn retire_passes(&self) -> bool {
+        self.services.retire_passes()
+    }
+
+    pub fn metrics(&self) -> Vec<(String, u64)> {
+        self.services.passes.metrics()
     }
 
     /// The statements of a text that has been parsed lately.

@@ -147,8 +147,7 @@ impl Session {
     }
 
     pub(super) async fn plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
-        let transaction = self.load_catalog().await?;
-        let mut program = self.program(call)?;
+        let (transaction, mut program) = self.load_catalog_and_plan(call).await?;
         if transaction.was_told_position() && (program.has_sources() || program.writes) {
             rarely(|| self.heed_told_position()).await?;
             program = self.program(call)?;

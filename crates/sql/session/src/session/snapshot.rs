@@ -16,12 +16,13 @@ use std::time::Duration;
 
 use context::failure::{Failure, Outcome};
 use context::{Context, catalog_store, table_locks};
+use planner::plan::Program;
 use protocol::Time;
 use protocol::rarely;
 use transaction::{Isolation, Transaction};
 use types::Type;
 
-use super::Session;
+use super::{Call, Session};
 use super::statement::Statement;
 
 /// A statement that is run this soon after it was prepared is, to the driver's user, the same read.
@@ -106,6 +107,39 @@ impl Session {
 
     /// Fixes the transaction's snapshot, if it has none, and loads the catalog that goes with it.
     pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
+        let transaction = self.load_unreviewed_catalog().await?;
+        self.require_rights(&transaction, self.context.has_stale_rights()).await?;
+        Ok(transaction)
+    }
+
+    /// The same, and plans `call`. It does not ask for the present rights if a pass covers the plan.
+    pub(super) async fn load_catalog_and_plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
+        let transaction = self.load_unreviewed_catalog().await?;
+        let (context, is_stale) = (&self.context, self.context.has_stale_rights());
+        if is_stale && context.may_have_pass() {
+            let snapshot = transaction.working_snapshot().await?;
+            if let Some(program) = self.program(call).ok().filter(|it| context.passes(it, snapshot)) {
+                self.require_rights(&transaction, false).await?;
+                return Ok((transaction, program));
+            }
+        }
+        self.require_rights(&transaction, is_stale).await?;
+        let program = self.program(call)?;
+        if is_stale {
+            context.count_question(&program);
+        }
+        Ok((transaction, program))
+    }
+
+    async fn require_rights(&self, transaction: &Transaction, needs_review: bool) -> Outcome<()> {
+        if needs_review {
+            rarely(|| self.unless_long_stopped(self.context.review_rights(transaction))).await?;
+        }
+        self.context.require_standing()?;
+        Ok(self.context.require_no_loss_until_snapshot()?)
+    }
+
+    async fn load_unreviewed_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         if self.needs_new_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }
@@ -133,11 +167,6 @@ impl Session {
             rarely(|| self.follow_schema(&transaction)).await?;
         }
         self.context.rights.has_own_catalog.set(transaction.isolation() == Isolation::ReadCommitted);
-        if self.context.has_stale_rights() {
-            rarely(|| self.unless_long_stopped(self.context.review_rights(&transaction))).await?;
-        }
-        self.context.require_standing()?;
-        self.context.require_no_loss_until_snapshot()?;
         Ok(transaction)
     }
 

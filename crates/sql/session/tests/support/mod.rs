@@ -32,9 +32,14 @@ struct SimulatedHost {
     engines: Engines,
     silent: Rc<RefCell<Vec<NodeId>>>,
     are_surveys_lost: Rc<Cell<bool>>,
+    holder: Option<session::PassHolder>,
 }
 
 impl Host for SimulatedHost {
+    fn holder(&self) -> Option<session::PassHolder> {
+        self.holder
+    }
+
     fn now_micros(&self) -> i64 {
         1_800_000_000_000_000 + (self.clock.now() - protocol::Time::ZERO).as_micros() as i64
     }
@@ -227,6 +232,8 @@ pub struct World {
     pub silent_gateways: Rc<RefCell<Vec<NodeId>>>,
     /// No survey reaches anybody, or ends.
     pub are_surveys_lost: Rc<Cell<bool>>,
+    /// In whose name the gateways of later connections take passes.
+    pub holder: Option<session::PassHolder>,
     engines: Engines,
 }
 
@@ -251,6 +258,7 @@ impl World {
             files_to_refuse: 0,
             silent_gateways: Rc::default(),
             are_surveys_lost: Rc::default(),
+            holder: None,
             engines: Engines::default(),
         }
     }
@@ -287,6 +295,7 @@ impl World {
             engines: self.engines.clone(),
             silent: self.silent_gateways.clone(),
             are_surveys_lost: self.are_surveys_lost.clone(),
+            holder: self.holder,
         };
         let gateway = self.cluster.add_gateway();
         let engine = Engine::new(gateway.clone(), Rc::new(host));

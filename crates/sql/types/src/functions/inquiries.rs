@@ -1,5 +1,8 @@
 //! Questions about types, the catalog and the session. The environment answers most of them.
 
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
 use super::function::{Call, Table};
 use super::rows;
 use crate::large::OFFLOADED_BYTES;
@@ -172,6 +175,13 @@ fn inquire(arguments: &[Value], call: &Call) -> Result<Value> {
         return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message));
     }
     call.environment.inquire(call.function.name, arguments)
+}
+
+/// Whether the session answers the function with this name.
+pub fn is_inquiry(name: &str) -> bool {
+    static NAMES: LazyLock<BTreeSet<&str>> =
+        LazyLock::new(|| INQUIRIES.iter().filter_map(|it| it.split('(').next()).flat_map(|it| it.split(',')).collect());
+    NAMES.contains(name)
 }
 
 const INQUIRIES: &[&str] = &[

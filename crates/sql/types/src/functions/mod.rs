@@ -29,6 +29,7 @@ mod text_search;
 mod time;
 pub(crate) mod trigrams;
 
+pub use inquiries::is_inquiry;
 pub use self::assignments::with_element;
 pub use self::extensions::Extension;
 pub use self::function::{Accumulator, Cases, Function, Kind, Rows};

@@ -198,6 +198,11 @@ impl Sale {
 
 impl Buyer {
     async fn run(self) {
+        if self.client.number == 0 && self.sale.has_guests() && self.client.percent(70) {
+            let engine = self.engine.clone();
+            select(pin!(self.shop()), pin!(engine.tend_passes())).await;
+            return;
+        }
         if self.client.number != 0 || !self.sale.has_loads() {
             return self.shop().await;
         }

@@ -1,4 +1,5 @@
 //! Guests lose their rights in the middle of a transaction. Once the REVOKE has returned, no statement may succeed.
+//! At most gateways they have a pass by then.
 
 use super::Buyer;
 use crate::sessions::Connection;
@@ -50,7 +51,13 @@ impl Buyer {
             };
         }
         let Some(guest) = self.await_laggard().await else { return Ok(()) };
-        self.say(&format!("DROP ROLE guest_{}", guest.number)).await?;
+        if let Err(error) = self.say(&format!("DROP ROLE guest_{}", guest.number)).await {
+            if error.code != "40003" {
+                return Err(error);
+            }
+            self.client.stage.count("repeated_revokes_total");
+            self.say(&format!("DROP ROLE IF EXISTS guest_{}", guest.number)).await?;
+        }
         guest.is_revoked.set(true);
         Ok(())
     }
@@ -64,6 +71,21 @@ impl Buyer {
             self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=100)).await;
         }
         self.sale.guests.take(0, &self.client.database)
+    }
+
+    /// Runs `write` until a pass has served for it, if the gateway takes any.
+    async fn earn_pass(&mut self, write: &str) -> Result<()> {
+        let passed = |engine: &session::Engine| engine.metrics().into_iter().find(|it| it.0.contains("passed"));
+        for _ in 0..4 {
+            self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=40)).await;
+            let before = passed(&self.engine);
+            self.say(write).await?;
+            if passed(&self.engine) > before {
+                self.client.stage.count("guests_with_a_pass_total");
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn announce_guest(&self, number: i64) -> Rc<Guest> {
@@ -99,6 +121,9 @@ impl Buyer {
         // Once it has the row's lock, it can write again while it is cut off.
         let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
         self.say(&write).await?;
+        if self.client.percent(70) {
+            self.earn_pass(&write).await?;
+        }
         let guest = self.announce_guest(number);
         for _ in 0..self.up_to(100) {
             if guest.is_revoked.get() {

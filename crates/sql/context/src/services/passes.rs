@@ -1,0 +1,299 @@
+//! Passes, by which a busy role's statements need not ask whether a right has been revoked.
+//!
+//! A thread that asks often for one role commits a row with the [`Terms`] on which it relies. From then on it is the
+//! author of a REVOKE who [waits](recall), until no row is left that gives more than the catalog does.
+//!
+//! Invariant: a statement goes by a pass only while its row exists, only if the row has all the rights of its transaction's
+//! catalog, and only if that transaction knows every change of schema up to the row's commit. So a REVOKE is either known
+//! to the statement, or later than the row, which its author then finds. Clocks decide only who has a pass.
+
+mod recall;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catalog::pass::Terms;
+use catalog::{Catalog, Oid};
+use futures_util::future::select;
+use protocol::{ClusterVersion, Epoch, Key, Node, NodeId, TableId, Time, codec, timing};
+use transaction::Transaction;
+
+use super::Services;
+use crate::client::Signal;
+use crate::failure::Outcome;
+
+/// A pass is earned by this many questions within a [`PERIOD`].
+pub const QUESTIONS_FOR_A_PASS: u32 = 64;
+/// It is given back after a whole period with less than an eighth of that many statements.
+const PERIOD: Duration = Duration::from_secs(5);
+/// Further users of one thread, and further objects of one pass, ask every time.
+const MOST_USERS: usize = 256;
+const MOST_OBJECTS: usize = 4096;
+
+/// Who holds a thread's passes.
+#[derive(Clone, Copy, Debug)]
+pub struct PassHolder {
+    pub gateway: NodeId,
+    /// Processes of one gateway have the same seat only if each has ended before the next began.
+    pub seat: u64,
+    /// Drawn when the process starts.
+    pub process: u64,
+    /// One thread of a process clears away what earlier processes in its seat have left.
+    pub clears_seat: bool,
+    /// [`QUESTIONS_FOR_A_PASS`], but in simulations.
+    pub questions: u32,
+}
+
+/// A database, and the roles that a session has logged in as, is authorized as, and acts as.
+pub(crate) type User = (Oid, [Oid; 3]);
+
+/// Those of one thread.
+#[derive(Default)]
+pub struct Passes {
+    accounts: RefCell<BTreeMap<User, Rc<Account>>>,
+    has_work: Signal,
+    has_cleared_seat: Cell<bool>,
+    /// When the thread was told that its process is about to stop.
+    retired_at: Cell<Option<Time>>,
+    /// The rows for which a REVOKE of this thread has waited long, as they were then.
+    overdue: RefCell<BTreeMap<Key, Bytes>>,
+    pub(crate) statements: Cell<u64>,
+}
+
+struct Account {
+    /// Never used for another account, so nothing that is late can disturb a later pass.
+    key: Key,
+    period_began: Cell<Time>,
+    /// In this period, whether they asked or not.
+    statements: Cell<u32>,
+    /// The objects that those which asked have needed.
+    wanted: RefCell<BTreeSet<Oid>>,
+    pass: RefCell<Option<Rc<Pass>>>,
+    may_have_row: Cell<bool>,
+    is_closing: Cell<bool>,
+}
+
+struct Pass {
+    terms: Terms,
+    /// The epoch of its row's commit.
+    since: Epoch,
+    /// The newest schema version that is known to give these very terms.
+    confirmed: Cell<Epoch>,
+    /// The schema version that a statement last had, and whether that gives these very terms.
+    last_fit: Cell<(Epoch, bool)>,
+}
+
+/// What a transaction knows of the rights.
+pub(crate) struct Knowledge<'a> {
+    /// That of its snapshot, and the schema version there.
+    pub catalog: &'a Catalog,
+    pub version: Epoch,
+    /// No right has been lost up to here.
+    pub until: Epoch,
+}
+
+impl PassHolder {
+    /// The keys of all passes begin so. Other keys of their table begin with a later byte.
+    fn prefix(parts: &[u64]) -> Key {
+        let bytes = parts.iter().flat_map(|part| part.to_be_bytes());
+        Key::new(0, TableId::PASSES, &Vec::from_iter([0].into_iter().chain(bytes)))
+    }
+
+    /// The gateway and the process in the key of a pass.
+    fn named_in(key: &Key) -> Option<(NodeId, u64)> {
+        match key.get(Key::PREFIX_LENGTH + 1..)?.as_chunks().0 {
+            &[gateway, _, process, _] => {
+                Some((NodeId(u64::from_be_bytes(gateway)), u64::from_be_bytes(process)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Passes {
+    fn account(&self, user: &User) -> Option<Rc<Account>> {
+        self.accounts.borrow().get(user).cloned()
+    }
+
+    pub(crate) fn has_one_for(&self, user: &User) -> bool {
+        self.accounts.borrow().get(user).is_some_and(|account| account.pass.borrow().is_some())
+    }
+
+    /// Whether a statement that `needs` these objects may run without asking.
+    pub(crate) fn admit(&self, user: &User, needs: &[Oid], known: Knowledge) -> bool {
+        let Some(account) = self.account(user) else { return false };
+        let Some(pass) = account.pass.borrow().clone() else { return false };
+        if known.until < pass.since || !needs.iter().all(|&object| pass.terms.cover(object)) {
+            return false;
+        }
+        // After a GRANT the catalog has a right that the row lacks, and whose loss nobody would wait for.
+        let fits = match pass.last_fit.get() {
+            (version, fits) if version == known.version => fits,
+            _ => Terms::new(known.catalog, user.1, pass.terms.objects()).as_ref() == Some(&pass.terms),
+        };
+        pass.last_fit.set((known.version, fits));
+        // Other work may have run meanwhile.
+        let admits = fits && account.pass.borrow().as_ref().is_some_and(|held| Rc::ptr_eq(held, &pass));
+        account.statements.update(|count| count.saturating_add(admits.into()));
+        self.statements.update(|count| count + u64::from(admits));
+        admits
+    }
+
+    /// Somebody has changed the schema, and may be waiting for a pass.
+    pub fn heed(&self) {
+        self.has_cleared_seat.set(false);
+        self.has_work.raise();
+    }
+
+    pub fn metrics(&self) -> Vec<(String, u64)> {
+        let held = self.accounts.borrow().values().filter(|it| it.may_have_row.get()).count();
+        let overdue = BTreeSet::from_iter(self.overdue.borrow().keys().filter_map(PassHolder::named_in));
+        let overdue = overdue.into_iter().map(|(gateway, process)| {
+            (format!("gateway_overdue_passes{{holder=\"{gateway}\",process=\"{process:016x}\"}}"), 1)
+        });
+        [("gateway_passes", held as u64), ("gateway_passed_statements_total", self.statements.get())]
+            .map(|(name, value)| (name.to_owned(), value))
+            .into_iter()
+            .chain(overdue)
+            .collect()
+    }
+}
+
+impl Services {
+    /// Counts a question that a pass for `needs` would have saved.
+    pub(crate) fn count_question(&self, user: User, needs: &[Oid]) {
+        let (passes, Some(holder)) = (&self.passes, self.host.holder()) else { return };
+        let account = match passes.account(&user) {
+            Some(account) => account,
+            None if passes.accounts.borrow().len() >= MOST_USERS || !self.may_hold_passes(holder) => return,
+            None => {
+                let account = Rc::new(Account {
+                    key: PassHolder::prefix(&[holder.gateway.0, holder.seat, holder.process, self.host.random()]),
+                    period_began: self.database.now().into(),
+                    statements: Cell::new(0),
+                    wanted: RefCell::default(),
+                    pass: RefCell::default(),
+                    may_have_row: Cell::new(false),
+                    is_closing: Cell::new(false),
+                });
+                passes.accounts.borrow_mut().insert(user, account.clone());
+                passes.has_work.raise();
+                account
+            }
+        };
+        account.statements.update(|count| count.saturating_add(1));
+        let (pass, wanted) = (account.pass.borrow(), &mut *account.wanted.borrow_mut());
+        if pass.as_ref().map_or(0, |it| it.terms.objects().len()) + wanted.len() + needs.len() <= MOST_OBJECTS {
+            wanted.extend(needs.iter().filter(|&&it| pass.as_ref().is_none_or(|pass| !pass.terms.cover(it))));
+        }
+        if account.statements.get() == holder.questions {
+            passes.has_work.raise();
+        }
+    }
+
+    fn may_hold_passes(&self, holder: PassHolder) -> bool {
+        let topology = self.database.topology();
+        // A gateway of an earlier version would not wait for a pass.
+        topology.cluster_version >= ClusterVersion::V10
+            && !topology.nodes.get(&holder.gateway).is_some_and(|it| it.draining)
+            && self.passes.retired_at.get().is_none()
+            && !self.is_sealed()
+    }
+
+    /// Has the thread give back its passes for good. Returns whether its process need wait for that no longer.
+    pub fn retire_passes(&self) -> bool {
+        let (passes, now) = (&self.passes, self.database.now());
+        let since = passes.retired_at.get().unwrap_or(now);
+        passes.retired_at.set(Some(since));
+        passes.has_work.raise();
+        now - since > timing::STEP_TIMEOUT || !passes.accounts.borrow().values().any(|it| it.may_have_row.get())
+    }
+
+    /// Never returns. Whatever fails is tried again in the next round.
+    pub async fn tend_passes(&self) {
+        let (passes, Some(holder)) = (&self.passes, self.host.holder()) else {
+            return std::future::pending().await;
+        };
+        loop {
+            passes.has_work.lower();
+            let accounts = passes.accounts.borrow().clone();
+            for (user, account) in accounts {
+                self.tend_account(holder, user, &account).await;
+            }
+            if holder.clears_seat && !passes.has_cleared_seat.replace(true) {
+                // Whoever waits for such a pass tells us again.
+                _ = self.clear_seat(holder).await;
+            }
+            _ = self.review_overdue_passes().await;
+            let work = pin!(poll_fn(|task| passes.has_work.poll(task)));
+            if passes.accounts.borrow().is_empty() && passes.overdue.borrow().is_empty() {
+                work.await;
+            } else {
+                select(work, pin!(self.database.sleep(timing::STALL))).await;
+            }
+        }
+    }
+
+    async fn tend_account(&self, holder: PassHolder, user: User, account: &Account) {
+        let now = self.database.now();
+        let is_earned = account.statements.get() >= holder.questions;
+        if now - account.period_began.get() >= PERIOD {
+            account.period_began.set(now);
+            let is_busy = account.statements.take() >= holder.questions.div_ceil(8);
+            account.is_closing.update(|it| it || !(is_earned || is_busy && account.may_have_row.get()));
+        }
+        let is_due = match &*account.pass.borrow() {
+            Some(pass) => {
+                self.database.knows_change_after(pass.confirmed.get()) || !account.wanted.borrow().is_empty()
+            }
+            None => is_earned,
+        };
+        let stays = !account.is_closing.get()
+            && self.may_hold_passes(holder)
+            && (!is_due || self.renew_pass(user, account).await.unwrap_or(false));
+        if stays {
+            return;
+        }
+        account.is_closing.set(true);
+        account.pass.take();
+        // A commit of the row whose outcome is unknown conflicts with this one, and so cannot come after it.
+        if !account.may_have_row.get() || self.delete_rows(std::slice::from_ref(&account.key)).await.is_ok() {
+            self.passes.accounts.borrow_mut().remove(&user);
+        }
+    }
+
+    /// Gives the account a pass on the terms of the present. False if its role is gone.
+    async fn renew_pass(&self, (database, actors): User, account: &Account) -> Outcome<bool> {
+        let (held, wanted) = (account.pass.borrow().clone(), account.wanted.borrow().clone());
+        let look = async |reader: &Transaction| {
+            let objects = held.iter().flat_map(|it| it.terms.objects()).chain(wanted.iter().copied());
+            let terms = Terms::new(&*self.catalog(reader, database).await?, actors, objects);
+            Ok((reader.schema_version().await?, terms))
+        };
+        let (version, Some(terms)) = self.aside(look).await? else { return Ok(false) };
+        if let Some(held) = held.filter(|held| held.terms == terms) {
+            held.confirmed.set(version);
+        } else {
+            // To replace the row tells the author of a REVOKE that the old terms are no longer used.
+            account.pass.take();
+            account.may_have_row.set(true);
+            let row = Bytes::from(codec::named::encode(&terms));
+            let put = async |writer: &Transaction| Ok(writer.put(account.key.clone(), row.clone())?);
+            let since = self.aside_with_epoch(put).await?.1.expect("it has written a row");
+            let pass = Pass { terms, since, confirmed: version.into(), last_fit: Cell::new((version, true)) };
+            account.pass.replace(Some(Rc::new(pass)));
+        }
+        account.wanted.borrow_mut().retain(|object| !wanted.contains(object));
+        Ok(true)
+    }
+
+    async fn delete_rows(&self, keys: &[Key]) -> Outcome<()> {
+        let delete = async |writer: &Transaction| Ok(keys.iter().try_for_each(|it| writer.delete(it.clone()))?);
+        if keys.is_empty() { Ok(()) } else { self.aside(delete).await }
+    }
+}
