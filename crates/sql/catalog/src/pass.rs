@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::revocation::asks_for_privileges;
 use crate::{Catalog, ColumnGrants, Object, Oid, Privileges, ReferentialAction, Role, system};
 
 /// Stored by name.
@@ -114,7 +115,9 @@ impl Terms {
 
 /// An object's schema, and whether it has row security.
 fn standing(catalog: &Catalog, oid: Oid) -> Option<(Oid, bool)> {
-    catalog.get(oid).map(|it| (it.identity().1, matches!(it, Object::Table(it) if it.row_security.is_enabled)))
+    catalog
+        .get(oid)
+        .map(|it| (it.identity().1, matches!(it, Object::Table(it) if it.row_security.is_enabled)))
 }
 
 /// What a statement does to rows.
@@ -140,38 +143,39 @@ impl Catalog {
         let mut needs = BTreeSet::new();
         for &oid in governor::paced(used) {
             match self.get(oid) {
-                Some(Object::Table(table)) => {
-                    needs.extend(&table.ancestors);
-                    for member in governor::paced(self.family(oid)) {
-                        needs.insert(member.oid);
-                        if changes.writes {
-                            needs.extend(self.reached_by_writing(member.oid, changes)?);
-                        }
-                    }
-                }
+                Some(Object::Table(table)) => needs
+                    .extend(self.family(oid).iter().map(|it| it.oid).chain(table.ancestors.iter().copied())),
                 Some(_) => _ = needs.insert(oid),
                 None if system::TABLES.iter().any(|it| it.oid == oid) => return None,
                 None => {}
             }
+        }
+        if changes.writes {
+            let reached = self.reached_by_writing(&needs, changes)?;
+            needs.extend(governor::paced(reached).flat_map(|it| self.family(it)).map(|it| it.oid));
         }
         let is_coverable = |&oid: &Oid| self.get(oid).is_some_and(|it| self.is_coverable(it));
         needs.iter().all(is_coverable).then(|| needs.into_iter().collect())
     }
 
     /// The tables whose keys an error may quote. `None` if the write may run code, or act as another role.
-    fn reached_by_writing(&self, oid: Oid, changes: Changes) -> Option<Vec<Oid>> {
+    fn reached_by_writing(&self, written: &BTreeSet<Oid>, changes: Changes) -> Option<BTreeSet<Oid>> {
         let acts = |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        let table = self.table(oid);
-        if !table.triggers.is_empty() || crate::revocation::asks_for_privileges(self.get(oid)?) {
-            return None;
-        }
-        let mut reached = Vec::from_iter(table.foreign_keys.iter().map(|key| key.parent));
-        for (child, key) in self.references_to(oid) {
-            if acts(key.on_update) || changes.may_delete && acts(key.on_delete) {
-                return None;
+        let mut reached = BTreeSet::new();
+        for table in governor::paced(self.tables()) {
+            if written.contains(&table.oid) {
+                if !table.triggers.is_empty() || asks_for_privileges(self.get(table.oid)?) {
+                    return None;
+                }
+                reached.extend(table.foreign_keys.iter().map(|key| key.parent));
             }
-            reached.push(child.oid);
+            for key in table.foreign_keys.iter().filter(|key| written.contains(&key.parent)) {
+                if acts(key.on_update) || changes.may_delete && acts(key.on_delete) {
+                    return None;
+                }
+                reached.insert(table.oid);
+            }
         }
-        Some(reached.into_iter().flat_map(|it| self.family(it)).map(|it| it.oid).collect())
+        Some(reached)
     }
 }

@@ -20,7 +20,8 @@ impl Editor<'_> {
         Some(match statement {
             Syntax::GrantStmt(grant) if !grant.is_grant => {
                 // A table may have moved into a schema since its pass was written.
-                let targets = self.grant_targets(grant).ok().filter(|_| grant.objtype() != ObjectType::ObjectSchema);
+                let targets =
+                    self.grant_targets(grant).ok().filter(|_| grant.objtype() != ObjectType::ObjectSchema);
                 let objects = targets.map(|all| all.iter().map(|it| it.oid()).collect());
                 Aim { roles: roles(&grant.grantees), objects }
             }
@@ -32,11 +33,17 @@ impl Editor<'_> {
                 let role: Option<Oid> = alter.role.as_ref().and_then(|it| self.role_oid(it).ok());
                 of_roles(role.map(|it| [it].into()))
             }
-            Syntax::AlterTableStmt(alter) if alter.cmds.iter().any(changes_access) => of_relation(&alter.relation),
+            Syntax::AlterTableStmt(alter) if alter.cmds.iter().any(changes_access) => {
+                of_relation(&alter.relation)
+            }
             Syntax::CreatePolicyStmt(create) => of_relation(&create.table),
             Syntax::AlterPolicyStmt(alter) => of_relation(&alter.table),
-            Syntax::AlterObjectSchemaStmt(alter) if is_in_passes(alter.object_type()) => of_relation(&alter.relation),
-            Syntax::AlterOwnerStmt(alter) if is_in_passes(alter.object_type()) => of_relation(&alter.relation),
+            Syntax::AlterObjectSchemaStmt(alter) if is_in_passes(alter.object_type()) => {
+                of_relation(&alter.relation)
+            }
+            Syntax::AlterOwnerStmt(alter) if is_in_passes(alter.object_type()) => {
+                of_relation(&alter.relation)
+            }
             _ => return None,
         })
     }

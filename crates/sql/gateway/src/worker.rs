@@ -381,7 +381,9 @@ impl Worker {
         report.metrics.extend(self.watch.borrow().metrics.iter().cloned());
         report.metrics.extend(self.engine.metrics());
         *self.crew.members[self.index].status() = Status {
-            is_drained: self.crew.is_stopping() && self.engine.retire_passes() && self.busy_sessions.get() == 0,
+            is_drained: self.crew.is_stopping()
+                && self.engine.retire_passes()
+                && self.busy_sessions.get() == 0,
             report,
             topology: self.database.topology(),
         };
@@ -445,7 +447,13 @@ impl session::Host for Machine {
 
     fn holder(&self) -> Option<session::PassHolder> {
         let Crew { gateway, seat, process, .. } = *self.0;
-        Some(session::PassHolder { gateway, seat, process, clears_seat: self.1 == 0, questions: session::QUESTIONS_FOR_A_PASS })
+        Some(session::PassHolder {
+            gateway,
+            seat,
+            process,
+            clears_seat: self.1 == 0,
+            questions: session::QUESTIONS_FOR_A_PASS,
+        })
     }
 
     fn thread_bytes(&self) -> usize {

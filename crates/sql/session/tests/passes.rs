@@ -18,7 +18,8 @@ const SCHEMA: &str = "CREATE SCHEMA office; CREATE SCHEMA attic;
 const GRANT: &str = "GRANT ALL ON office.notes TO clerk";
 const REVOKE: &str = "REVOKE SELECT ON office.notes FROM clerk";
 const READ: &str = "SELECT body FROM office.notes WHERE id = 1";
-const HOLDER: PassHolder = PassHolder { gateway: NodeId(0), seat: 1, process: 0xab, clears_seat: true, questions: 8 };
+const HOLDER: PassHolder =
+    PassHolder { gateway: NodeId(0), seat: 1, process: 0xab, clears_seat: true, questions: 8 };
 
 /// An owner, and a clerk at another gateway. That is silent whenever nobody runs its `tending`.
 struct Office {
@@ -134,7 +135,11 @@ fn every_loss_waits_for_a_silent_holder_and_so_does_its_repetition() {
         ("GRANT pg_read_all_data TO staff; GRANT staff TO clerk", "DROP ROLE IF EXISTS staff", "ERROR 42501"),
         ("DROP OWNED BY clerk; GRANT pg_read_all_data TO clerk", "DROP ROLE IF EXISTS clerk", "ERROR 42501"),
         ("ALTER ROLE clerk SUPERUSER", "ALTER ROLE clerk NOSUPERUSER", "ERROR 42501"),
-        ("ALTER TABLE office.notes OWNER TO clerk", "ALTER TABLE office.notes OWNER TO porter", "ERROR 42501"),
+        (
+            "ALTER TABLE office.notes OWNER TO clerk",
+            "ALTER TABLE office.notes OWNER TO porter",
+            "ERROR 42501",
+        ),
         ("ALTER TABLE office.notes OWNER TO clerk", "REASSIGN OWNED BY clerk TO porter", "ERROR 42501"),
         (
             &format!("{GRANT}; REVOKE USAGE ON SCHEMA office FROM clerk; ALTER SCHEMA office OWNER TO clerk"),
@@ -299,7 +304,10 @@ fn only_a_successor_in_its_seat_or_a_superuser_ends_a_holders_pass() {
     }
     let mut office = Office::with_pass(GRANT);
     assert_eq!(office.owner_while_silent(REVOKE), "ERROR 40003");
-    assert_eq!(metric(&office.owner, "gateway_overdue_passes{holder=\"n0\",process=\"00000000000000ab\"}"), 1);
+    assert_eq!(
+        metric(&office.owner, "gateway_overdue_passes{holder=\"n0\",process=\"00000000000000ab\"}"),
+        1
+    );
     let release = |process| format!("SELECT ledgerline_release_passes('{process}')");
     let mut porter = office.world.connect_as("porter");
     assert_eq!(office.world.ask(&mut porter, &release("00000000000000ab")), "ERROR 42501");
@@ -326,8 +334,9 @@ fn a_revoke_is_in_progress_until_it_is_in_force() {
 
 #[test]
 fn postgresqls_read_committed_needs_no_pass() {
-    let mut office =
-        Office::new(&format!("{GRANT}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"));
+    let mut office = Office::new(&format!(
+        "{GRANT}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"
+    ));
     let mut founder = office.world.connect();
     let waits = [&mut founder, &mut office.clerk].map(|connection| {
         let snapshots = |connection: &Connection| {

@@ -47,8 +47,8 @@ pub use collation::Collation;
 pub use environment::{Attribute, DateOrder, Enumeration, Environment, Fixed, Styles, TimeZone, Volatility};
 pub use error::{Details, Error, Result, SqlState, code};
 pub use functions::{
-    Accumulator, Cases, Extension, Function, Kind, Rows, has_partition_hash, is_inquiry, partition_hash, vector_of_texts,
-    with_element,
+    Accumulator, Cases, Extension, Function, Kind, Rows, has_partition_hash, is_inquiry, partition_hash,
+    vector_of_texts, with_element,
 };
 pub use json::Json;
 pub use large::stopped;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use protocol::NodeId;
-use session::{BulkSizes, Completion, Engine, Formats, PassHolder, OutputColumn, Question, Session, Survey};
+use session::{BulkSizes, Completion, Engine, Formats, OutputColumn, PassHolder, Question, Session, Survey};
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use transaction::Database;

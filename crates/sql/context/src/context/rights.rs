@@ -193,7 +193,8 @@ impl Context {
             Ok((reader.snapshot().await?, reader.schema_version().await?, catalog))
         };
         self.rights.note_locks_of(transaction);
-        let (epoch, version, newest) = transaction.delegate(self.services.database.begin_internal(), load).await?;
+        let (epoch, version, newest) =
+            transaction.delegate(self.services.database.begin_internal(), load).await?;
         self.rights.note_look();
         self.rights.reviewed_at.set(epoch);
         if self.rights.known_until.replace(version) == version {

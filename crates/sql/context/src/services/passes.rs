@@ -173,7 +173,12 @@ impl Services {
             None if passes.accounts.borrow().len() >= MOST_USERS || !self.may_hold_passes(holder) => return,
             None => {
                 let account = Rc::new(Account {
-                    key: PassHolder::prefix(&[holder.gateway.0, holder.seat, holder.process, self.host.random()]),
+                    key: PassHolder::prefix(&[
+                        holder.gateway.0,
+                        holder.seat,
+                        holder.process,
+                        self.host.random(),
+                    ]),
                     period_began: self.database.now().into(),
                     statements: Cell::new(0),
                     wanted: RefCell::default(),
@@ -188,7 +193,8 @@ impl Services {
         };
         account.statements.update(|count| count.saturating_add(1));
         let (pass, wanted) = (account.pass.borrow(), &mut *account.wanted.borrow_mut());
-        if pass.as_ref().map_or(0, |it| it.terms.objects().len()) + wanted.len() + needs.len() <= MOST_OBJECTS {
+        if pass.as_ref().map_or(0, |it| it.terms.objects().len()) + wanted.len() + needs.len() <= MOST_OBJECTS
+        {
             wanted.extend(needs.iter().filter(|&&it| pass.as_ref().is_none_or(|pass| !pass.terms.cover(it))));
         }
         if account.statements.get() == holder.questions {
@@ -211,7 +217,8 @@ impl Services {
         let since = passes.retired_at.get().unwrap_or(now);
         passes.retired_at.set(Some(since));
         passes.has_work.raise();
-        now - since > timing::STEP_TIMEOUT || !passes.accounts.borrow().values().any(|it| it.may_have_row.get())
+        now - since > timing::STEP_TIMEOUT
+            || !passes.accounts.borrow().values().any(|it| it.may_have_row.get())
     }
 
     /// Never returns. Whatever fails is tried again in the next round.
@@ -293,7 +300,8 @@ impl Services {
     }
 
     async fn delete_rows(&self, keys: &[Key]) -> Outcome<()> {
-        let delete = async |writer: &Transaction| Ok(keys.iter().try_for_each(|it| writer.delete(it.clone()))?);
+        let delete =
+            async |writer: &Transaction| Ok(keys.iter().try_for_each(|it| writer.delete(it.clone()))?);
         if keys.is_empty() { Ok(()) } else { self.aside(delete).await }
     }
 }

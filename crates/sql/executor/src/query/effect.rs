@@ -95,7 +95,9 @@ impl Execution<'_> {
                 } else {
                     match services.database.outcome(id).await? {
                         // To its client, a REVOKE that is committed is one that is in force.
-                        Some(transaction::Outcome::Committed) if !Box::pin(services.is_in_force(id)).await? => {
+                        Some(transaction::Outcome::Committed)
+                            if !Box::pin(services.is_in_force(id)).await? =>
+                        {
                             Some(transaction::Outcome::InProgress)
                         }
                         outcome => outcome,

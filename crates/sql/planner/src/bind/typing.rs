@@ -86,7 +86,9 @@ impl Binder<'_> {
             return Ok(Some(if to.is_collatable() { Expr::new(expr.op, vec![value], to) } else { value }));
         }
         // A name is looked up, and a field's domain is bound, when the value is made.
-        if expr.ty != to && (to.element_or_self().is_object_name() || to.element_or_self().composite_id().is_some()) {
+        if expr.ty != to
+            && (to.element_or_self().is_object_name() || to.element_or_self().composite_id().is_some())
+        {
             self.context.note_late_use_of_rights();
         }
         if let (Op::Parameter(place), Type::UNKNOWN) = (&expr.op, expr.ty) {

@@ -188,7 +188,9 @@ impl Session {
             }
             if self.context.may_revoke(&open.before.catalog) {
                 revocation =
-                    rarely(|| self.context.prepare_revocation(&open.transaction, &open.before.catalog)).await?.map(Box::new);
+                    rarely(|| self.context.prepare_revocation(&open.transaction, &open.before.catalog))
+                        .await?
+                        .map(Box::new);
             }
             Ok(())
         };

@@ -22,8 +22,8 @@ use protocol::rarely;
 use transaction::{Isolation, Transaction};
 use types::Type;
 
-use super::{Call, Session};
 use super::statement::Statement;
+use super::{Call, Session};
 
 /// A statement that is run this soon after it was prepared is, to the driver's user, the same read.
 const AT_ONCE: Duration = Duration::from_millis(250);
@@ -113,7 +113,10 @@ impl Session {
     }
 
     /// The same, and plans `call`. It does not ask for the present rights if a pass covers the plan.
-    pub(super) async fn load_catalog_and_plan(&mut self, call: Call<'_>) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
+    pub(super) async fn load_catalog_and_plan(
+        &mut self,
+        call: Call<'_>,
+    ) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
         let transaction = self.load_unreviewed_catalog().await?;
         let (context, is_stale) = (&self.context, self.context.has_stale_rights());
         if is_stale && context.may_have_pass() {

@@ -129,8 +129,9 @@ impl Statement {
             return Ok(program);
         }
         let query = self.query().unwrap_or(&self.syntax);
-        let (program, plan_bytes) =
-            governor::measured(|| stoppable(|| context.bind_for_passes(|| bind::compile(query, parameters, context))));
+        let (program, plan_bytes) = governor::measured(|| {
+            stoppable(|| context.bind_for_passes(|| bind::compile(query, parameters, context)))
+        });
         let mut program = program?;
         if !matches!(self.syntax, Syntax::CreateTableAsStmt(_)) {
             program.admit_empty_letters();

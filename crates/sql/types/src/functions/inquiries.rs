@@ -179,8 +179,9 @@ fn inquire(arguments: &[Value], call: &Call) -> Result<Value> {
 
 /// Whether the session answers the function with this name.
 pub fn is_inquiry(name: &str) -> bool {
-    static NAMES: LazyLock<BTreeSet<&str>> =
-        LazyLock::new(|| INQUIRIES.iter().filter_map(|it| it.split('(').next()).flat_map(|it| it.split(',')).collect());
+    static NAMES: LazyLock<BTreeSet<&str>> = LazyLock::new(|| {
+        INQUIRIES.iter().filter_map(|it| it.split('(').next()).flat_map(|it| it.split(',')).collect()
+    });
     NAMES.contains(name)
 }
 

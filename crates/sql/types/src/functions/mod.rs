@@ -29,7 +29,6 @@ mod text_search;
 mod time;
 pub(crate) mod trigrams;
 
-pub use inquiries::is_inquiry;
 pub use self::assignments::with_element;
 pub use self::extensions::Extension;
 pub use self::function::{Accumulator, Cases, Function, Kind, Rows};
@@ -38,6 +37,7 @@ pub use self::hashes::{has_partition_hash, partition_hash};
 pub use self::text_search::vector_of_texts;
 use crate::large::check_size;
 use crate::{Error, Field, Result, Type, Value, to_text};
+pub use inquiries::is_inquiry;
 
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use catalog::pass::{Aim, Changes};
-use catalog::{Catalog, Oid, denied};
+use catalog::{Catalog, FOUNDER, Oid, denied};
 use futures_util::future::join;
 use planner::plan::Program;
 use protocol::{ClusterVersion, Epoch};
@@ -52,14 +52,15 @@ impl Context {
 
     /// Binds a statement, and notes in its plan what a pass must cover for it.
     pub fn bind_for_passes(&self, bind: impl FnOnce() -> Result<Program>) -> Result<Program> {
-        self.rights.used.replace(Some(BTreeSet::new()));
+        self.rights.used.replace((self.role() != FOUNDER).then(BTreeSet::new));
         let (program, used) = (bind(), self.rights.used.take());
         let mut program = program?;
         let nesting = &program.nesting;
         let runs_code = nesting.calls_volatile || nesting.calls_stable || nesting.fires_stable;
         if let Some(mut used) = used.filter(|_| !runs_code && !nesting.has_effects) {
             used.extend(nesting.tables.iter().map(|it| it.table.oid).chain(nesting.views.iter().copied()));
-            let keeps_rows = matches!(program.tag, "INSERT 0" | "UPDATE") && !program.ctes.iter().any(|it| it.writes);
+            let keeps_rows =
+                matches!(program.tag, "INSERT 0" | "UPDATE") && !program.ctes.iter().any(|it| it.writes);
             let changes = Changes { writes: program.changes_rows, may_delete: !keeps_rows };
             program.needs_of_a_pass = self.catalog().needs_of_a_pass(&used, changes);
         }
@@ -80,12 +81,17 @@ impl Context {
 
     /// Whether `program` may run without a [review](Self::review_rights), in a transaction that has this snapshot.
     pub fn passes(&self, program: &Program, snapshot: Epoch) -> bool {
-        let (Some(needs), Some(catalog)) = (&program.needs_of_a_pass, self.rights.at_snapshot.borrow().clone())
+        let (Some(needs), Some(catalog)) =
+            (&program.needs_of_a_pass, self.rights.at_snapshot.borrow().clone())
         else {
             return false;
         };
         let (version, until) = (self.rights.version.get(), snapshot.max(self.rights.reviewed_at.get()));
-        self.services.passes.admit(&self.user_of_passes(), needs, Knowledge { catalog: &catalog, version, until })
+        self.services.passes.admit(
+            &self.user_of_passes(),
+            needs,
+            Knowledge { catalog: &catalog, version, until },
+        )
     }
 
     /// `program` has had to wait for a review.
@@ -107,7 +113,8 @@ impl Context {
         transaction: &Transaction,
         before: &Catalog,
     ) -> Outcome<Option<Revocation>> {
-        let (loses_rights, aim) = (before.loses_lasting_rights_in(&self.catalog()), self.rights.aim.borrow().clone());
+        let (loses_rights, aim) =
+            (before.loses_lasting_rights_in(&self.catalog()), self.rights.aim.borrow().clone());
         if !loses_rights && aim.is_none() {
             return Ok(None);
         }
@@ -121,7 +128,8 @@ impl Context {
 
     /// Due after its commit. Returns once no statement that begins can use a right that it has taken, or was meant to take.
     pub async fn enforce(&self, revocation: Revocation, before: &Catalog) -> Outcome<()> {
-        let (Revocation { loses_rights, aim, noted_as }, services, after) = (revocation, &self.services, self.catalog());
+        let (Revocation { loses_rights, aim, noted_as }, services, after) =
+            (revocation, &self.services, self.catalog());
         let tell_everyone = async |change, topology_version| {
             services.host.survey(&Question::Heed { change, topology_version }).await.is_complete()
         };
@@ -161,10 +169,14 @@ impl Context {
         if !self.is_superuser(&self.catalog()) {
             return Err(denied("must be superuser to release passes").into());
         }
-        let process = u64::from_str_radix(process, 16).ok().filter(|_| process.len() == 16).ok_or_else(|| {
-            Error::new(code::INVALID_PARAMETER_VALUE, format!("\"{process}\" does not name a gateway's process"))
+        let process =
+            u64::from_str_radix(process, 16).ok().filter(|_| process.len() == 16).ok_or_else(|| {
+                Error::new(
+                    code::INVALID_PARAMETER_VALUE,
+                    format!("\"{process}\" does not name a gateway's process"),
+                )
                 .with_hint("Use the 16 hexadecimal digits that `ledgerline status` shows.")
-        })?;
+            })?;
         Ok(self.services.release_passes(process).await? as i64)
     }
 }

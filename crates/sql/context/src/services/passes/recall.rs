@@ -40,7 +40,8 @@ impl Services {
         let look = async |reader: &Transaction| {
             let mut broken = Rows::new();
             for (key, row) in governor::paced(rows_under(reader, &[]).await?) {
-                let terms: Terms = codec::named::decode(&row).map_err(|_| corrupt("a pass cannot be read"))?;
+                let terms: Terms =
+                    codec::named::decode(&row).map_err(|_| corrupt("a pass cannot be read"))?;
                 if matters(&terms) && terms.are_broken_in(&*self.catalog(reader, database).await?) {
                     broken.insert(key, row);
                 }

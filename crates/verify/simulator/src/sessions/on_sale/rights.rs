@@ -75,7 +75,8 @@ impl Buyer {
 
     /// Runs `write` until a pass has served for it, if the gateway takes any.
     async fn earn_pass(&mut self, write: &str) -> Result<()> {
-        let passed = |engine: &session::Engine| engine.metrics().into_iter().find(|it| it.0.contains("passed"));
+        let passed =
+            |engine: &session::Engine| engine.metrics().into_iter().find(|it| it.0.contains("passed"));
         for _ in 0..4 {
             self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=40)).await;
             let before = passed(&self.engine);
