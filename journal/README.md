@@ -18,6 +18,7 @@ Every *review* on these pages was made by a language model, separately from the 
 ## The decisions of 0.5
 
 - [One corpus of stories](one-corpus-of-stories.md): SQL tests with several sessions, in six configurations, and how the reproductions became stories
+- [The pass](the-pass.md): a busy role's privileges cost no round trip, and a `REVOKE` waits for the holder instead
 - [Waits that have not ended](waits-that-have-not-ended.md): how `status` finds the session that stops a sale
 - [Changes that writers cannot notice](changes-that-writers-cannot-notice.md): comments, validations and concurrent builds beside checkouts
 - [Checks that were changed for 0.5](checks-changed-for-0.5.md): a second reading, and four that were made strict again

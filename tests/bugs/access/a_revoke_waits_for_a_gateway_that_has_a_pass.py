@@ -36,4 +36,5 @@ with cluster(journals=1, checkers=1) as c:
         print(f"{took:.3f} s after {sign.name}")
         expect(took < 1, True, what=f"it returns within a second of {sign.name}, and took {took:.2f} s")
         expect(eve(READ), answer, what="the next statement")
+    time.sleep(1)  # A gateway publishes its metrics ten times a second.
     expect("a pass of" in c.do("status").stdout, False, what="`status` still names a holder")

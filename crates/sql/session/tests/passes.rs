@@ -3,8 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use catalog::pass::Terms;
+use catalog::{Catalog, FIRST_DATABASE, Role};
 use futures_util::future::{Either, LocalBoxFuture, select};
-use protocol::NodeId;
+use protocol::{ClusterVersion, NodeId};
 use session::PassHolder;
 
 use crate::support::{Connection, World};
@@ -40,7 +42,10 @@ fn metric(connection: &Connection, name: &str) -> u64 {
 
 impl Office {
     fn new(setup: &str) -> Office {
-        let mut world = World::new();
+        Office::in_world(World::new(), setup)
+    }
+
+    fn in_world(mut world: World, setup: &str) -> Office {
         let mut owner = world.set_up(SCHEMA);
         let answer = world.ask(&mut owner, setup);
         assert!(!answer.contains("ERROR"), "{setup}: {answer}");
@@ -352,4 +357,26 @@ fn postgresqls_read_committed_needs_no_pass() {
         snapshots(connection) - before
     });
     assert_eq!(waits, [20, 20]);
+}
+
+#[test]
+fn before_the_upgrade_no_pass_is_taken() {
+    let mut office = Office::in_world(World::on(simulator::Cluster::start_at(ClusterVersion::V9)), GRANT);
+    assert!(!office.earns_pass_for(READ));
+    office.world.cluster.rearrange(|topology| topology.cluster_version = ClusterVersion::V10);
+    assert!(office.earns_pass_for(READ));
+}
+
+#[test]
+fn a_loss_touches_a_pass_whatever_statement_made_it() {
+    let with_superusers = |[first, second]: [bool; 2]| {
+        let mut catalog = Catalog::empty(FIRST_DATABASE);
+        catalog.put(Role { oid: 20_000, name: "first".into(), superuser: first, ..Role::default() });
+        catalog.put(Role { oid: 20_001, name: "second".into(), superuser: second, ..Role::default() });
+        catalog
+    };
+    let before = with_superusers([true, true]);
+    let terms = Terms::new(&before, [20_000; 3], std::iter::empty()).unwrap();
+    assert!(terms.are_touched_by(&before, &with_superusers([false, true])));
+    assert!(!terms.are_touched_by(&before, &with_superusers([true, false])));
 }
