@@ -1,5 +1,5 @@
 //! Guests lose their rights in the middle of a transaction. Once the REVOKE has returned, no statement may succeed.
-//! At most gateways they have a pass by then.
+//! Most gateways take a pass for a guest at its first question.
 
 use super::Buyer;
 use crate::sessions::Connection;
@@ -73,18 +73,26 @@ impl Buyer {
         self.sale.guests.take(0, &self.client.database)
     }
 
-    /// Runs `write` until a pass has served for it, if the gateway takes any.
-    async fn earn_pass(&mut self, write: &str) -> Result<()> {
-        let passed =
-            |engine: &session::Engine| engine.metrics().into_iter().find(|it| it.0.contains("passed"));
-        for _ in 0..4 {
-            self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=40)).await;
-            let before = passed(&self.engine);
-            self.say(write).await?;
-            if passed(&self.engine) > before {
-                self.client.stage.count("guests_with_a_pass_total");
-                break;
+    /// A guest who keeps busy, and begins a new transaction whenever a pass no longer serves for the old one.
+    async fn work_by_pass(&self, number: i64) -> Result<()> {
+        let passed = || self.engine.metrics().into_iter().find(|it| it.0.contains("passed"));
+        let mut connection = Connection::open(self.engine.clone());
+        connection.simple(&format!("SET ROLE guest_{number}")).await?;
+        let (guest, mut questions) = (self.announce_guest(number), 0);
+        for _ in 0..self.up_to(150) {
+            let text = match questions % 3 {
+                0 => format!("ROLLBACK; BEGIN; INSERT INTO vault VALUES ({number}, 0)"),
+                _ => format!("UPDATE vault SET visits = 1 WHERE guest = {number} RETURNING visits"),
+            };
+            let (is_revoked, before) = (guest.is_revoked.get(), passed());
+            connection.session.pause();
+            connection.simple(&text).await?;
+            assert!(!is_revoked, "a revoked right works: guest {number} has run {text}");
+            match questions % 3 != 0 && passed() > before {
+                true => self.client.stage.count("statements_by_a_pass_total"),
+                false => questions += 1,
             }
+            self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=40)).await;
         }
         Ok(())
     }
@@ -117,14 +125,14 @@ impl Buyer {
         if self.client.percent(20) {
             return self.look_in(number).await;
         }
+        if self.client.percent(40) {
+            return self.work_by_pass(number).await;
+        }
         self.say(&format!("BEGIN; SET LOCAL ROLE guest_{number}; INSERT INTO vault VALUES ({number}, 0)"))
             .await?;
         // Once it has the row's lock, it can write again while it is cut off.
         let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
         self.say(&write).await?;
-        if self.client.percent(70) {
-            self.earn_pass(&write).await?;
-        }
         let guest = self.announce_guest(number);
         for _ in 0..self.up_to(100) {
             if guest.is_revoked.get() {

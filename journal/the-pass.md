@@ -1,0 +1,84 @@
+# The pass
+
+**The problem.** Each later statement of an ordinary role's transaction asked the sequencer whether a right had been revoked. A checkout waited for four snapshots where a superuser's waited for one, and for three of them with its seats locked.
+**The decision.** A thread that asks often for one role commits a row with the rights that it relies on, and stops asking. A `REVOKE` waits until no such row gives more than the catalog does.
+**The number.** An ordinary role's checkout waits for 1.0 snapshots in place of 4.0, and takes 5.9 round trips in place of 8.8.
+
+## The options
+
+A paused gateway cannot know that it was paused. So it asks, or it trusts a clock, or the `REVOKE` waits. Only the last two rows were built.
+
+| option | snapshot waits | why not |
+|---|--:|---|
+| A lease by the gateway's clock | 1 | A suspended machine wakes with its lease unspent. Sequences had that very bug |
+| Every `REVOKE` waits for every gateway | 1 | One dead gateway would block every `REVOKE` |
+| Ask beside the statement's own wait | 3 | It saves one question of three |
+| Ask before each statement, as 0.4.1 did | 3.97 | |
+| **A pass** | 1.005 | A silent holder blocks the `REVOKE`s that concern it |
+
+## Why there is no race
+
+The row commits at *P*, and the `REVOKE` at *E*. A statement uses the pass only if its transaction has had a snapshot from *P* on, and its gateway knows of no later change of schema.
+If *E* ≤ *P*, that snapshot has shown the `REVOKE`. Otherwise the author, who reads the passes at a snapshot from *E* on, finds the row. A thread stops using a pass before it replaces or deletes the row.
+
+## Choices within the design
+
+**The row holds the rights themselves.** The first sketch had only a role and its tables, and asked the holder by a survey. Then a repeated `REVOKE` has nothing to compare, and a confirmation is kept nowhere.
+With copies of the roles in the row, "is any pass broken?" is a question about the present state, and the holder's confirmation is the commit that replaces the row. No new message is needed, and it works for a gateway that has left the topology.
+The copies are judged by the function that judges open transactions, so the two cannot disagree about what a loss is.
+
+The price is one more rule. After a `GRANT`, the catalog has a right that the row lacks, and nobody would wait for its loss. So a statement uses a pass only if its own catalog gives exactly the row's terms.
+
+**A commit waits for a broken pass only if it concerns it.** To wait for all of them is simpler, but after one 40003 a dead machine would fail everybody's changes. To wait only for what the commit has changed lets a repetition succeed.
+So it waits if its change touches the pass, or if one of its statements names the pass's role and objects. A name that is gone, as in `DROP ROLE IF EXISTS`, counts as everybody's.
+
+**What a statement needs is recorded while it is bound,** from the binder's own questions about rights. A list of allowed kinds of plan would have to follow every change of the binder.
+Anything but plain tables, types and schemas rules a pass out. So does whatever looks at rights while it runs: effects, inquiries, casts to `regclass`, triggers and the actions of foreign keys. An error may quote a key of a table that a foreign key leads to, so a write needs those too.
+
+**The session stays behind.** A pass skips one call, and leaves the flag that says that the client may know more than the gateway. So sequences, routines, deferred checks and the commit of a change of schema ask as they did.
+
+**A pass belongs to a thread,** since threads share no state. That makes more rows, which only a `REVOKE` reads. The threshold is 64 questions in 5 s, so that a gateway with many threads still reaches it.
+
+**The successor vouches, and not the supervisor.** A supervisor starts a gateway only once it has reaped the last one, so the new process deletes what others in its *seat* have left. The seat is the inode and the birth time of the gateway's own directory.
+A token in a file would come along in a copy, while the copied machine may yet wake. The top directory would not do, since a package or an image may have made it. Without a birth time the seat is random, and an operator is needed.
+
+**The rows are below SQL's tables,** like the outcomes of transactions. So no backup, standby or slot has them, and no code is needed to drop them.
+
+**PostgreSQL's READ COMMITTED needs no pass.** Each statement takes a snapshot for its rows, and that already served as the question.
+
+## Measured
+
+Builds with little optimization, on a machine with four times as many busy threads as cores. So these are counts, and each is from one run.
+
+Snapshot waits of a checkout, from `gateway_waits_total`, with pgbench, one client, and 400 transactions after 100:
+
+| | before | after |
+|---|--:|--:|
+| Default level, first superuser | 1.005 | 1.005 |
+| Default level, ordinary role | 3.97 | **1.005** |
+| PostgreSQL's READ COMMITTED, first superuser | 3.89 | 3.89 |
+| PostgreSQL's READ COMMITTED, ordinary role | 3.86 | 3.92 |
+
+An ordinary role's latency over a round trip of 20 ms, with each role in network namespaces of its own:
+
+| | read | refusal | checkout | one call | lone update | hold of a contested row |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 2.0 | 1.1 | 8.8 | 6.7 | 4.8 | 3.6 |
+| After | 2.0 | 1.1 | **5.9** | 6.7 | 4.7 | 3.5 |
+
+On a quiet machine, 0.4.1's checkout takes 7.9 and its lone update 4.3. So the load adds about a tenth to each figure.
+A `REVOKE` that waited for a paused holder returned 77 ms after SIGCONT, and 167 ms after SIGKILL.
+
+## What failed
+
+The simulator's first guests earned a pass and then idled, and 100 seeds missed a `REVOKE` that waited for no pass. Its schema changes so often that an old transaction always knows of some change, and asks.
+Guests now keep busy, and begin a new transaction whenever they have had to ask twice.
+
+## What it costs
+
+- While a holder is silent, a `REVOKE` that concerns it ends in 40003 after 5 s. If its machine is gone for good, a superuser must release its passes.
+- Every change that takes a right away reads the passes, beside its survey. `pg_xact_status` makes one more lookup for a committed transaction.
+- Others can see a `REVOKE` in the catalog before it has returned, and until then the holder may still use the right.
+- **A machine that is resumed from an old image of its memory** has forgotten that it gave a pass back. Until it hears the cluster, and for a second at most, a transaction that has been idle since the image could use a revoked right. To ask every time had no such gap.
+  Closing it means ending every idle transaction of the role at each recall, or sending each a message so that its TCP connection no longer fits the image. Neither is built.
+- A machine that is started from a block-level image of another's disk has the same seat, and releases the passes of an original that may only be frozen.
