@@ -37,7 +37,7 @@ Anything but plain tables, types and schemas rules a pass out. So does whatever 
 
 **The session stays behind.** A pass skips one call, and leaves the flag that says that the client may know more than the gateway. So sequences, routines, deferred checks and the commit of a change of schema ask as they did.
 
-**A pass belongs to a thread,** since threads share no state. That makes more rows, which only a `REVOKE` reads. The threshold is 64 questions in 5 s, so that a gateway with many threads still reaches it.
+**A pass belongs to a thread,** since threads share no state. That makes more rows, which only a `REVOKE` reads. The threshold is 128 questions in 5 s, so that a gateway with many threads still reaches it.
 
 **The successor vouches, and not the supervisor.** A supervisor starts a gateway only once it has reaped the last one, so the new process deletes what others in its *seat* have left. The seat is the inode and the birth time of the gateway's own directory.
 A token in a file would come along in a copy, while the copied machine may yet wake. The top directory would not do, since a package or an image may have made it. Without a birth time the seat is random, and an operator is needed.
@@ -70,6 +70,9 @@ On a quiet machine, 0.4.1's checkout takes 7.9 and its lone update 4.3. So the l
 A `REVOKE` that waited for a paused holder returned 77 ms after SIGCONT, and 167 ms after SIGKILL.
 
 ## What failed
+
+The first threshold was 64 questions, and the count outlived a `REVOKE`. A test that pauses a gateway twelve times, with 24 questions before each, earned a pass on the way and got 40003.
+The test is unchanged. A role that loses a right now counts anew, and the threshold is twice as high. The figures above are from before that change.
 
 The simulator's first guests earned a pass and then idled, and 100 seeds missed a `REVOKE` that waited for no pass. Its schema changes so often that an old transaction always knows of some change, and asks.
 Guests now keep busy, and begin a new transaction whenever they have had to ask twice.

@@ -380,3 +380,15 @@ fn a_loss_touches_a_pass_whatever_statement_made_it() {
     assert!(terms.are_touched_by(&before, &with_superusers([false, true])));
     assert!(!terms.are_touched_by(&before, &with_superusers([true, false])));
 }
+
+#[test]
+fn a_role_that_keeps_losing_rights_gets_no_pass() {
+    let mut office = Office::new(GRANT);
+    for _ in 0..6 {
+        office.clerk("ROLLBACK; BEGIN; SELECT 1");
+        assert_eq!([0; 4].map(|_| office.clerk(READ)), ["secret"; 4]);
+        assert_eq!(office.owner_while_silent(REVOKE), "REVOKE");
+        assert_eq!(office.clerk(READ), "ERROR 42501");
+        assert_eq!(office.owner(GRANT), "GRANT");
+    }
+}

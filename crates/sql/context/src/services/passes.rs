@@ -28,7 +28,7 @@ use crate::client::Signal;
 use crate::failure::Outcome;
 
 /// A pass is earned by this many questions within a [`PERIOD`].
-pub const QUESTIONS_FOR_A_PASS: u32 = 64;
+pub const QUESTIONS_FOR_A_PASS: u32 = 128;
 /// It is given back after a whole period with less than an eighth of that many statements.
 const PERIOD: Duration = Duration::from_secs(5);
 /// Further users of one thread, and further objects of one pass, ask every time.
@@ -142,6 +142,11 @@ impl Passes {
         account.statements.update(|count| count.saturating_add(admits.into()));
         self.statements.update(|count| count + u64::from(admits));
         admits
+    }
+
+    /// A pass is of no use to a role that keeps losing rights, and only holds up those who take them. So it counts anew.
+    pub(crate) fn note_loss(&self, user: &User) {
+        self.account(user).filter(|it| !it.may_have_row.get()).inspect(|it| it.statements.set(0));
     }
 
     /// Somebody has changed the schema, and may be waiting for a pass.

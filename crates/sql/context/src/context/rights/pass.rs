@@ -45,7 +45,7 @@ pub struct Revocation {
 }
 
 impl Context {
-    fn user_of_passes(&self) -> User {
+    pub(super) fn user_of_passes(&self) -> User {
         let identity = self.settings().identity;
         (self.database, [self.login, identity.session, identity.current])
     }
