@@ -161,7 +161,7 @@
 -->
 [rival2] UPDATE notes SET i = i * 2;
 --> UPDATE 2
-[session2] \ordered SELECT i FROM notes FOR UPDATE;
+[session2] SELECT i FROM notes ORDER BY i DESC FOR UPDATE;
 --> waits
 [owner] CREATE ROLE stranger_to_snapshot_1;
 --> CREATE ROLE
@@ -202,7 +202,7 @@
 -->
 [rival3] UPDATE notes SET i = i * 2;
 --> UPDATE 3
-[session3] \ordered SELECT i FROM notes FOR UPDATE;
+[session3] SELECT i FROM notes ORDER BY i DESC FOR UPDATE;
 --> waits
 [owner] REVOKE ALL ON notes FROM snapshot_2;
 --> REVOKE
@@ -250,7 +250,7 @@
 -->
 [rival4] UPDATE notes SET i = i * 2;
 --> UPDATE 4
-[session4] \ordered SELECT i FROM notes FOR UPDATE;
+[session4] SELECT i FROM notes ORDER BY i DESC FOR UPDATE;
 --> waits
 [owner] ALTER ROLE postgresql_0 NOSUPERUSER;
 --> ALTER ROLE
@@ -301,7 +301,7 @@
 -->
 [rival5] UPDATE notes SET i = i * 2;
 --> UPDATE 5
-[session5] \ordered SELECT i FROM notes FOR UPDATE;
+[session5] SELECT i FROM notes ORDER BY i DESC FOR UPDATE;
 --> waits
 [owner] CREATE ROLE stranger_to_postgresql_1;
 --> CREATE ROLE
@@ -348,7 +348,7 @@
 -->
 [rival6] UPDATE notes SET i = i * 2;
 --> UPDATE 6
-[session6] \ordered SELECT i FROM notes FOR UPDATE;
+[session6] SELECT i FROM notes ORDER BY i DESC FOR UPDATE;
 --> waits
 [owner] REVOKE ALL ON notes FROM postgresql_2;
 --> REVOKE
