@@ -42,9 +42,7 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
 fn overdue_passes(processes: &[Process]) -> impl Iterator<Item = String> {
     let names = processes.iter().flat_map(|process| process.metrics.keys());
     let holders = names.filter_map(|name| {
-        name.strip_prefix("gateway_overdue_passes{holder=\"")?
-            .strip_suffix("\"}")?
-            .split_once("\",process=\"")
+        name.strip_prefix("gateway_overdue_passes{holder=\"")?.strip_suffix("\"}")?.split_once('/')
     });
     BTreeSet::from_iter(holders).into_iter().map(|(gateway, process)| {
         let holder = processes.iter().find(|it| it.node.to_string() == gateway);

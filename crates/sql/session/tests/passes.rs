@@ -309,10 +309,7 @@ fn only_a_successor_in_its_seat_or_a_superuser_ends_a_holders_pass() {
     }
     let mut office = Office::with_pass(GRANT);
     assert_eq!(office.owner_while_silent(REVOKE), "ERROR 40003");
-    assert_eq!(
-        metric(&office.owner, "gateway_overdue_passes{holder=\"n0\",process=\"00000000000000ab\"}"),
-        1
-    );
+    assert_eq!(metric(&office.owner, "gateway_overdue_passes{holder=\"n0/00000000000000ab\"}"), 1);
     let release = |process| format!("SELECT ledgerline_release_passes('{process}')");
     let mut porter = office.world.connect_as("porter");
     assert_eq!(office.world.ask(&mut porter, &release("00000000000000ab")), "ERROR 42501");

@@ -159,7 +159,7 @@ impl Passes {
         let held = self.accounts.borrow().values().filter(|it| it.may_have_row.get()).count();
         let overdue = BTreeSet::from_iter(self.overdue.borrow().keys().filter_map(PassHolder::named_in));
         let overdue = overdue.into_iter().map(|(gateway, process)| {
-            (format!("gateway_overdue_passes{{holder=\"{gateway}\",process=\"{process:016x}\"}}"), 1)
+            (format!("gateway_overdue_passes{{holder=\"{gateway}/{process:016x}\"}}"), 1)
         });
         [("gateway_passes", held as u64), ("gateway_passed_statements_total", self.statements.get())]
             .map(|(name, value)| (name.to_owned(), value))
