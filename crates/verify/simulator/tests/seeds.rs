@@ -95,7 +95,7 @@ fn serial_ids_rise_in_real_time() {
 
 #[test]
 fn a_revoked_right_stops_working_under_any_fault() {
-    check(Scenario::Rights, 0..12);
+    check(Scenario::Rights, 0..20);
 }
 
 #[test]
