@@ -72,10 +72,10 @@ A `REVOKE` that waited for a paused holder returned 77 ms after SIGCONT, and 167
 ## What failed
 
 The first threshold was 64 questions, and the count outlived a `REVOKE`. A test that pauses a gateway twelve times, with 24 questions before each, earned a pass on the way and got 40003.
-The test is unchanged. A role that loses a right now counts anew, and the threshold is twice as high. The figures above are from before that change.
+The test is unchanged. A role that loses a right now counts anew, and the threshold is twice as high. The snapshot waits at the default level were the same afterwards. The other figures above are from before that change.
 
-The simulator's first guests earned a pass and then idled, and 100 seeds missed a `REVOKE` that waited for no pass. Its schema changes so often that an old transaction always knows of some change, and asks.
-Guests now keep busy, and begin a new transaction whenever they have had to ask twice.
+The simulator's first guests earned a pass and then idled, and 100 seeds missed a `REVOKE` that waited for no pass. The likely cause is that its schema changes so often that an old transaction knows of some change, and asks.
+Some guests now keep busy, and begin a new transaction whenever they have had to ask twice. One seed of the first 100 then caught that bug, and by an idle guest, so the scenario is still weak here. The sessions' tests force it.
 
 ## What it costs
 
