@@ -39,7 +39,7 @@ Anything but plain tables, types and schemas rules a pass out. So does whatever 
 
 **A pass belongs to a thread,** since threads share no state. That makes more rows, which only a `REVOKE` reads. The threshold is 128 questions in 5 s, so that a gateway with many threads still reaches it.
 
-**The successor vouches, and not the supervisor.** A supervisor starts a gateway only once it has reaped the last one, so the new process deletes what others in its *seat* have left. The seat is the inode and the birth time of the gateway's own directory.
+**The successor vouches, and not the supervisor.** A supervisor starts a gateway only once it has reaped the last one, so the new process deletes what others in its *seat* have left. The seat is the inode and the birth time of the gateway's own directory, and [a name of the machine](#images-and-clones).
 A token in a file would come along in a copy, while the copied machine may yet wake. The top directory would not do, since a package or an image may have made it. Without a birth time the seat is random, and an operator is needed.
 
 **The rows are below SQL's tables,** like the outcomes of transactions. So no backup, standby or slot has them, and no code is needed to drop them.
@@ -82,6 +82,23 @@ Some guests now keep busy, and begin a new transaction whenever they have had to
 - While a holder is silent, a `REVOKE` that concerns it ends in 40003 after 5 s. If its machine is gone for good, a superuser must release its passes.
 - Every change that takes a right away reads the passes, beside its survey. `pg_xact_status` makes one more lookup for a committed transaction.
 - Others can see a `REVOKE` in the catalog before it has returned, and until then the holder may still use the right.
-- **A machine that is resumed from an old image of its memory** has forgotten that it gave a pass back. Until it hears the cluster, and for a second at most, a transaction that has been idle since the image could use a revoked right. To ask every time had no such gap.
-  Closing it means ending every idle transaction of the role at each recall, or sending each a message so that its TCP connection no longer fits the image. Neither is built.
-- A machine that is started from a block-level image of another's disk has the same seat, and releases the passes of an original that may only be frozen.
+- Where no network card has an address from its maker, a pass that was held at a loss of power needs a superuser too.
+
+## Images and clones
+
+To ask every time had no state that could go back in time. A pass has, so two gaps had to be closed.
+
+**A machine that is resumed from an old image of its memory** has forgotten that it gave a pass back. Nothing inside it can tell, and only a transaction that was open in the image can use the pass, since a new one takes a snapshot.
+
+| cure | why not |
+|---|---|
+| End the role's open transactions at each recall | A `REVOKE DELETE` would fail readers, and so would a pass that goes back because its role is idle |
+| A byte of TCP's urgent data | No driver would see it, but some firewalls turn it into ordinary data |
+| The kernel's notice of a new VM generation | It comes some time after the resumption, and only on some hypervisors |
+| **Send each open transaction a `ParameterStatus`, and wait for TCP's acknowledgement** | Chosen. The client's next packet then acknowledges bytes that the image never sent, and the image's kernel drops it |
+
+It is written from outside the session's task, since a statement may be waiting for a lock. The wait ends after half a second, or a revoked client could hold up its own `REVOKE` by not reading.
+No cure short of asking helps against a client that goes back in time together with the machine, or pretends to. The test checks that the bytes have arrived when the `REVOKE` returns. No real machine has been resumed.
+
+**A clone of a disk** had its original's seat. The seat now also has the machine's name: the addresses of its network cards, or else the kernel's boot id.
+The first idea was any permanent address. But the first virtual machine that was looked at had `02:fc:00:00:00:01`, which is not one that a maker gives out. So only addresses without the local bit count.

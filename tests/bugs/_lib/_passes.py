@@ -10,9 +10,9 @@ def total(cluster, metric):
     return sum(it["metrics"].get(metric, 0) for it in cluster.processes("gateway"))
 
 
-def with_pass(cluster, url):
+def with_pass(cluster, url, **options):
     """A session of eve's, in a transaction whose statements no longer ask about their rights."""
-    eve, before = Session(url, user="eve"), total(cluster, "gateway_passed_statements_total")
+    eve, before = Session(url, user="eve", **options), total(cluster, "gateway_passed_statements_total")
     eve.must("BEGIN")
     deadline = time.monotonic() + 30
     while total(cluster, "gateway_passed_statements_total") == before:

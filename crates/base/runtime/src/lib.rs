@@ -49,7 +49,7 @@ pub use nearby::Nearby;
 pub use protocols::NoCommonProtocol;
 pub use security::{Certificates, Pem, Revocations, Security, Tls};
 pub use switch::{Switch, SwitchAddress};
-pub use vanished::hang_up_if_vanished;
+pub use vanished::{hang_up_if_vanished, is_all_received};
 
 use protocol::timing;
 use std::time::Instant;

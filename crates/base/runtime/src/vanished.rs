@@ -20,6 +20,11 @@ pub fn hang_up_if_vanished(socket: BorrowedFd, limit: Duration) {
     }
 }
 
+/// Whether the peer's machine has acknowledged all that was sent. A socket that is not TCP's has nothing on its way.
+pub fn is_all_received(socket: BorrowedFd) -> bool {
+    tcp_info(socket).is_none_or(|info| info.tcpi_unacked == 0 && info.tcpi_probes == 0)
+}
+
 #[expect(unsafe_code, reason = "neither socket2 nor rustix reads TCP_INFO")]
 fn tcp_info(socket: BorrowedFd) -> Option<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;

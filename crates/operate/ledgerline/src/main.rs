@@ -21,6 +21,7 @@ mod ports;
 mod privacy;
 mod restart;
 mod scale;
+mod seat;
 mod status;
 mod supervisor;
 mod switch;

@@ -8,9 +8,8 @@ use protocol::{Fatal, Node, NodeId, NodeSpec, Role, Topology};
 use runtime::{Access, Endpoint, Route};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -85,7 +84,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             };
             transactions.subscriber.host = Some(me);
             gateway::run(gateway::Config {
-                seat: seat(&site, &data),
+                seat: match site.place {
+                    // A copy of this directory is a cluster of its own.
+                    Place::Loopback(_) => 0,
+                    _ => crate::seat::seat(&data, Path::new("/")),
+                },
                 guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
                 seed,
                 endpoint,
@@ -147,20 +150,6 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             )
         }
     })
-}
-
-/// One supervisor at a time has a directory, and starts a gateway only once its last process has ended. A copy of a
-/// machine's directory has another seat, since the machine that it was taken from may yet wake.
-fn seat(site: &Site, data: &Path) -> u64 {
-    if matches!(site.place, Place::Loopback(_)) {
-        // A copy of this directory is a cluster of its own.
-        return 0;
-    }
-    let identity = |it: std::fs::Metadata| {
-        let born = it.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|it| !it.is_zero())?;
-        Some(born.as_nanos() as u64 ^ it.ino().rotate_left(32))
-    };
-    data.metadata().ok().and_then(identity).unwrap_or_else(rand::random)
 }
 
 fn open_log(data: &Path) -> Result<Box<FileDisk>> {

@@ -53,6 +53,12 @@ pub trait Host {
         None
     }
 
+    /// Sees to it that no earlier image of this machine's memory can go on with the open transactions of the sessions
+    /// that have logged in as this role.
+    fn outdate_images(&self, _login: catalog::Oid) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// This thread's part of its gateway's memory.
     fn thread_bytes(&self) -> usize {
         usize::MAX

@@ -70,11 +70,14 @@ async fn serve(
     conveyor::set_urgent(false);
     let shedding = Rc::new(Shedding {
         client: address.map(|address| address.ip()),
+        role: socket.role,
+        is_busy: false.into(),
         is_movable: true.into(),
         is_shed: false.into(),
         task: poll_fn(|task| Poll::Ready(task.waker().clone())).await,
     });
-    worker.list(slot.process_id(), session.canceller(), port.clone(), shedding.clone());
+    let wire = socket.wire(port.clone(), shedding.task.clone());
+    worker.list(slot.process_id(), session.canceller(), wire, shedding.clone());
     let shedding = &*shedding;
     let governor = session.governor();
     let termination = session.termination();
@@ -327,6 +330,7 @@ impl Conversation<'_> {
     fn set_busy(&mut self, is_busy: bool) {
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         conveyor::set_urgent(is_busy);
+        self.shedding.is_busy.set(is_busy);
         self.shedding.is_movable.set(!is_busy && !self.session.holds_locks_or_cursors());
         self.worker.busy_sessions.update(|count| count + usize::from(is_busy) - usize::from(was_busy));
     }

@@ -12,6 +12,7 @@ mod conversation;
 mod frontend;
 mod handshakes;
 mod metrics;
+mod nudge;
 mod scram;
 mod socket;
 mod startup;

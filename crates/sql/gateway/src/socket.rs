@@ -4,11 +4,12 @@
 //! only as bytes really arrive, and shrink again. Any wait here may be abandoned without losing a byte.
 
 use protocol::{limits, timing};
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -21,6 +22,7 @@ use types::{Error, Result, code};
 
 use crate::frontend;
 use crate::handshakes::Handshakes;
+use crate::nudge::Wire;
 use crate::unfinished::{Place, Unfinished};
 
 /// Once this much output is waiting, the session stops until the client has taken it.
@@ -66,9 +68,20 @@ impl Caller {
     }
 }
 
-enum Stream {
+#[derive(Clone)]
+pub enum Stream {
     Plain(Port),
-    Encrypted(Box<TlsStream<Port>>),
+    Encrypted(Rc<RefCell<TlsStream<Port>>>),
+}
+
+impl Stream {
+    #[inline]
+    pub fn with<T>(&mut self, write: impl FnOnce(Pin<&mut (dyn AsyncWrite + Unpin)>) -> T) -> T {
+        match self {
+            Stream::Plain(port) => write(Pin::new(port)),
+            Stream::Encrypted(stream) => write(Pin::new(&mut *stream.borrow_mut())),
+        }
+    }
 }
 
 pub struct Socket {
@@ -87,6 +100,8 @@ pub struct Socket {
     pub output: Vec<u8>,
     /// How much of `output` is sent already.
     sent: usize,
+    /// See [`Wire::is_stalled`].
+    is_stalled: Rc<Cell<bool>>,
     /// How much was written before `output`.
     retired: u64,
     /// The count in the last statement's command tag.
@@ -121,6 +136,7 @@ impl Socket {
             place: None,
             output: Vec::new(),
             sent: 0,
+            is_stalled: Rc::default(),
             retired: 0,
             row_count: 0,
         }
@@ -131,8 +147,13 @@ impl Socket {
         let Stream::Plain(port) = self.stream else {
             unreachable!("a private connection is not encrypted again")
         };
-        let stream = Stream::Encrypted(Box::new(handshakes.accept(port, acceptor).await.map_err(lost)?));
-        Ok(Socket::over(stream, true, self.unfinished))
+        let stream = handshakes.accept(port, acceptor).await.map_err(lost)?;
+        Ok(Socket::over(Stream::Encrypted(Rc::new(stream.into())), true, self.unfinished))
+    }
+
+    /// `port` is the one under its stream, and `session` wakes the task that has it.
+    pub fn wire(&self, port: Port, session: Waker) -> Wire {
+        Wire { stream: self.stream.clone(), port, is_stalled: self.is_stalled.clone(), session }
     }
 
     /// The next message's type and body.
@@ -283,7 +304,7 @@ impl Socket {
         let mut input = (&mut self.input).limit(most_bytes);
         let read = poll_fn(|task| match &mut self.stream {
             Stream::Plain(port) => pin!(port.read_buf(&mut input)).poll(task),
-            Stream::Encrypted(stream) => pin!(stream.read_buf(&mut input)).poll(task),
+            Stream::Encrypted(stream) => pin!(stream.borrow_mut().read_buf(&mut input)).poll(task),
         });
         match read.await.map_err(lost)? {
             0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
@@ -360,14 +381,17 @@ impl Socket {
     }
 
     fn poll_flush(&mut self, task: &mut Context) -> Poll<io::Result<()>> {
-        let mut stream: Pin<&mut (dyn AsyncWrite + Unpin)> = Pin::new(match &mut self.stream {
-            Stream::Plain(port) => port,
-            Stream::Encrypted(stream) => stream,
+        let was_stalled = self.sent > 0;
+        let flushed = self.stream.with(|mut stream| {
+            while self.sent < self.output.len() {
+                self.sent += ready!(stream.as_mut().poll_write(task, &self.output[self.sent..]))?;
+            }
+            stream.poll_flush(task)
         });
-        while self.sent < self.output.len() {
-            self.sent += ready!(stream.as_mut().poll_write(task, &self.output[self.sent..]))?;
+        if self.sent > 0 && (was_stalled || flushed.is_pending()) {
+            self.is_stalled.set(flushed.is_pending());
         }
-        ready!(stream.poll_flush(task))?;
+        ready!(flushed)?;
         // A buffer that was full is likely to fill again at once.
         let keep = if self.is_full() { 2 * FULL_BYTES } else { IDLE_BYTES };
         self.retired += std::mem::take(&mut self.sent) as u64;

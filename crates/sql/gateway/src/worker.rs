@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use conveyor::{Conveyor, Port};
+use conveyor::Conveyor;
 use futures_util::future::LocalBoxFuture;
 use protocol::{Fatal, Node, NodeId, Report, Role, Topology, limits, timing};
 use router::{ProxyBypass, RequestCount};
@@ -28,6 +28,7 @@ use self::lobby::Lobby;
 use crate::connections::{Connections, Eviction, Slot};
 use crate::handshakes::{Handshakes, Signer};
 use crate::metrics::{Rankings, Timings};
+use crate::nudge::{Wire, nudge};
 use crate::socket::{Caller, PROBE_EVERY};
 use crate::unfinished::Unfinished;
 use crate::{Config, Guard};
@@ -223,7 +224,7 @@ pub struct Worker {
     pub busy_sessions: Cell<usize>,
     index: usize,
     database: Database,
-    sessions: RefCell<BTreeMap<i32, Listing>>,
+    sessions: Rc<Listings>,
     watch: RefCell<watch::Watch>,
 }
 
@@ -237,10 +238,14 @@ pub struct Counters {
     shed: Cell<u64>,
 }
 
-/// What a session and its worker tell each other about closing it for balance.
+/// What a session and its worker tell each other about closing it for balance, or nudging it.
 pub struct Shedding {
     /// None for a Unix socket.
     pub client: Option<IpAddr>,
+    /// The one that has logged in.
+    pub role: u32,
+    /// It is in a request or a transaction.
+    pub is_busy: Cell<bool>,
     /// It is idle, and its client would lose nothing that a pool does not set up again.
     pub is_movable: Cell<bool>,
     /// It must end before it reads another message.
@@ -248,11 +253,14 @@ pub struct Shedding {
     pub task: Waker,
 }
 
+/// By process id.
+type Listings = RefCell<BTreeMap<i32, Listing>>;
+
 /// A session, as its worker knows it.
 struct Listing {
     shedding: Rc<Shedding>,
     canceller: Canceller,
-    port: Port,
+    wire: Wire,
     hung_up: bool,
     /// Counted from a random start.
     sweeps: u64,
@@ -260,8 +268,8 @@ struct Listing {
 
 impl Worker {
     fn new(crew: Arc<Crew>, index: usize, database: Database, handshakes: Handshakes) -> Rc<Worker> {
-        let engine = Engine::new(database.clone(), Rc::new(Machine(crew.clone(), index)));
-        let (counters, timings, sessions) = Default::default();
+        let (counters, timings, sessions): (_, _, Rc<Listings>) = Default::default();
+        let engine = Engine::new(database.clone(), Rc::new(Machine(crew.clone(), index, sessions.clone())));
         Rc::new(Worker {
             busy_sessions: Cell::new(0),
             unfinished: Unfinished::new(crew.thread_bytes),
@@ -412,19 +420,22 @@ impl Worker {
             listing.sweeps += 1;
             if listing.sweeps % turns == 0 {
                 // Keepalives find a vanished client only while it has acknowledged all that was sent to it.
-                listing.port.with_descriptor(|socket| runtime::hang_up_if_vanished(socket, 3 * PROBE_EVERY));
+                listing
+                    .wire
+                    .port
+                    .with_descriptor(|socket| runtime::hang_up_if_vanished(socket, 3 * PROBE_EVERY));
             }
             if listing.hung_up {
                 listing.canceller.cancel();
             }
-            listing.hung_up = listing.port.has_hung_up();
+            listing.hung_up = listing.wire.port.has_hung_up();
         }
     }
 
-    pub fn list(&self, process_id: i32, canceller: Canceller, port: Port, shedding: Rc<Shedding>) {
+    pub fn list(&self, process_id: i32, canceller: Canceller, wire: Wire, shedding: Rc<Shedding>) {
         self.sessions.borrow_mut().insert(
             process_id,
-            Listing { shedding, canceller, port, hung_up: false, sweeps: rand::random::<u16>().into() },
+            Listing { shedding, canceller, wire, hung_up: false, sweeps: rand::random::<u16>().into() },
         );
     }
 
@@ -433,8 +444,8 @@ impl Worker {
     }
 }
 
-/// The real clock, real randomness, and the way to the other workers, for the worker with this index.
-struct Machine(Arc<Crew>, usize);
+/// The real clock, real randomness, and the way to the other workers, for the worker with this index and these sessions.
+struct Machine(Arc<Crew>, usize, Rc<Listings>);
 
 impl session::Host for Machine {
     fn now_micros(&self) -> i64 {
@@ -454,6 +465,12 @@ impl session::Host for Machine {
             clears_seat: self.1 == 0,
             questions: session::QUESTIONS_FOR_A_PASS,
         })
+    }
+
+    fn outdate_images(&self, login: u32) -> LocalBoxFuture<'static, ()> {
+        let sessions = self.2.borrow();
+        let open = sessions.values().filter(|it| it.shedding.role == login && it.shedding.is_busy.get());
+        Box::pin(nudge(open.map(|it| it.wire.clone()).collect()))
     }
 
     fn thread_bytes(&self) -> usize {

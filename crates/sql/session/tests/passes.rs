@@ -294,6 +294,20 @@ fn an_idle_role_or_a_stopping_gateway_gives_its_pass_back() {
 }
 
 #[test]
+fn a_pass_stays_until_no_image_of_memory_can_use_it() {
+    for is_given_back_first in [false, true] {
+        let mut office = Office::with_pass(GRANT);
+        office.world.are_images_kept.set(true);
+        if is_given_back_first {
+            office.wait(11_000);
+        }
+        assert_eq!(office.owner(REVOKE), "ERROR 40003");
+        office.world.are_images_kept.set(false);
+        assert_eq!(office.owner(REVOKE), "REVOKE");
+    }
+}
+
+#[test]
 fn only_a_successor_in_its_seat_or_a_superuser_ends_a_holders_pass() {
     for (holder, answer) in [
         (HOLDER, "ERROR 40003"),

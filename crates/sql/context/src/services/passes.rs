@@ -272,10 +272,18 @@ impl Services {
             return;
         }
         account.is_closing.set(true);
-        account.pass.take();
+        self.stop_using(user, account).await;
         // A commit of the row whose outcome is unknown conflicts with this one, and so cannot come after it.
         if !account.may_have_row.get() || self.delete_rows(std::slice::from_ref(&account.key)).await.is_ok() {
             self.passes.accounts.borrow_mut().remove(&user);
+        }
+    }
+
+    /// Due before its row gives less. A machine that is resumed from an image would have forgotten that.
+    async fn stop_using(&self, (_, [login, ..]): User, account: &Account) {
+        account.pass.take();
+        if account.may_have_row.get() {
+            self.host.outdate_images(login).await;
         }
     }
 
@@ -284,14 +292,18 @@ impl Services {
         let (held, wanted) = (account.pass.borrow().clone(), account.wanted.borrow().clone());
         let look = async |reader: &Transaction| {
             let objects = held.iter().flat_map(|it| it.terms.objects()).chain(wanted.iter().copied());
-            let terms = Terms::new(&*self.catalog(reader, database).await?, actors, objects);
-            Ok((reader.schema_version().await?, terms))
+            let catalog = self.catalog(reader, database).await?;
+            let is_broken = held.as_ref().is_some_and(|it| it.terms.are_broken_in(&catalog));
+            Ok((reader.schema_version().await?, Terms::new(&catalog, actors, objects), is_broken))
         };
-        let (version, Some(terms)) = self.aside(look).await? else { return Ok(false) };
+        let (version, Some(terms), is_broken) = self.aside(look).await? else { return Ok(false) };
         if let Some(held) = held.filter(|held| held.terms == terms) {
             held.confirmed.set(version);
         } else {
             // To replace the row tells the author of a REVOKE that the old terms are no longer used.
+            if is_broken {
+                self.stop_using((database, actors), account).await;
+            }
             account.pass.take();
             account.may_have_row.set(true);
             let row = Bytes::from(codec::named::encode(&terms));

@@ -33,11 +33,21 @@ struct SimulatedHost {
     silent: Rc<RefCell<Vec<NodeId>>>,
     are_surveys_lost: Rc<Cell<bool>>,
     holder: Option<session::PassHolder>,
+    are_images_kept: Rc<Cell<bool>>,
 }
 
 impl Host for SimulatedHost {
     fn holder(&self) -> Option<session::PassHolder> {
         self.holder
+    }
+
+    fn outdate_images(&self, _: u32) -> LocalBoxFuture<'static, ()> {
+        let (are_kept, clock) = (self.are_images_kept.clone(), self.clock.clone());
+        Box::pin(async move {
+            while are_kept.get() {
+                clock.sleep(Duration::from_millis(10)).await;
+            }
+        })
     }
 
     fn now_micros(&self) -> i64 {
@@ -234,6 +244,8 @@ pub struct World {
     pub are_surveys_lost: Rc<Cell<bool>>,
     /// In whose name the gateways of later connections take passes.
     pub holder: Option<session::PassHolder>,
+    /// No gateway gets done with outdating the images of its memory.
+    pub are_images_kept: Rc<Cell<bool>>,
     engines: Engines,
 }
 
@@ -259,6 +271,7 @@ impl World {
             silent_gateways: Rc::default(),
             are_surveys_lost: Rc::default(),
             holder: None,
+            are_images_kept: Rc::default(),
             engines: Engines::default(),
         }
     }
@@ -296,6 +309,7 @@ impl World {
             silent: self.silent_gateways.clone(),
             are_surveys_lost: self.are_surveys_lost.clone(),
             holder: self.holder,
+            are_images_kept: self.are_images_kept.clone(),
         };
         let gateway = self.cluster.add_gateway();
         let engine = Engine::new(gateway.clone(), Rc::new(host));
