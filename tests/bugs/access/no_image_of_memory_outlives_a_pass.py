@@ -5,7 +5,7 @@ time that the REVOKE returns, whether it is idle or waits for an answer, and mus
 
 Promises: D82, D185.
 """
-# Slow set: takes long.
+# Slow set: judges a time.
 import select
 
 from rig import *
