@@ -50,6 +50,8 @@ pub struct Network {
     pub is_in_slow_spell: bool,
     /// A visitor's requests to these nodes leave on these beats, as they do from a busy switch.
     pub beats: HashMap<NodeId, Duration>,
+    /// What these nodes send to other machines leaves on the multiples of these periods, as in a switch's rounds.
+    pub rounds: HashMap<NodeId, Duration>,
     /// Pairs of nodes that run on one machine, and so reach each other at once.
     pub neighbours: protocol::HashSet<[NodeId; 2]>,
     /// Where each node is, and how much longer the way between two regions takes.
@@ -76,6 +78,7 @@ impl Network {
             beats,
             last_arrival,
             last_packet,
+            rounds: HashMap::default(),
             regions: Default::default(),
         }
     }
@@ -100,7 +103,9 @@ impl Network {
             return smallvec![now + WITHIN_A_MACHINE];
         }
         let dice = &mut self.dice;
-        let mut departure = now;
+        let next_round =
+            |period: &Duration| Time { micros: now.micros.next_multiple_of(period.as_micros() as u64) };
+        let mut departure = self.rounds.get(&from).map_or(now, next_round);
         if let Some(&beat) = self.beats.get(&to).filter(|_| from.is_visitor()) {
             let packet = self.last_packet.entry((from, to)).or_default();
             if *packet < now {

@@ -84,3 +84,65 @@ impl Weather {
         self.machines.into_keys().for_each(|id| world.pause(id, false));
     }
 }
+
+/// The worst day on record: the median host withholds 15% of its time and one in nine over 40%, in stalls of up to 40 ms.
+/// A stall stops all the processes of a machine, and which machines are the bad ones changes.
+pub struct BadDay {
+    dice: Dice,
+    hosts: Vec<Host>,
+}
+
+struct Host {
+    processes: Vec<NodeId>,
+    /// It is always among the calmest this many per cent of the hosts.
+    worst_rank: f64,
+    state: Machine,
+}
+
+/// The percentage of its time that a host withholds, by the percentage of the hosts that are calmer.
+const STOLEN_BY_RANK: [(f64, f64); 5] = [(0.0, 1.0), (25.0, 7.0), (50.0, 15.0), (89.0, 40.0), (100.0, 65.0)];
+
+impl BadDay {
+    /// Takes the processes of each machine. Those of `steered` machines meet only the calmer half of the hosts, as
+    /// gateways with writers do.
+    pub fn new(dice: Dice, machines: impl IntoIterator<Item = (Vec<NodeId>, bool)>) -> BadDay {
+        let host = |(processes, steered)| Host {
+            processes,
+            worst_rank: if steered { 50.0 } else { 100.0 },
+            state: Machine::default(),
+        };
+        BadDay { dice, hosts: machines.into_iter().map(host).collect() }
+    }
+
+    /// To be called every millisecond. It leaves alone a process that `is_frozen` for another reason.
+    pub fn act(&mut self, world: &mut World, is_frozen: impl Fn(NodeId) -> bool) {
+        let (now, dice) = (world.now(), &mut self.dice);
+        for Host { processes, worst_rank, state } in &mut self.hosts {
+            if now >= state.mood_ends {
+                state.mood_ends = now + dice.millis(MOOD_MILLIS);
+                state.stolen_percent = stolen_percent(dice.between(0.0..=*worst_rank));
+                // Or else all hosts would stall together at the start.
+                state.is_stalled |= state.changes_at == Time::ZERO;
+            }
+            if now >= state.changes_at {
+                state.is_stalled = !state.is_stalled;
+                // Calm hosts stall briefly.
+                let (stolen, longest) = (state.stolen_percent, (4 + state.stolen_percent).min(40));
+                let stall = dice.spread(1..=longest);
+                let millis = if state.is_stalled { stall } else { stall * (100 - stolen) / stolen };
+                state.changes_at = now + Duration::from_millis(millis);
+                processes.iter().for_each(|id| world.pause(*id, state.is_stalled || is_frozen(*id)));
+            }
+        }
+    }
+
+    pub fn clear(self, world: &mut World) {
+        self.hosts.into_iter().flat_map(|host| host.processes).for_each(|id| world.pause(id, false));
+    }
+}
+
+fn stolen_percent(rank: f64) -> u64 {
+    let above = STOLEN_BY_RANK.iter().position(|(it, _)| rank <= *it).expect("ranks end at 100").max(1);
+    let [(low, least), (high, most)] = [STOLEN_BY_RANK[above - 1], STOLEN_BY_RANK[above]];
+    (least + (most - least) * (rank - low) / (high - low)).round() as u64
+}

@@ -4,12 +4,14 @@
 //! many pairs there are. So a few pairs, each asked for as often as in the real thing, stand for all.
 //! Processors are infinitely fast here, unless checkers are given a cost for each message.
 
+mod wide;
+
 use super::{Connection, engine};
 use crate::Cluster;
 use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::plan::{Fleet, Plan};
-use crate::weather::Weather;
+use crate::weather::{BadDay, Weather};
 use futures_util::FutureExt;
 use protocol::message::check::{FromChecker, Question, Reply, ToChecker};
 use protocol::message::stream::{FromRouter, ToRouter};
@@ -41,6 +43,8 @@ struct Size {
     events: i64,
     /// The machine of each of the gateways' threads.
     threads: Vec<String>,
+    /// So many of the last take all the reads, and nothing else. If there are none, all share them.
+    reading_threads: usize,
     /// Long enough for the gateways to learn what to read ahead, and for placement to draw the seats.
     warm_up: Duration,
     /// The share of the rate with which the warm-up runs, until it rises to the whole near its end.
@@ -92,11 +96,16 @@ pub struct Contention {
     /// spells, and requests wait for their link's beat
     #[arg(long)]
     bad_weather: bool,
-    /// In bad weather, no gateway is starved, as if a balancer had emptied those that are
+    /// Have the worst hosts on record: the median withholds 15% of its time and one in nine over 40%, in stalls of up to
+    /// 40 ms that stop a whole machine
+    #[arg(long, conflicts_with = "bad_weather")]
+    bad_day: bool,
+    /// In bad weather, no gateway is starved, as if a balancer had emptied those that are. On a bad day, gateways have the
+    /// calmer half of the hosts
     #[arg(long)]
     steered: bool,
-    /// In bad weather, only these roles are starved, and there are no slow spells. That shows what each role costs
-    #[arg(long, num_args = 0.., value_parser = ["checker", "journal", "sequencer", "router", "storage"])]
+    /// In bad weather or on a bad day, only these roles are starved, and there are no slow spells. That shows what each role costs
+    #[arg(long, num_args = 0.., value_parser = ["checker", "journal", "sequencer", "router", "storage", "gateway"])]
     starved_roles: Option<Vec<String>>,
     /// In bad weather, the longest that a starved process is stopped
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
@@ -126,6 +135,8 @@ pub struct Contention {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    #[command(flatten)]
+    wide: wide::Wide,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
@@ -156,8 +167,11 @@ struct Tally {
 }
 
 impl Contention {
-    /// Runs a fiftieth of the sale, and returns its report.
+    /// Runs a part of the sale, by default a fiftieth, and returns its report.
     pub fn run(&self) -> String {
+        if let Some((report, traffic)) = self.run_wide() {
+            return format!("{report}\n{}", wide::describe(&traffic));
+        }
         let (pairs, threads) = (40, (0..4).map(|gateway| format!("machine{gateway}")).collect());
         let size = Size {
             scale: (REAL_PAIRS / pairs) as f64,
@@ -165,6 +179,7 @@ impl Contention {
             accounts: 50_000,
             events: 100,
             threads,
+            reading_threads: 0,
             warm_up: Duration::from_secs(8),
             warm_up_share: 1.0,
             measured: Duration::from_secs(self.seconds),
@@ -204,6 +219,7 @@ impl Contention {
                 .take(gateways * THREADS_PER_GATEWAY)
                 .cloned()
                 .collect(),
+            reading_threads: 0,
             warm_up: Duration::from_secs(7),
             warm_up_share: 0.1,
             measured,
@@ -226,8 +242,14 @@ impl Contention {
         self.starve(&mut cluster, &mut dice);
         requests.reverse();
         let threads = size.threads.len();
+        let is_apart = |(_, request): &_| size.reading_threads > 0 && matches!(request, Request::Read { .. });
+        let (reads, others): (Vec<_>, Vec<_>) = requests.into_iter().partition(is_apart);
+        let buying_threads = threads - size.reading_threads;
         for (thread, machine) in size.threads.iter().enumerate() {
-            let share: Vec<_> = requests.iter().skip(thread).step_by(threads).copied().collect();
+            let share: Vec<_> = match thread.checked_sub(buying_threads) {
+                None => others.iter().skip(thread).step_by(buying_threads).copied().collect(),
+                Some(thread) => reads.iter().skip(thread).step_by(size.reading_threads).copied().collect(),
+            };
             let share = Rc::new(RefCell::new(share));
             let topology = cluster.topology();
             let (id, _) = cluster.start_gateway(Some(machine), |database| {
@@ -362,12 +384,24 @@ impl Contention {
             let nodes = topology.nodes.iter().filter(|(_, spec)| roles.contains(&spec.role.to_string()));
             nodes.map(|(id, _)| *id).collect()
         });
+        let mut bad_day = self.bad_day.then(|| {
+            let mut machines = BTreeMap::<_, Vec<_>>::new();
+            let role = |id: &NodeId| topology.nodes.get(id).map_or(Role::Gateway, |spec| spec.role);
+            let is_starved =
+                |id: &NodeId| self.starved_roles.as_ref().is_none_or(|it| it.contains(&role(id).to_string()));
+            for id in cluster.world.running().into_iter().filter(is_starved) {
+                machines.entry(cluster.machine_of(id)).or_default().push(id);
+            }
+            let is_steered = |ids: &[NodeId]| self.steered && ids.iter().any(|id| role(id) == Role::Gateway);
+            BadDay::new(dice.fork(), machines.into_values().map(|ids| (ids.clone(), is_steered(&ids))))
+        });
         let mut weather =
             self.bad_weather.then(|| Weather::new(dice.fork(), self.steered, self.stall_millis, only));
         while cluster.world.now() < end || !thaws.is_empty() {
             weather
                 .iter_mut()
                 .for_each(|weather| weather.act(&mut cluster.world, |id| thaws.contains_key(&id)));
+            bad_day.iter_mut().for_each(|day| day.act(&mut cluster.world, |id| thaws.contains_key(&id)));
             let now = cluster.world.now();
             thaws.extract_if(.., |_, thaw| *thaw <= now).for_each(|(id, _)| cluster.world.pause(id, false));
             for group in &groups {
@@ -384,6 +418,7 @@ impl Contention {
             }
             cluster.block_on(cluster.clock().sleep(Duration::from_millis(1)));
         }
+        bad_day.into_iter().for_each(|day| day.clear(&mut cluster.world));
         weather.into_iter().for_each(|weather| weather.clear(&mut cluster.world));
     }
 }

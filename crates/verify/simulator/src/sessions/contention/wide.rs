@@ -1,0 +1,193 @@
+//! The sale on all the machines of the target's layout, to count each machine's peers and packets.
+//!
+//! A switch sends the requests of its machine in rounds, and one packet answers each. So packets follow from the links
+//! that are in use, and hardly from the rate, and a part of the requests stands for all.
+
+use super::{Contention, REAL_PAIRS, Size};
+use crate::Cluster;
+use crate::plan::{Fleet, Plan};
+use protocol::{HashMap, HashSet, Message, NodeId, RangeSpec, Role, Topology};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// From one of a switch's rounds to the next, on a machine with writers and on one without.
+const ROUNDS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(6)];
+/// What two machines' other nodes send each other within so long shares a packet.
+const PACED: Duration = Duration::from_micros(500);
+/// A link with fewer packets in a second carries only probes and hedges, and its other end counts as no peer.
+const LEAST_PACKETS: f64 = 100.0;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Wide {
+    /// Use the target's layout, which has 43 machines besides so many gateways', and count their packets
+    #[arg(long)]
+    gateways: Option<usize>,
+    /// With --gateways, so many take the buyers and the others the readers [default: each takes both]
+    #[arg(long, requires = "gateways")]
+    buyers: Option<usize>,
+    /// With --gateways, the threads of each
+    #[arg(long, default_value_t = 3)]
+    threads: usize,
+    /// With --gateways, how many real requests each one stands for
+    #[arg(long, default_value_t = 10)]
+    scale: u32,
+}
+
+/// What the machines of one kind have each second: the most that any of them has.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub machines: usize,
+    pub packets: f64,
+    /// Gateways' machines, or for one of those storage machines.
+    pub peers: usize,
+    pub lookups: f64,
+}
+
+/// Each packet has its sender's machine, its receiver's, and the moment that it shares with others.
+#[derive(Default)]
+struct Packets {
+    all: HashSet<(usize, usize, u64)>,
+    /// By receiver: those of buyers, and those of gateways without any.
+    lookups: HashMap<usize, [u64; 2]>,
+}
+
+impl Contention {
+    /// Runs the sale on the target's layout. Returns its report, and the traffic of each kind of machine.
+    pub fn run_wide(&self) -> Option<(String, BTreeMap<String, Traffic>)> {
+        let Wide { gateways, buyers, threads, scale } = self.wide;
+        let (gateways, measured) = (gateways?, Duration::from_secs(self.seconds));
+        let buyers = buyers.unwrap_or(gateways).min(gateways);
+        let mut plan = layout(gateways, buyers, self.round_trip_micros / 3);
+        plan.settings.gateway.most_patience = Duration::from_millis(3);
+        let machines = plan.machines[..gateways].iter().flat_map(|it| vec![it.clone(); threads]);
+        let size = Size {
+            scale: scale.into(),
+            pairs: REAL_PAIRS / i64::from(scale),
+            accounts: 50_000,
+            events: 100,
+            threads: machines.collect(),
+            reading_threads: (gateways - buyers) * threads,
+            warm_up: Duration::from_secs(3),
+            warm_up_share: 0.5,
+            measured,
+        };
+        let (packets, names) = (Rc::<RefCell<Packets>>::default(), plan.machines.clone());
+        let report =
+            self.sell(plan, &size, |cluster| count(cluster, &names, buyers, measured, packets.clone()));
+        Some((report, packets.take().by_kind(&names, gateways, buyers, measured, scale)))
+    }
+}
+
+/// The gateways' machines come first, and those with buyers lead the journals.
+fn layout(gateways: usize, buyers: usize, latency_micros: u64) -> Plan {
+    let fleet = Fleet { gateways, partitions: 24, shards: 3, journals: 48, storage: 300, is_packed: false };
+    let mut plan = Plan::fleet(fleet, latency_micros);
+    let Topology { nodes, journals, ranges, .. } = Arc::make_mut(&mut plan.topology);
+    let mut place = |node: NodeId, role: Role, host: usize| {
+        nodes.entry(node).and_modify(|spec| spec.machine = format!("{role}{host}"));
+    };
+    for (number, journal) in journals.values().enumerate() {
+        place(journal.replicas[0], Role::Gateway, number % buyers);
+        (1..3).for_each(|rank| place(journal.replicas[rank], Role::Journal, (2 * number + rank) % 6));
+    }
+    for (number, RangeSpec { replicas, .. }) in ranges.values().enumerate() {
+        (0..3).for_each(|rank| place(replicas[rank], Role::Storage, 10 + number * 6 / 100 * 3 + rank));
+    }
+    let checkers = nodes.values_mut().filter(|spec| spec.role == Role::Checker);
+    checkers.enumerate().for_each(|(number, spec)| spec.machine = format!("checker{}", number % 7));
+    let mut seen = HashSet::default();
+    plan.machines =
+        nodes.values().map(|it| it.machine.clone()).filter(|it| seen.insert(it.clone())).collect();
+    plan
+}
+
+/// Has requests wait for their rounds from now on, and notes the packets for so `long`.
+fn count(
+    cluster: &mut Cluster,
+    names: &[String],
+    buyers: usize,
+    long: Duration,
+    packets: Rc<RefCell<Packets>>,
+) {
+    let (topology, clock) = (cluster.topology(), cluster.clock());
+    let place =
+        |id| Some((id, cluster.machine_of(id).and_then(|it| names.iter().position(|name| *name == it))?));
+    let places: HashMap<NodeId, usize> = cluster.world.running().into_iter().filter_map(place).collect();
+    let round = move |machine: usize| ROUNDS[usize::from(machine >= buyers)];
+    let visitors = places.iter().filter(|(id, _)| id.is_visitor());
+    cluster.world.network.rounds = visitors.map(|(id, machine)| (*id, round(*machine))).collect();
+    let (mut other, end) =
+        (std::mem::replace(&mut cluster.world.wiretap, Box::new(|_, _, _| {})), clock.now() + long);
+    cluster.world.wiretap = Box::new(move |from, to, message| {
+        other(from, to, message);
+        let (now, Packets { all, lookups }) = (clock.now(), &mut *packets.borrow_mut());
+        let (Some(&here), Some(&there)) = (places.get(&from), places.get(&to)) else { return };
+        let role = |node| topology.nodes.get(&node).map_or(Role::Gateway, |spec| spec.role);
+        let moment = |period: Duration| now.micros.next_multiple_of(period.as_micros() as u64);
+        if here == there || now >= end {
+        } else if runtime::direct_peers(role(from)).contains(&role(to)) {
+            all.insert((here, there, now.micros));
+        } else if from.is_visitor() {
+            all.extend([(here, there, moment(round(here))), (there, here, moment(round(here)))]);
+            lookups.entry(there).or_default()[usize::from(here >= buyers)] +=
+                u64::from(matches!(message, Message::Read(_)));
+        } else if !to.is_visitor() || role(from) == Role::Router {
+            all.insert((here, there, moment(PACED)));
+        }
+    });
+}
+
+impl Packets {
+    fn by_kind(
+        self,
+        names: &[String],
+        gateways: usize,
+        buyers: usize,
+        measured: Duration,
+        scale: u32,
+    ) -> BTreeMap<String, Traffic> {
+        let mut links = vec![vec![0.0; names.len()]; names.len()];
+        for (from, to, _) in self.all {
+            links[from][to] += 1.0 / measured.as_secs_f64();
+            links[to][from] += 1.0 / measured.as_secs_f64();
+        }
+        let mut kinds = BTreeMap::<String, Traffic>::new();
+        for (machine, (name, links)) in names.iter().zip(links).enumerate() {
+            let [of_buyers, of_readers] = self.lookups.get(&machine).copied().unwrap_or_default();
+            let kind = match name.trim_end_matches(char::is_numeric) {
+                "gateway" if machine >= buyers => "readers' gateway",
+                "storage" if of_readers > 10 * of_buyers => "readers' storage",
+                role => role,
+            };
+            let is_peer = |(other, packets): &(usize, &f64)| {
+                **packets >= LEAST_PACKETS
+                    && if machine < gateways {
+                        names[*other].starts_with("storage")
+                    } else {
+                        *other < gateways
+                    }
+            };
+            let most = kinds.entry(kind.to_owned()).or_default();
+            *most = Traffic {
+                machines: most.machines + 1,
+                packets: most.packets.max(links.iter().sum()),
+                peers: most.peers.max(links.iter().enumerate().filter(is_peer).count()),
+                lookups: most
+                    .lookups
+                    .max((of_buyers + of_readers) as f64 * f64::from(scale) / measured.as_secs_f64()),
+            };
+        }
+        kinds
+    }
+}
+
+pub fn describe(kinds: &BTreeMap<String, Traffic>) -> String {
+    let line = |(kind, Traffic { machines, packets, peers, lookups }): (&String, &Traffic)| {
+        format!("{kind:30} {machines:8} {packets:9.0} {peers:6} {lookups:9.0}")
+    };
+    let head = format!("{:30} machines packets/s  peers lookups/s", "at most");
+    Vec::from_iter([head].into_iter().chain(kinds.iter().map(line))).join("\n")
+}
