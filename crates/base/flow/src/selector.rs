@@ -91,6 +91,13 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
         expected.iter().position(|it| *it <= acceptable).map(|place| candidates[place])
     }
 
+    /// Whether `peer` is expected to take twice as long as the best of the `candidates`, and a `margin` more. An asker
+    /// that pays for each change of peer leaves only for that.
+    pub fn is_far_slower(&self, peer: P, candidates: &[P], margin: Duration, now: Time) -> bool {
+        let expected = self.expected(peer, now);
+        expected > margin && candidates.iter().any(|other| 2 * self.expected(*other, now) + margin < expected)
+    }
+
     /// One of the `candidates` that is due a probe, now that another has been `chosen`.
     pub fn choose_probe(&mut self, candidates: &[P], chosen: P, now: Time) -> Option<P> {
         let is_due = |peer: &Peer| now - peer.asked_at >= BACKOFF.after_waiting(peer.silence(peer.asked_at));

@@ -5,8 +5,9 @@
 
 /// The length of a list that is searched from end to end, or sent along with every message.
 pub const SHORT_LIST: usize = 64;
-/// A cluster with more gateways is *wide*: its sequencer has to save packets, at the price of a little waiting.
-pub const FEW_GATEWAYS: usize = 8;
+/// So many gateways cost too few packets to be worth any waiting. Each further one makes readers wait a little longer, and
+/// the sequencer serves only multiples of this number directly.
+pub const FEW_GATEWAYS: usize = 4;
 /// The entries of a table of hints, such as statistics or what has been learned. Forgetting one costs only time.
 pub const HINTS: usize = 4096;
 /// The requests that may wait for a thread that takes them one at a time.

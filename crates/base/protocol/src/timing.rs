@@ -44,6 +44,12 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long something is kept for a client that may come back for it: an outcome, a snapshot, or the changes for a slot.
 pub const CLIENT_ABSENCE: Duration = Duration::from_secs(24 * 3600);
 
+/// How often the readers of one gateway ask for a snapshot, among so many `gateways`. Each beyond the `few` adds a little,
+/// since every machine's packets grow with their number.
+pub fn readers_cycle(gateways: usize, few: usize) -> Duration {
+    (RESOLUTION / 4).saturating_mul(gateways.saturating_sub(few) as u32).min(2 * LONGEST_BEAT)
+}
+
 /// About how long a megabyte takes over a round trip of `distance`, since a circuit has only a quarter of that under way.
 /// Whoever asks again sooner only puts a second answer in the queue behind the first.
 pub fn transfer_time(distance: Duration) -> Duration {

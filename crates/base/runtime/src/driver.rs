@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
@@ -33,6 +33,9 @@ const PARTING_ROUND_TRIPS: u32 = 4;
 const STALL_TIME: Duration = timing::JITTER;
 /// How long it then listens first. The whole machine may have stalled, its switch too.
 const RECOVERY_TIME: Duration = Duration::from_millis(2);
+
+/// All the nodes of a process count their time from here, so that they can act at the same moments.
+static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// A node's place on the network.
 pub struct Endpoint {
@@ -134,7 +137,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         outgoing_metrics: endpoint.outgoing_metrics,
         incoming_metrics: endpoint.incoming_metrics,
         process_nonce: rand::random(),
-        started: Instant::now(),
+        started: *STARTED,
         due: Time::NEVER,
         recovered: Time::ZERO,
         stop_by: None,

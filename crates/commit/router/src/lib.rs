@@ -16,12 +16,14 @@ mod config;
 mod digests;
 mod fetch;
 mod held;
+mod listeners;
 mod live;
 mod majority;
 mod merge;
 mod packed;
 mod proxy;
 mod proxy_bypass;
+mod relays;
 mod replay;
 mod run;
 mod sessions;
@@ -56,6 +58,8 @@ pub struct Router {
     uplink: Uplink,
     scout: Scout,
     snapshots: Snapshots,
+    /// The proxies that we relay the cuts to.
+    listeners: listeners::Listeners,
     tails: Tails,
     /// `None` until the sequencer has told us where to start, and while we have no shard.
     live: Option<Live>,
@@ -77,6 +81,7 @@ impl Router {
             uplink: Uplink::default(),
             scout: Scout::default(),
             snapshots: Snapshots::default(),
+            listeners: Default::default(),
             tails: Tails::default(),
             live: None,
             sessions: Sessions::default(),
@@ -200,6 +205,7 @@ impl Router {
         // A difference that comes out of turn is ignored. So is its cut by the merger, which then asks for it again.
         cut.topology.iter().for_each(|difference| self.learn(difference.into()));
         self.snapshots.hear_cut(from, cut.snapshot(), context.now);
+        self.listeners.forward(cut, context);
         if cut.era > self.topology.era() {
             // Our own cuts may have been lost, so this one must not be taken for their sequel.
             return context.send(from, ToRouter::GetTopology { known: self.topology.version });
@@ -393,6 +399,9 @@ impl Node for Router {
         match message {
             Message::FromSequencer(message) => self.hear_sequencer(from, message, context),
             Message::FromJournal(message) => self.hear_journal(from, message, context),
+            Message::ToSequencer(ToSequencer::Listen) if self.topology.nodes.contains_key(&from) => {
+                self.listeners.add(from, context.now)
+            }
             Message::ToRouter(message) => self.hear_subscriber(from, message, context),
             Message::ToJournal(ToJournal::Fetch(fetch)) => self.answer_peer(from, fetch, context),
             Message::FromRouter(FromRouter::Topology(update)) => self.learn(update),
@@ -406,8 +415,9 @@ impl Node for Router {
         }
         self.config.distance = self.topology.distance;
         self.snapshots.answer(context);
-        let routers = self.topology.shards.values().map(Vec::len).sum();
-        let snapshots = self.snapshots.tick(routers, &self.topology, &self.config, context);
+        let askers = self.topology.shards.values().map(Vec::len).sum();
+        let standing = snapshots::Standing { askers, ..Default::default() };
+        let snapshots = self.snapshots.tick(standing, &self.topology, &self.config, context);
         let streaming = self.stream(context).unwrap_or_else(|TooFarBehind| {
             self.restart();
             Time::NEVER

@@ -19,10 +19,6 @@ impl Majority {
         self.pushed_at.insert(replica, now);
     }
 
-    pub fn hears_cuts(&self) -> bool {
-        !self.pushed_at.is_empty()
-    }
-
     /// Whom to send the request with this `number`. Unless they are clearly slower, it prefers the replicas that
     /// push us cuts, since their answers can share those packets. Otherwise askers differ in what they prefer.
     pub fn choose(

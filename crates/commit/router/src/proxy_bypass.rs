@@ -4,11 +4,11 @@
 //! adds a wake-up on the way there and one on the way back. The rule of freshness is the same either way.
 
 use crate::Config;
-use crate::proxy::LISTENING_TIME;
+use crate::listeners::LISTENING_TIME;
 use crate::snapshots::Snapshots;
 use protocol::message::cut::FromSequencer;
 use protocol::message::stream::ToRouter;
-use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
+use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, timing};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -50,7 +50,11 @@ impl<N: Node> ProxyBypass<N> {
         }
         let mean_gap = (now - last_time) / u32::try_from(count - last_count).unwrap_or(u32::MAX);
         let gateways = self.count_gateways();
-        let is_lone = mean_gap >= self.snapshots.spacing(gateways, &self.config).max(patience / 2);
+        // A crowd of readers asks only once in a cycle.
+        let cycles =
+            2 * timing::readers_cycle(gateways, self.config.few_gateways) * u32::from(!patience.is_zero());
+        let is_lone =
+            mean_gap >= self.snapshots.spacing(gateways, &self.config).max(patience / 2).max(cycles);
         self.last_estimate[kind] = (count, now, is_lone);
         is_lone
     }

@@ -9,9 +9,10 @@
 
 use crate::Config;
 use crate::majority::Majority;
+use crate::relays::Relays;
 use flow::{Beat, Latency};
-use protocol::message::cut::{ReadIndex, Snapshot, ToSequencer};
-use protocol::message::stream::FromRouter;
+use protocol::message::cut::{Cut, ReadIndex, Snapshot, ToSequencer};
+use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{Context, Epoch, NodeId, Time, Topology, limits, timing};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -24,6 +25,17 @@ const MOST_IN_FLIGHT: usize = 16;
 const MOST_REMEMBERED: usize = limits::SHORT_LIST;
 const MOST_WAITING: usize = limits::LONG_QUEUE;
 
+/// How one that gets snapshots for others stands among its like.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// How many there are of those.
+    pub askers: usize,
+    /// It serves readers only.
+    pub is_patient: bool,
+    /// It asks the [`Relays`], and not the sequencer.
+    pub is_relayed: bool,
+}
+
 struct Request {
     number: u64,
     sent: Time,
@@ -31,13 +43,16 @@ struct Request {
     /// The replicas that it has been sent to.
     asked: Vec<NodeId>,
     replies: BTreeMap<NodeId, ReadIndex>,
+    /// Present if it went to routers instead: whether one has answered.
+    relayed: Option<bool>,
 }
 
 impl Request {
     /// A replica that is leaving is no longer listed in the topology, and may be needed for as long as it is a voter.
     fn unasked(&self, topology: &Topology) -> Option<NodeId> {
         let voters = self.replies.values().flat_map(|reply| &reply.voters);
-        topology.sequencer.iter().chain(voters).copied().find(|replica| !self.asked.contains(replica))
+        let mut replicas = topology.sequencer.iter().chain(voters).filter(|_| self.relayed.is_none());
+        replicas.find(|replica| !self.asked.contains(replica)).copied()
     }
 
     fn has_majority(&self, voters: &[NodeId], agrees: impl Fn(&ReadIndex) -> bool) -> bool {
@@ -79,21 +94,24 @@ impl Request {
 
     /// A later cut, or a change of voters, would have to be on the disks of a majority.
     fn rules_out_cuts_after(&self, epoch: Epoch) -> bool {
-        self.replies.values().any(|ReadIndex { voters, .. }| {
-            self.has_majority(voters, |said| said.synced <= epoch && said.voters == *voters)
-        })
+        self.relayed == Some(true)
+            || self.replies.values().any(|ReadIndex { voters, .. }| {
+                self.has_majority(voters, |said| said.synced <= epoch && said.voters == *voters)
+            })
     }
 }
 
 #[derive(Default)]
 pub struct Snapshots {
     waiting: Vec<(NodeId, u64)>,
+    waiting_since: Time,
     in_flight: VecDeque<Request>,
     /// The newest cut that we know to be committed.
     committed: Snapshot,
     /// How long an answer takes.
     latency: Latency,
     majority: Majority,
+    pub relays: Relays,
     beat: Beat,
     /// A topology's version, and its tick. Working that out takes a look at every node.
     tick: (Option<u64>, Duration),
@@ -115,6 +133,9 @@ impl Snapshots {
     /// Says how long the next asker may be kept waiting for company.
     pub fn note_patience(&mut self, patience: Duration, now: Time) {
         self.beat.note_patience(patience, now);
+        if self.waiting.is_empty() {
+            self.waiting_since = now;
+        }
         if !self.waiting.is_empty() || !self.in_flight.is_empty() {
             self.beat.note_company(now);
         }
@@ -141,6 +162,21 @@ impl Snapshots {
         self.in_flight[place].replies.insert(from, reply);
     }
 
+    /// A `router` has answered our request with this `number`.
+    pub fn hear_relay(&mut self, router: NodeId, number: u64, snapshot: Snapshot, now: Time) {
+        if Some(number) < self.next_number {
+            self.relays.selector.answered(router, number, now);
+        }
+        self.note_cut(snapshot);
+        let request = self.in_flight.iter_mut().find(|request| request.number == number);
+        request.into_iter().for_each(|request| request.relayed = request.relayed.and(Some(true)));
+    }
+
+    /// Whether the sequencer has lately pushed us a cut.
+    pub fn hears_cuts(&self, now: Time) -> bool {
+        self.cut_heard_at > Time::ZERO && now - self.cut_heard_at < 2 * Cut::IDLE_INTERVAL
+    }
+
     pub fn answer(&mut self, context: &mut Context) {
         self.take_answers(context.now).for_each(|(node, answer)| context.send(node, answer));
     }
@@ -162,6 +198,15 @@ impl Snapshots {
         let replicas =
             self.majority.choose(&topology.sequencer, number, self.tick.1, context.me, context.now);
         self.send_request(&replicas, context);
+    }
+
+    fn ask_relay(&mut self, patience: Duration, context: &mut Context) {
+        let request = self.next_number(context);
+        self.send_request(&[], context);
+        self.in_flight.back_mut().expect("it has just been added").relayed = Some(false);
+        for router in self.relays.choose(request, context.now) {
+            context.send(router, ToRouter::GetSnapshot { request, patience });
+        }
     }
 
     /// Sends an overdue request to the replicas that were spared it. Returns when to call again.
@@ -189,43 +234,48 @@ impl Snapshots {
         self.waiting.extend(self.in_flight.drain(..).flat_map(|request| request.askers));
     }
 
-    /// `askers` is how many others ask the sequencer as we do.
     pub fn tick(
         &mut self,
-        askers: usize,
+        standing: Standing,
         topology: &Topology,
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        let period = self.period(askers, topology, config, context.now);
-        if !self.waiting.is_empty() && context.now >= self.due(period, askers, config) {
+        let period = self.period(standing, topology, config, context.now);
+        if !self.waiting.is_empty() && context.now >= self.due(period, standing, config) {
             match period.is_zero() {
+                _ if standing.is_relayed => {
+                    self.ask_relay(if standing.is_patient { period } else { Duration::ZERO }, context)
+                }
                 true => self.send_request(&topology.sequencer, context),
                 false => self.ask_majority(topology, context),
             }
         }
         let is_busy = !self.waiting.is_empty() || self.in_flight.len() > 1 || !period.is_zero();
-        self.next_request_at = if is_busy { self.due(period, askers, config) } else { Time::ZERO };
+        self.next_request_at = if is_busy { self.due(period, standing, config) } else { Time::ZERO };
         let next_request = if self.waiting.is_empty() { Time::NEVER } else { self.next_request_at };
         next_request.min(self.hedge(topology, context))
     }
 
     /// The time from one request to the next, however soon it is answered.
-    fn period(&mut self, askers: usize, topology: &Topology, config: &Config, now: Time) -> Duration {
+    fn period(&mut self, standing: Standing, topology: &Topology, config: &Config, now: Time) -> Duration {
         if self.tick.0 != Some(topology.version) {
             self.tick = (Some(topology.version), topology.tick());
         }
-        let for_sequencer = match askers > config.few_gateways {
-            false => Duration::ZERO,
-            true if self.majority.hears_cuts() => self.tick.1.max(config.snapshot_spacing(askers) * 5 / 6),
-            // No lock is held during these waits.
-            true => config.snapshot_spacing(askers) * 5 / 2,
+        let cycle = timing::readers_cycle(standing.askers, config.few_gateways);
+        let for_sequencer = match standing.is_patient {
+            // A thread that has missed its cycle loses only half of one.
+            true => cycle / 2,
+            // One request for each cut is enough.
+            false => {
+                cycle.min(self.tick.1.max(config.snapshot_spacing(standing.askers).min(timing::LONGEST_BEAT)))
+            }
         };
         for_sequencer.max(self.beat.period(timing::RESOLUTION / 2, now))
     }
 
     /// The earliest time for the next request.
-    fn due(&self, period: Duration, askers: usize, config: &Config) -> Time {
+    fn due(&self, period: Duration, Standing { askers, is_patient, .. }: Standing, config: &Config) -> Time {
         let spacing = match self.in_flight.len() {
             MOST_IN_FLIGHT.. => config.retry_interval,
             // One that leaves as a cut comes needs no wake-up of its own, and acknowledges the cut's packet.
@@ -235,7 +285,9 @@ impl Snapshots {
             // One request for each cut is enough, unless that would make askers wait for most of a round trip.
             _ => self.spacing(askers, config).max(self.tick.1.min(self.latency.mean() / 2)),
         };
-        self.sent_at + spacing
+        // A gateway's threads begin their cycles together, give or take a wake-up.
+        let gathering = if is_patient && askers > config.few_gateways { period / 4 } else { Duration::ZERO };
+        (self.sent_at + spacing).max(self.waiting_since + gathering)
     }
 
     /// Numbers rise from a random start, so that an answer to an earlier process is not taken for ours.
@@ -255,6 +307,7 @@ impl Snapshots {
             askers: std::mem::take(&mut self.waiting),
             asked: replicas.to_vec(),
             replies: BTreeMap::new(),
+            relayed: None,
         });
         self.requests += 1;
         for &replica in replicas {
@@ -317,6 +370,19 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_answers_nobody_who_came_after_the_request_left() {
+        let (mut snapshots, mut context) =
+            (Snapshots::default(), Context::new(NodeId(9), 0, Waker::noop().clone()));
+        for asker in [7, 8] {
+            snapshots.ask(NodeId(asker), 0);
+            snapshots.ask_relay(Duration::ZERO, &mut context);
+        }
+        assert_eq!(snapshots.take_answers(Time::ZERO).count(), 0);
+        snapshots.hear_relay(NodeId(1), snapshots.in_flight[0].number, Snapshot::default(), Time::ZERO);
+        assert_eq!(Vec::from_iter(snapshots.take_answers(Time::ZERO).map(|(asker, _)| asker.0)), [7]);
+    }
+
+    #[test]
     fn one_whose_peer_is_only_slow_does() {
         assert!(is_answered(&[(0, 0, 5), (0, 1, 20), (1, 0, 20)]));
     }
@@ -348,8 +414,14 @@ mod tests {
     fn a_later_reply_does_not_undo_what_the_first_showed_of_another() {
         let voters = [0, 1, 2].map(NodeId).to_vec();
         let replies = [(NodeId(0), reply([5, 9, 0])), (NodeId(1), reply([8, 2, 0]))].into();
-        let mut request =
-            Request { number: 0, sent: Time::ZERO, askers: Vec::new(), asked: Vec::new(), replies };
+        let mut request = Request {
+            number: 0,
+            sent: Time::ZERO,
+            askers: Vec::new(),
+            asked: Vec::new(),
+            replies,
+            relayed: None,
+        };
         request.renew_reply(NodeId(0), &reply([8, 12, 0]));
         assert!(!request.has_majority(&voters, |_| true));
     }
@@ -363,8 +435,14 @@ mod tests {
             said
         };
         let replies = [(NodeId(0), reply([5, 1, 0])), (NodeId(1), after_replacement([8, 2, 0]))].into();
-        let mut request =
-            Request { number: 0, sent: Time::ZERO, askers: Vec::new(), asked: Vec::new(), replies };
+        let mut request = Request {
+            number: 0,
+            sent: Time::ZERO,
+            askers: Vec::new(),
+            asked: Vec::new(),
+            replies,
+            relayed: None,
+        };
         request.renew_reply(NodeId(0), &after_replacement([8, 12, 0]));
         assert!(!request.has_majority(&voters, |_| true), "the second has been put back");
     }

@@ -3,6 +3,9 @@
 //! A gateway needs only the first word of a cut, and the leader's is never the first, so only followers push to those.
 //! In a [wide](protocol::limits::FEW_GATEWAYS) cluster, a gateway that only reads is sent no cuts, and a router is sent them by
 //! the leader and by one follower.
+//!
+//! Invariant: a gateway that starts to listen takes nothing from those that already do, but a little of the cuts' pace. Once
+//! the audience is full, the others get their cuts and snapshots from routers.
 
 use protocol::message::cut::{DigestedCut, FromSequencer};
 use protocol::{ClusterVersion, Context, NodeId, Role, Time, Topology, timing};
@@ -11,6 +14,13 @@ use std::time::Duration;
 
 /// A listener that has been silent for longer is sent no cuts, so that none pile up for it.
 const PUSH_TIME: Duration = timing::LINGER;
+
+/// The audience has room for so many times the few gateways.
+const LISTENERS_PER_FEW: usize = 12;
+/// So many times the few are answered in packets of their own.
+const ANSWERED_AT_ONCE_PER_FEW: usize = 4;
+/// A cut costs a follower two packets for each gateway. This holds those to 25,000 a second.
+const TICK_PER_LISTENER: Duration = Duration::from_micros(80);
 
 #[derive(Default)]
 pub struct Audience {
@@ -37,23 +47,28 @@ impl Audience {
     pub fn hear(&mut self, node: NodeId, role: Role, asks_for_cuts: bool, now: Time) {
         match role {
             Role::Gateway if self.is_wide && !asks_for_cuts => {}
+            Role::Gateway if self.is_full() && !self.gateways.contains_key(&node) => {}
             Role::Gateway => _ = self.gateways.insert(node, now),
             _ => _ = self.routers.insert(node, now),
         }
     }
 
-    /// Whether `node` is one of so many gateways that are sent the cuts, that its answers have to share those packets.
+    fn is_full(&self) -> bool {
+        self.gateways.len() >= LISTENERS_PER_FEW * self.few_gateways
+    }
+
+    /// Whether `node` is sent the cuts after so many other gateways, that its answers have to share those packets.
     pub fn is_one_of_many(&self, node: NodeId) -> bool {
-        self.gateways.len() > 2 * self.few_gateways && self.gateways.contains_key(&node)
+        self.gateways.keys().skip(ANSWERED_AT_ONCE_PER_FEW * self.few_gateways).any(|it| *it == node)
     }
 
     pub fn has_router(&self, node: NodeId) -> bool {
         self.routers.contains_key(&node)
     }
 
-    /// Whether a cut in every tick would cost the followers too many packets.
-    pub fn is_large(&self) -> bool {
-        self.gateways.len() > 4 * self.few_gateways
+    /// Cuts that came any sooner would cost the followers too many packets.
+    pub fn least_tick(&self) -> Duration {
+        TICK_PER_LISTENER * self.gateways.len() as u32
     }
 
     /// `followers` are the replicas other than the leader, or none while no leader is known.

@@ -41,8 +41,8 @@ pub struct Leader {
     proposed: State,
     proposed_at: Time,
     tick: Duration,
-    /// So many gateways want the cuts that they are made half as often.
-    pub has_large_audience: bool,
+    /// What the gateways that want the cuts allow.
+    pub least_tick: Duration,
     pacer: Pacer,
     covered_at: Option<Time>,
     /// Routers or journals have spoken since we last looked for something to cover.
@@ -93,7 +93,7 @@ impl Leader {
             first_epoch: epoch,
             proposed_at: Time::ZERO,
             tick: Duration::ZERO,
-            has_large_audience: false,
+            least_tick: Duration::ZERO,
             pacer: Pacer::default(),
             covered_at: None,
             has_news: false,
@@ -426,7 +426,7 @@ impl Leader {
         if !must_cut && !self.has_news {
             return latest;
         }
-        let tick = if self.has_large_audience { 2 * self.tick } else { self.tick };
+        let tick = self.tick.max(self.least_tick);
         let is_open =
             |(journal, _): &(JournalId, u64)| topology.journals.get(journal).is_some_and(|it| it.open);
         let wait = self.pacer.wait(self.watermark.journals_beyond(last).filter(is_open), tick, real_time);

@@ -457,7 +457,7 @@ impl Node for Sequencer {
                 )
             });
             leader.clock.advance(context.now);
-            leader.has_large_audience = self.audience.is_large();
+            leader.least_tick = self.audience.least_tick();
             leader.allow_for(self.topology.distance, &self.config);
             wake = wake.min(leader.tick(&mut self.group, history, &self.alarm.losses, context)?);
         }

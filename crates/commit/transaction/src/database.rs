@@ -19,7 +19,7 @@ use crate::poison::{Guard, PoisonCell};
 use crate::read::cached::Cached;
 use crate::read::holds::{Holds, InUse};
 use crate::read::inflow::SharedInflow;
-use crate::read::lookups::Reads;
+use crate::read::lookups::{Asker, Reads};
 use crate::read::single::SingleReads;
 use crate::sequences::Owners;
 use crate::slots::Questions;
@@ -72,6 +72,8 @@ pub struct Config {
     pub most_patience: Duration,
     /// Clients are taken to have this much, however soon they come back. Only simulations raise it, to have a beat with few clients.
     pub least_patience: Duration,
+    /// See [`limits::FEW_GATEWAYS`].
+    pub few_gateways: usize,
     /// The longest that a thread with a crowd of patient clients may [nap](Context::nap).
     pub longest_nap: Duration,
     /// A read fails after this long, the wait for its snapshot included.
@@ -125,6 +127,7 @@ impl Default for Config {
             admission: admission::Config::default(),
             most_patience: timing::LONGEST_BEAT,
             least_patience: Duration::ZERO,
+            few_gateways: limits::FEW_GATEWAYS,
             longest_nap: Duration::ZERO,
             read_timeout: timing::MAX_DELAY - TIME_FOR_AN_ERROR,
             hedge_after: timing::JITTER,
@@ -178,6 +181,8 @@ struct Parts {
     sleepers: BTreeMap<(Time, u64), Sender<()>>,
     public_ids: Range<u64>,
     room_is_ample_until: Time,
+    /// Until then the thread counts as one with writers.
+    writes_until: Time,
     counters: Counters,
     /// The source of every number that must not repeat.
     last_number: u64,
@@ -208,12 +213,15 @@ impl Parts {
     /// Single reads may begin to wait for the cache, and then find that it has caught up.
     fn tick_cache_and_single_reads(&mut self, config: &Config, context: &Context) -> Time {
         let Parts { single_reads, snapshot_patience, stream, holds, cached, reads, .. } = self;
-        single_reads.advance((stream, snapshot_patience, holds), (cached, reads), config, context.now);
-        let Some(next) = cached.as_mut().map(|cached| cached.tick(config, context)) else {
-            return Time::NEVER;
-        };
-        single_reads.advance((stream, snapshot_patience, holds), (cached, reads), config, context.now);
-        next
+        let due =
+            single_reads.advance((stream, snapshot_patience, holds), (cached, reads), config, context.now);
+        let Some(next) = cached.as_mut().map(|cached| cached.tick(config, context)) else { return due };
+        next.min(single_reads.advance(
+            (stream, snapshot_patience, holds),
+            (cached, reads),
+            config,
+            context.now,
+        ))
     }
 
     fn wake_sleepers(&mut self) -> Time {
@@ -263,6 +271,7 @@ impl Database {
             sleepers: BTreeMap::new(),
             public_ids: 0..0,
             room_is_ample_until: Time::ZERO,
+            writes_until: Time::ZERO,
             counters: Counters::default(),
             last_number: 0,
             now: Time::ZERO,
@@ -463,10 +472,20 @@ impl Database {
         blocks_others: bool,
         inflow: &SharedInflow,
     ) -> Receiver<Result<Answer>> {
+        let asker = if blocks_others { Asker::LockHolder } else { Asker::Transaction };
+        self.read_for(asker, snapshot, lookup, waited, inflow)
+    }
+
+    pub(crate) fn read_for(
+        &self,
+        asker: Asker,
+        snapshot: Epoch,
+        lookup: Lookup,
+        waited: Duration,
+        inflow: &SharedInflow,
+    ) -> Receiver<Result<Answer>> {
         let timeout = self.config().read_timeout.saturating_sub(waited);
-        self.request(|parts, sender| {
-            parts.reads.start(snapshot, lookup, timeout, blocks_others, inflow, sender)
-        })
+        self.request(|parts, sender| parts.reads.start(snapshot, lookup, timeout, asker, inflow, sender))
     }
 
     pub(crate) fn single_reads<T>(&self, join: impl FnOnce(&mut SingleReads) -> T) -> T {
@@ -715,11 +734,16 @@ impl Node for Database {
         let has_writers = parts.checkers.has_locks() || parts.attempts.has_any();
         if has_writers {
             parts.stream.ask_for_cuts(context);
+            parts.writes_until = context.now + timing::LINGER;
         }
+        parts.reads.has_writers = context.now < parts.writes_until;
         if !config.longest_nap.is_zero() && !parts.checkers.holds_up_anybody() {
             let of_commits = has_writers.then(|| parts.journals.patience.get(config));
             let nap = parts.crowd.nap(parts.snapshot_patience.for_snapshot(config), of_commits, context.now);
             context.nap = nap.min(config.longest_nap);
+        }
+        if !parts.reads.has_writers {
+            context.nap = context.nap.max(parts.single_reads.cycle.nap(context.now));
         }
         let next = [
             parts.admission.tick(&config.admission, context.now),

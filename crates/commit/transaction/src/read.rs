@@ -1,6 +1,7 @@
 //! Getting rows from storage: choosing a replica, and fetching rows before they are needed.
 
 pub(crate) mod cached;
+pub(crate) mod cycle;
 pub(crate) mod holds;
 mod homes;
 pub(crate) mod inflow;

@@ -23,17 +23,14 @@ use crate::{Config, Error, Result};
 use protocol::message::cut::{Cut, Snapshot, ToSequencer};
 use protocol::message::stream::Stride;
 use protocol::{
-    Changes, Context, CutId, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time,
-    Topology, timing,
+    Changes, Context, CutId, Epoch, Generation, Key, KeyRange, NodeId, Operation, TableId, Time, Topology,
+    timing,
 };
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
-
-/// With more gateways than this, their proxies would cost the sequencer more packets than it can take.
-const MOST_PROXIES: usize = 64;
 
 /// Once somebody has had to wait for the subscription, it is sent every cut for this long.
 const EAGER_TIME: Duration = timing::LINGER;
@@ -59,7 +56,6 @@ pub struct Stream {
     pub generation: Generation,
     /// When the last tentative snapshot was taken, the gateway knew an epoch as new as the fresh one turned out to be.
     pub was_current: Cell<bool>,
-    proxy: Option<NodeId>,
     gateway: Option<NodeId>,
     /// That which the last [`Event::Topology`] brought.
     followed: Arc<Topology>,
@@ -104,7 +100,8 @@ impl Stream {
         let name = me.0.to_be_bytes();
         let receipt_key = Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name);
         let mut subscriber = Subscriber::new(seed.clone(), config.subscriber.clone());
-        let mut stream = Stream {
+        subscriber.use_proxy(config.proxy);
+        Stream {
             subscription: subscribe(&mut subscriber, &receipt_key),
             subscriber,
             eager_until: Time::ZERO,
@@ -118,7 +115,6 @@ impl Stream {
             settled: Default::default(),
             generation: Generation::default(),
             was_current: Cell::new(false),
-            proxy: config.proxy,
             gateway: config.gateway,
             followed: seed,
             lockers: Lockers::new(),
@@ -128,14 +124,7 @@ impl Stream {
             waiters: VecDeque::new(),
             next_limit: Time::NEVER,
             stopwatch: Stopwatch::default(),
-        };
-        stream.review_proxy();
-        stream
-    }
-
-    fn review_proxy(&mut self) {
-        let is_narrow = self.topology().nodes_in(Role::Gateway).count() <= MOST_PROXIES;
-        self.subscriber.use_proxy(self.proxy.filter(|_| is_narrow));
+        }
     }
 
     /// Takes a committed cut from the proxy.
@@ -321,7 +310,6 @@ impl Stream {
                 Event::Topology(topology) => {
                     self.lockers.follow_topology(&self.followed, &topology);
                     self.followed = topology;
-                    self.review_proxy();
                 }
             }
         }

@@ -274,7 +274,10 @@ impl Shrinker {
         settings.cache = self.dice.percent(50).then(|| self.cache());
         settings.gateway = shrink! { self, settings.gateway.clone(); least_patience: millis 1..=5, };
         if self.dice.percent(self.percent / 2) {
-            (settings.sequencer.few_gateways, settings.router.few_gateways) = (1, 1);
+            // With none, routers relay everything.
+            let few = usize::from(self.percent < 60);
+            (settings.sequencer.few_gateways, settings.router.few_gateways) = (few, few);
+            settings.gateway.few_gateways = few;
         }
         if self.dice.percent(self.percent) {
             settings.storage.subscriber.doze_after = self.dice.millis(10..=300);

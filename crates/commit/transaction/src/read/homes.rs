@@ -1,42 +1,108 @@
 //! Which replica of each range a gateway's machine reads while all is well.
 //!
-//! Machines mirror each other in threes. Keeping to one of each three, a gateway talks to a third as
-//! many machines, in packets that are three times as full.
+//! Machines mirror each other in threes, and a machine's place among its three is its *column*. Keeping to one column, a
+//! gateway talks to a third as many machines, in packets that are three times as full.
+//!
+//! Among many gateways, writers share the first two columns and readers have the third. So no lookup that holds up a lock
+//! queues behind the readers' batches. See journal/readers-off-the-buyers-path.md.
 
-use protocol::{HashMap, NodeId, RangeId, RangeSpec, Role, Topology};
+use protocol::{HashMap, HashSet, NodeId, REPLICAS, RangeId, RangeSpec, Role, Topology};
 
 /// With this many gateways at each replica, one more at some of them hardly matters.
 const MANY: usize = 8;
+const READERS_COLUMN: usize = REPLICAS - 1;
 
-/// Gateways take the replicas in turn. Those that are left over have no home, and read from all alike.
-///
-/// They keep to their own zones, unless that would leave some replica without readers.
-///
-/// Each home comes with the replica that stands in while its machine is [slow](super::slow_machines). The gateways that
-/// share a home take the others in turn.
-pub fn homes(topology: &Topology, machine: &str) -> HashMap<RangeId, [NodeId; 2]> {
-    let machine_of = |node: &NodeId| topology.nodes.get(node).map(|spec| &spec.machine[..]);
-    let mut zones = HashMap::<_, Vec<_>>::default();
-    topology.nodes_in(Role::Gateway).for_each(|it| zones.entry(topology.zone_of(it)).or_default().push(it));
-    let with_rank =
-        |gateways: Vec<NodeId>| (gateways.iter().position(|it| machine_of(it) == Some(machine)), gateways);
-    let everywhere = with_rank(topology.nodes_in(Role::Gateway).collect());
-    let zone = everywhere.0.and_then(|rank| topology.zone_of(everywhere.1[rank]));
-    let nearby = with_rank(zones.get(&zone).cloned().unwrap_or_default());
-    let home = |range: &RangeSpec| {
-        let (mut replicas, is_near) =
-            (range.replicas.clone(), |node: &NodeId| topology.zone_of(*node) == zone);
-        let stays_near = replicas.iter().any(is_near)
-            && replicas.iter().all(|it| zones.contains_key(&topology.zone_of(*it)));
-        replicas.retain(|node| !stays_near || is_near(node));
-        replicas.sort_by_key(machine_of);
-        let &(rank, ref gateways) = if stays_near { &nearby } else { &everywhere };
-        let (rank, each) = (rank?, gateways.len().checked_div(replicas.len())?);
-        let stand_in = rank + 1 + (rank / replicas.len()).checked_rem(replicas.len() - 1).unwrap_or(0);
-        let both = [rank, stand_in].map(|place| replicas[place % replicas.len()]);
-        (rank < each * replicas.len() || each >= MANY).then_some((range.id, both))
-    };
-    topology.ranges.values().filter_map(home).collect()
+/// Who waits for a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// A transaction that may write.
+    Writers,
+    Readers,
+}
+
+#[derive(Default)]
+pub struct Homes {
+    /// For each lane the home, and the replica that stands in while the home is slow.
+    by_range: HashMap<RangeId, [[NodeId; 2]; 2]>,
+    /// The storage nodes that are the home of readers only.
+    of_readers: HashSet<NodeId>,
+}
+
+impl Homes {
+    /// Gateways keep to their own zones, unless that would leave some replica idle. With more than `few_gateways`, the
+    /// lanes part wherever that leaves three replicas, on machines that run no gateway.
+    pub fn new(topology: &Topology, machine: &str, few_gateways: usize) -> Homes {
+        let machine_of = |node: &NodeId| topology.nodes.get(node).map(|spec| &spec.machine[..]);
+        let mut zones = HashMap::<_, Vec<_>>::default();
+        topology
+            .nodes_in(Role::Gateway)
+            .for_each(|it| zones.entry(topology.zone_of(it)).or_default().push(it));
+        let with_rank = |gateways: Vec<NodeId>| {
+            (gateways.iter().position(|it| machine_of(it) == Some(machine)), gateways)
+        };
+        let everywhere = with_rank(topology.nodes_in(Role::Gateway).collect());
+        let zone = everywhere.0.and_then(|rank| topology.zone_of(everywhere.1[rank]));
+        let nearby = with_rank(zones.get(&zone).cloned().unwrap_or_default());
+        let mut columns =
+            if everywhere.1.len() > few_gateways { columns(topology) } else { HashMap::default() };
+        everywhere.1.iter().filter_map(machine_of).for_each(|machine| _ = columns.remove(machine));
+        let mut homes = Homes::default();
+        for RangeSpec { id, replicas, .. } in topology.ranges.values() {
+            let (mut replicas, is_near) = (replicas.clone(), |node: &NodeId| topology.zone_of(*node) == zone);
+            let stays_near = replicas.iter().any(is_near)
+                && replicas.iter().all(|it| zones.contains_key(&topology.zone_of(*it)));
+            replicas.retain(|node| !stays_near || is_near(node));
+            replicas.sort_by_key(machine_of);
+            let (Some(rank), gateways) = (if stays_near { &nearby } else { &everywhere }) else { continue };
+            // Within a column, gateways take the extra replicas of a hot range in turn.
+            let in_column = |column: usize| {
+                let is_there =
+                    |node: &&NodeId| machine_of(node).and_then(|it| columns.get(it)) == Some(&column);
+                let all = Vec::from_iter(replicas.iter().filter(is_there));
+                Some(*all[(rank / READERS_COLUMN).checked_rem(all.len())?])
+            };
+            if let [Some(own), Some(other), Some(readers)] =
+                [rank % 2, 1 - rank % 2, READERS_COLUMN].map(in_column)
+            {
+                homes.by_range.insert(*id, [[own, other], [readers, own]]);
+                homes.of_readers.insert(readers);
+            } else if let Some(both) = in_turn(&replicas, *rank, gateways.len()) {
+                homes.by_range.insert(*id, [both; 2]);
+            }
+        }
+        homes
+    }
+
+    /// The home and its stand-in.
+    pub fn get(&self, range: RangeId, lane: Lane) -> Option<[NodeId; 2]> {
+        self.by_range.get(&range).map(|lanes| lanes[lane as usize])
+    }
+
+    pub fn is_readers(&self, node: NodeId) -> bool {
+        self.of_readers.contains(&node)
+    }
+}
+
+/// Gateways take the `replicas` in turn, and those that share a home take the others in turn as its stand-in. Those
+/// that are left over have no home, and read from all alike.
+fn in_turn(replicas: &[NodeId], rank: usize, gateways: usize) -> Option<[NodeId; 2]> {
+    let each = gateways.checked_div(replicas.len())?;
+    let stand_in = rank + 1 + (rank / replicas.len()).checked_rem(replicas.len() - 1).unwrap_or(0);
+    let both = [rank, stand_in].map(|place| replicas[place % replicas.len()]);
+    (rank < each * replicas.len() || each >= MANY).then_some(both)
+}
+
+/// The place that each machine most often has among a range's replicas, by name. So a few moves change no column.
+fn columns(topology: &Topology) -> HashMap<&str, usize> {
+    let mut counts = HashMap::<&str, [usize; REPLICAS]>::default();
+    for range in topology.ranges.values().filter(|range| range.replicas.len() == REPLICAS) {
+        let mut machines =
+            Vec::from_iter(range.replicas.iter().filter_map(|it| Some(&*topology.nodes.get(it)?.machine)));
+        machines.sort_unstable();
+        machines.into_iter().enumerate().for_each(|(place, it)| counts.entry(it).or_default()[place] += 1);
+    }
+    let commonest = |counts: [usize; REPLICAS]| (0..REPLICAS).max_by_key(|place| counts[*place]).unwrap_or(0);
+    counts.into_iter().map(|(machine, counts)| (machine, commonest(counts))).collect()
 }
 
 #[cfg(test)]
@@ -53,7 +119,8 @@ mod tests {
         gateways.char_indices().for_each(|(number, zone)| _ = add(Role::Gateway, number.to_string(), zone));
         let replicas = "abc".chars().map(|zone| add(Role::Storage, zone.into(), zone)).collect();
         topology.ranges = RangeMap::even(vec![RangeSpec { replicas, ..RangeSpec::default() }]);
-        let home = |number: usize| homes(&topology, &number.to_string())[&RangeId::default()][0];
+        let homes = |number: usize| Homes::new(&topology, &number.to_string(), 4);
+        let home = |number| homes(number).get(RangeId::default(), Lane::Readers).unwrap()[0];
         (0..gateways.len()).filter_map(|number| topology.zone_of(home(number))).collect()
     }
 
@@ -61,5 +128,36 @@ mod tests {
     fn gateways_read_in_their_own_zones_unless_a_replica_would_be_idle() {
         assert_eq!(zones_read("ccba"), "ccba");
         assert_eq!(zones_read("aaa"), "abc");
+        assert_eq!(zones_read("ccbaab"), "ccbaab");
+    }
+
+    /// The machines from which each of the `gateways` reads the last of the `ranges`, for writers and for readers.
+    /// Each machine's name is one letter.
+    fn machines_read(gateways: &str, ranges: &[&str]) -> [String; 2] {
+        let mut topology = Topology::empty(1);
+        let mut add = |role, machine: char| topology.add_node(NodeSpec::new(role, "", machine));
+        gateways.chars().for_each(|machine| _ = add(Role::Gateway, machine));
+        let range = |(id, machines): (u64, &&str)| {
+            let replicas = machines.chars().map(|machine| add(Role::Storage, machine)).collect();
+            RangeSpec { id: RangeId(id), replicas, ..RangeSpec::default() }
+        };
+        topology.ranges = RangeMap::even((0..).zip(ranges).map(range).collect());
+        [Lane::Writers, Lane::Readers].map(|lane| {
+            let homes = gateways.chars().map(|machine| Homes::new(&topology, &machine.to_string(), 4));
+            let home = |homes: Homes| homes.get(RangeId(ranges.len() as u64 - 1), lane).unwrap()[0];
+            homes.map(|homes| topology.nodes[&home(homes)].machine.clone()).collect()
+        })
+    }
+
+    #[test]
+    fn readers_have_a_replica_of_their_own_where_storage_has_machines_of_its_own() {
+        assert_eq!(machines_read("123456", &["cab"]), ["ababab", "cccccc"]);
+        assert_eq!(machines_read("123", &["cab"]), ["abc", "abc"]);
+        assert_eq!(machines_read("abcdef", &["cab"]), ["abcabc", "abcabc"]);
+    }
+
+    #[test]
+    fn the_extra_replicas_of_a_hot_range_keep_to_their_columns() {
+        assert_eq!(machines_read("123456", &["abc", "def", "abcdf"]), ["abdbab", "ccffcc"]);
     }
 }

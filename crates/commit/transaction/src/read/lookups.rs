@@ -9,7 +9,7 @@
 use crate::database::TIME_FOR_AN_ERROR;
 use crate::oneshot::Sender;
 use crate::read::holds::Holds;
-use crate::read::homes::homes;
+use crate::read::homes::{Homes, Lane};
 use crate::read::inflow::{SharedInflow, Standing};
 use crate::read::slow_machines::SlowMachines;
 use crate::stopwatch::Stopwatch;
@@ -49,8 +49,22 @@ const MOST_SETBACKS: u8 = 3;
 /// exchange, they are taken only while the process has room.
 const LARGE_EXCHANGE_BYTES: usize = 16 << 20;
 
+/// Readers have time to spare. So they sit out a stall of their own replica, and bother the writers' only after this long.
+const READERS_WAIT: Duration = timing::HEARTBEAT;
+
+/// Who waits for a lookup.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Asker {
+    SingleRead,
+    Transaction,
+    /// A transaction that may be holding up others.
+    LockHolder,
+}
+
 #[derive(Default)]
 pub struct Reads {
+    /// The thread has lately had writers. Otherwise all its transactions count as readers.
+    pub has_writers: bool,
     /// See [`Config::has_room`].
     has_room: Option<fn(usize) -> bool>,
     /// Bounded by the number of transactions, each of which has a bounded number in flight.
@@ -76,7 +90,7 @@ pub struct Reads {
     /// The ids of trials, oldest first, each with that of the read that it is for. Beyond the most, the oldest is forgotten.
     trials: VecDeque<(u64, u64, SharedInflow)>,
     selector: ReplicaSelector<NodeId>,
-    homes: HashMap<RangeId, [NodeId; 2]>,
+    homes: Homes,
     slow_machines: SlowMachines,
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
     topologies: VecDeque<Arc<Topology>>,
@@ -86,7 +100,7 @@ pub struct Reads {
     /// Drawn afresh in each turn.
     shuffle: u64,
     /// The replica that was last chosen for a short lookup of each range, in this turn. The turn's others follow it.
-    routes: HashMap<RangeId, NodeId>,
+    routes: HashMap<(RangeId, Lane), NodeId>,
     sent: u64,
     merged: u64,
     hedged: u64,
@@ -100,6 +114,7 @@ struct Pending {
     timeout: Duration,
     /// Whether all its waiters may be holding up other transactions.
     blocks_others: bool,
+    lane: Lane,
     began: Option<Time>,
     /// That of its first waiter.
     inflow: SharedInflow,
@@ -193,10 +208,13 @@ impl Reads {
         snapshot: Epoch,
         lookup: Lookup,
         timeout: Duration,
-        blocks_others: bool,
+        asker: Asker,
         inflow: &SharedInflow,
         sender: Sender<Result<Answer>>,
     ) {
+        let blocks_others = asker == Asker::LockHolder;
+        let may_write = blocks_others || asker == Asker::Transaction && self.has_writers;
+        let lane = if may_write { Lane::Writers } else { Lane::Readers };
         inflow.borrow_mut().unclaimed_bytes = 0;
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
         let duplicate = self.by_hash.get(&hash).and_then(|id| self.pending.get_mut(id));
@@ -218,6 +236,7 @@ impl Reads {
             hash,
             timeout,
             blocks_others,
+            lane,
             began: None,
             inflow: inflow.clone(),
             inflow_time_before: Duration::ZERO,
@@ -347,7 +366,7 @@ impl Reads {
         read.begin(context.now);
         let (give_up, range) = (context.now + read.timeout, range_for(&read.lookup, topology).id);
         let is_behind_others = self.held.contains_key(&range);
-        if let Some(&node) = self.routes.get(&range)
+        if let Some(&node) = self.routes.get(&(range, read.lane))
             && !(is_behind_others || is_bulk(&read.lookup) || read.is_abandoned())
             && let Some(under_way) =
                 self.under_way.get_mut(&node).filter(|count| window_has_room(**count, self.answer_bytes))
@@ -452,6 +471,9 @@ impl Reads {
                 && now - heard < config.ask_again_after
                 && now - ask.sent < config.read_timeout / 3;
             if is_queued
+                || read.lane == Lane::Readers
+                    && self.homes.is_readers(ask.node)
+                    && now - ask.sent < READERS_WAIT
                 || is_busy && now - ask.sent < times * config.ask_again_after
                 || now - ask.sent < self.overload_wait(read, ask.node, topology, config, now)
             {
@@ -509,10 +531,11 @@ impl Reads {
             let has_room = |count: &usize| window_has_room(*count, self.answer_bytes);
             replicas.retain(|node| self.under_way.get(node).is_none_or(has_room));
         }
-        self.sort_by_preference(range.id, &read.lookup, &mut replicas, now);
+        let home = self.sort_by_preference(range.id, read, &mut replicas, now);
         // Latencies would send a whole wave of a bulk scan to whichever replica had been spared the last one.
         let is_alive = |node: &NodeId| self.selector.silence(*node, now) < config.ask_again_after;
         let preferred = is_bulk(&read.lookup).then(|| replicas.iter().copied().find(is_alive)).flatten();
+        let preferred = preferred.or(home.filter(|home| self.keeps_to(*home, &replicas, now)));
         let Some(node) = preferred.or_else(|| self.selector.choose(&replicas, now)) else { return };
         context.send(
             node,
@@ -527,9 +550,12 @@ impl Reads {
         self.selector.sent(node, id, now);
         self.sent += 1;
         if read.first_choice.is_none() && !is_bulk(&read.lookup) {
-            self.routes.insert(range.id, node);
+            self.routes.insert((range.id, read.lane), node);
         }
 
+        // Probes keep to their lane.
+        let is_readers = self.homes.is_readers(replicas[0]);
+        replicas.retain(|other| *other == node || self.homes.is_readers(*other) == is_readers);
         if read.asks.is_empty()
             && let Some(other) = self.selector.choose_probe(&replicas, node, now)
         {
@@ -602,18 +628,34 @@ impl Reads {
         }
     }
 
-    /// Our home comes first. The others are in an order that is the same for a whole turn, so that its reads share
+    /// Whether to ask `home`, though it may seem a little slower than other `replicas`. With twenty stores on a machine,
+    /// one of them always does, and for its sake the gateway would keep up a link to every machine.
+    fn keeps_to(&self, home: NodeId, replicas: &[NodeId], now: Time) -> bool {
+        let margin = if self.homes.is_readers(home) { READERS_WAIT / 2 } else { timing::RESOLUTION };
+        self.slow_machines.watches(home) && !self.selector.is_far_slower(home, replicas, margin, now)
+    }
+
+    /// Returns our home, if it is among the `replicas`. It comes first, and then its stand-in. The others are in an order that is the same for a whole turn, so that its reads share
     /// messages, and changes with each turn, so that the load is even.
     ///
     /// The pages of a bulk scan are large, so it is better to have all replicas work on them. Each bucket keeps to one.
-    fn sort_by_preference(&self, range: RangeId, lookup: &Lookup, replicas: &mut [NodeId], now: Time) {
-        let is_well = |node: &&NodeId| !self.slow_machines.is_shunned(**node, now);
-        let (home, shuffle) = match lookup {
+    fn sort_by_preference(
+        &self,
+        range: RangeId,
+        read: &Pending,
+        replicas: &mut [NodeId],
+        now: Time,
+    ) -> Option<NodeId> {
+        let (both, shuffle) = match &read.lookup {
             Lookup::Scan(scan) if scan.bulk => (None, scan.range.start.bucket().into()),
-            _ => (self.homes.get(&range).and_then(|both| both.iter().find(is_well)), self.shuffle),
+            _ => (self.homes.get(range, read.lane), self.shuffle),
         };
-        let hasher = self.homes.hasher();
-        replicas.sort_unstable_by_key(|node| (Some(node) != home, hasher.hash_one((shuffle, node))));
+        let mut well = both.into_iter().flatten().filter(|node| !self.slow_machines.is_shunned(*node, now));
+        let (home, stand_in, hasher) = (well.next(), well.next(), self.routes.hasher());
+        replicas.sort_unstable_by_key(|node| {
+            (Some(*node) != home, Some(*node) != stand_in, hasher.hash_one((shuffle, node)))
+        });
+        home.filter(|home| replicas.first() == Some(home))
     }
 
     /// A replica that joined after a snapshot cannot read it, and one that left after it still can.
@@ -671,8 +713,10 @@ impl Reads {
                 newer -= 1;
                 newer < limits::SHORT_LIST || in_use.contains(&topology.version)
             });
-            self.homes = config.machine.as_ref().map(|machine| homes(topology, machine)).unwrap_or_default();
-            self.slow_machines = SlowMachines::new(topology);
+            let homes =
+                config.machine.as_ref().map(|machine| Homes::new(topology, machine, config.few_gateways));
+            self.homes = homes.unwrap_or_default();
+            self.slow_machines = SlowMachines::new(topology, &self.homes);
         }
     }
 

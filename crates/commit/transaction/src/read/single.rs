@@ -11,9 +11,10 @@ use crate::admission::limiter::Permit;
 use crate::cadence::Patience;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::read::cached::Cached;
+use crate::read::cycle::Cycle;
 use crate::read::holds::{Holds, InUse};
 use crate::read::inflow::SharedInflow;
-use crate::read::lookups::Reads;
+use crate::read::lookups::{Asker, Reads};
 use crate::stream::Stream;
 use crate::{Config, Database, Error, Result, Transaction};
 use bytes::Bytes;
@@ -128,7 +129,7 @@ impl<'a> SingleRead<'a> {
         let (waited, mut budget) = (self.waited_in_all(snapshot), Budget::default());
         let ask = |lookup| match self.database.cache(|it| it.look_up(snapshot.epoch, &lookup, &mut budget)) {
             Some(Found::Answer(answer)) => oneshot::ready(Ok(answer)),
-            _ => self.database.read(snapshot.epoch, lookup, waited, false, &self.inflow),
+            _ => self.database.read_for(Asker::SingleRead, snapshot.epoch, lookup, waited, &self.inflow),
         };
         questions.iter().map(Question::lookup).map(ask).collect()
     }
@@ -166,13 +167,18 @@ pub(crate) struct SingleReads {
     cohorts: Vec<Cohort>,
     /// The list of the last cohort to end, for the next to use.
     spare: Vec<Member>,
+    pub cycle: Cycle,
+    /// Since the last turn, a read has begun while another waited.
+    has_had_company: bool,
 }
 
-/// The reads that have begun between two turns, and have waited equally long. They share a snapshot.
+/// The reads that have begun between two turns or in one [`Cycle`], and have waited equally long. They share a snapshot.
 struct Cohort {
     waited: Duration,
     snapshot: SharedSnapshot,
     awaited: Awaited,
+    /// When its snapshot is to be requested. `None` until its first turn.
+    due: Option<Time>,
     members: Vec<Member>,
 }
 
@@ -193,26 +199,41 @@ impl SingleReads {
     fn cohort_for(&mut self, waited: Duration) -> &mut Cohort {
         // One whose snapshot has been requested may be given one that is older than a commit which this client knows of.
         let is_open = |last: &Cohort| matches!(last.awaited, Awaited::Turn) && last.waited == waited;
+        self.has_had_company |= !self.cohorts.is_empty();
         if !self.cohorts.last().is_some_and(is_open) {
             let members = std::mem::take(&mut self.spare);
-            self.cohorts.push(Cohort { waited, snapshot: Rc::default(), awaited: Awaited::Turn, members });
+            self.cohorts.push(Cohort {
+                waited,
+                snapshot: Rc::default(),
+                awaited: Awaited::Turn,
+                due: None,
+                members,
+            });
         }
         self.cohorts.last_mut().expect("there is one by now")
     }
 
-    /// Requests snapshots, and makes the lookups whose snapshots have come.
+    /// Requests snapshots, and makes the lookups whose snapshots have come. Returns when to call again.
     pub fn advance(
         &mut self,
         (stream, patience, holds): (&mut Stream, &Patience, &mut Holds),
         (cached, reads): (&mut Option<Cached>, &mut Reads),
         config: &Config,
         now: Time,
-    ) {
+    ) -> Time {
+        self.cycle.follow(stream.topology(), config);
+        if std::mem::take(&mut self.has_had_company) {
+            self.cycle.note_company(now);
+        }
+        let (patience, mut next) =
+            (patience.for_snapshot(config).max(self.cycle.length(now) / 2), Time::NEVER);
         self.cohorts.retain_mut(|cohort| {
+            let due = *cohort.due.get_or_insert_with(|| self.cycle.next(now));
             match &mut cohort.awaited {
+                Awaited::Turn if now < due => next = next.min(due),
                 Awaited::Turn => {
                     let (sender, receiver) = oneshot::channel();
-                    stream.await_fresh(cohort.waited, patience.for_snapshot(config), sender);
+                    stream.await_fresh(cohort.waited, patience, sender);
                     cohort.awaited = Awaited::Snapshot(receiver);
                 }
                 Awaited::Snapshot(receiver) => match receiver.now_or_never() {
@@ -245,6 +266,7 @@ impl SingleReads {
             }
             !cohort.members.is_empty()
         });
+        next
     }
 }
 
@@ -267,7 +289,14 @@ impl Cohort {
             match cached.as_mut().map(|it| it.reader.look_up(epoch, &member.lookup, &mut budget)) {
                 Some(Found::Answer(answer)) => member.sender.send(Ok(answer)),
                 Some(Found::Behind) if may_wait => behind.push(member),
-                _ => reads.start(epoch, member.lookup, timeout, false, &member.inflow, member.sender),
+                _ => reads.start(
+                    epoch,
+                    member.lookup,
+                    timeout,
+                    Asker::SingleRead,
+                    &member.inflow,
+                    member.sender,
+                ),
             }
         }
         if let Some(cached) = cached.as_mut().filter(|_| !behind.is_empty()) {

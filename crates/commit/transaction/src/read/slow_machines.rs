@@ -2,7 +2,11 @@
 //!
 //! A starved machine is quick in most moments. Each of its processes gives the selector too few samples to show that,
 //! and would be left and taken back all the time. Together they give enough. See journal/starved-stores.md.
+//!
+//! Readers can afford a starved machine, and would burden the writers' machines if they left it. So they leave only one
+//! that has a standing queue.
 
+use super::homes::Homes;
 use protocol::{HashMap, NodeId, Role, Time, Topology, timing};
 use std::time::Duration;
 
@@ -15,9 +19,15 @@ const SHUNNING_TIME: Duration = timing::LEASE;
 /// No more than one in so many is shunned, since the others have to do its work.
 const MACHINES_PER_SHUNNED: usize = 3;
 
+/// A readers' machine has a standing queue if no lookup has been quicker than this, beyond the distance…
+const QUEUE: Duration = timing::ROUND_TRIP.saturating_mul(3);
+/// …for this long.
+const STANDING_TIME: Duration = timing::FAILURE_TIMEOUT;
+
 #[derive(Default)]
 pub struct SlowMachines {
-    /// The place in `machines` of each storage process that shares its machine.
+    distance: Duration,
+    /// The place in `machines` of each storage process that shares its machine, or serves only readers.
     places: HashMap<NodeId, usize>,
     machines: Vec<Machine>,
     next_review: Time,
@@ -29,19 +39,28 @@ struct Machine {
     samples: u32,
     sampled_at: Time,
     shunned_until: Time,
+    is_readers: bool,
+    queues_since: Option<Time>,
 }
 
 impl SlowMachines {
-    pub fn new(topology: &Topology) -> SlowMachines {
+    pub fn new(topology: &Topology, homes: &Homes) -> SlowMachines {
         let mut stores = Vec::from_iter(topology.nodes.iter().filter(|(_, spec)| spec.role == Role::Storage));
         stores.sort_by_key(|(_, spec)| &spec.machine);
-        let shared = stores.chunk_by(|one, next| one.1.machine == next.1.machine).filter(|it| it.len() > 1);
-        let mut new = SlowMachines::default();
-        for stores in shared {
-            new.places.extend(stores.iter().map(|(id, _)| (**id, new.machines.len())));
-            new.machines.push(Machine::default());
+        let mut new = SlowMachines { distance: topology.distance, ..SlowMachines::default() };
+        for stores in stores.chunk_by(|one, next| one.1.machine == next.1.machine) {
+            let is_readers = stores.iter().any(|(id, _)| homes.is_readers(**id));
+            if stores.len() > 1 || is_readers {
+                new.places.extend(stores.iter().map(|(id, _)| (**id, new.machines.len())));
+                new.machines.push(Machine { is_readers, ..Machine::default() });
+            }
         }
         new
+    }
+
+    /// Whether `node` is judged together with its machine.
+    pub fn watches(&self, node: NodeId) -> bool {
+        self.places.contains_key(&node)
     }
 
     pub fn is_shunned(&self, node: NodeId, now: Time) -> bool {
@@ -51,6 +70,9 @@ impl SlowMachines {
     /// A lookup at `node` has taken so long.
     pub fn observe(&mut self, node: NodeId, time: Duration, now: Time) {
         let Some(machine) = self.places.get(&node).map(|place| &mut self.machines[*place]) else { return };
+        if machine.is_readers {
+            return machine.watch_queue(time > QUEUE + self.distance, now);
+        }
         (machine.samples, machine.sampled_at) = ((machine.samples + 1).min(SAMPLES), now);
         // One frozen process must not count against its neighbours.
         let time = time.min(timing::RETRY_INTERVAL.max(2 * machine.mean));
@@ -62,7 +84,7 @@ impl SlowMachines {
     }
 
     fn review(&mut self, now: Time) {
-        let shunned = self.machines.iter().filter(|it| now < it.shunned_until).count();
+        let shunned = self.machines.iter().filter(|it| now < it.shunned_until && !it.is_readers).count();
         let has_room = (shunned + 1) * MACHINES_PER_SHUNNED <= self.machines.len();
         let is_known = |it: &&mut Machine| it.samples == SAMPLES && now - it.sampled_at < timing::STALL;
         let mut known = Vec::from_iter(self.machines.iter_mut().filter(is_known));
@@ -71,6 +93,17 @@ impl SlowMachines {
         let limit = median + median / MARGIN + timing::RESOLUTION;
         if let Some(slowest) = known.pop().filter(|it| has_room && it.mean > limit) {
             *slowest = Machine { shunned_until: now + SHUNNING_TIME, ..Machine::default() };
+        }
+    }
+}
+
+impl Machine {
+    fn watch_queue(&mut self, has_queued: bool, now: Time) {
+        let is_recent = now - std::mem::replace(&mut self.sampled_at, now) < timing::STALL;
+        self.queues_since = has_queued.then(|| self.queues_since.filter(|_| is_recent).unwrap_or(now));
+        if self.queues_since.take_if(|since| now - *since >= STANDING_TIME).is_some() {
+            // Those who left together must not come back together.
+            self.shunned_until = now + SHUNNING_TIME * (500 + (now.micros % 1000) as u32) / 1000;
         }
     }
 }
@@ -87,7 +120,7 @@ mod tests {
         let add =
             |number: usize| topology.add_node(NodeSpec::new(Role::Storage, "", (number % 6).to_string()));
         let nodes = Vec::from_iter((0..12).map(add));
-        let (mut machines, mut shunned) = (SlowMachines::new(&topology), [0; 6]);
+        let (mut machines, mut shunned) = (SlowMachines::new(&topology, &Homes::default()), [0; 6]);
         for (millis, place) in (0..60_000).flat_map(|millis| (0..6).map(move |place| (millis, place))) {
             let now = Time::ZERO + Duration::from_millis(millis);
             match machines.is_shunned(nodes[place + 6], now) {
