@@ -67,4 +67,5 @@ No test loses a hint alone. A restart of all checkers takes the load's table loc
 - A draw locks its deltas' rows in the order of their keys. Beside transactions that draw after each update, in another order, 16 of 90 got 40001.
 - With changes of unique keys, children and `FOR UPDATE` all on two rows, one run in six still had a wait of 1.7 s.
 - Workers that count their jobs in one row get 40001 if a short search would have found a new job: about 1 in 70 commits.
-- At PostgreSQL's READ COMMITTED, the mix of all kinds of children stalls for seconds, as on 0.4.1. A change of a unique key still deadlocks with a child there, which has a marked test.
+- At PostgreSQL's READ COMMITTED, the mix of all kinds of children stalls for seconds, as on 0.4.1. A change of a unique key deadlocked with a child there, since it learned of the change only once it held the row.
+  It now computes the key's new value first, and then asks for the row and its key together, as a `DELETE` does. To take the key whenever a key column is assigned would make every ORM's `save` wait for children.

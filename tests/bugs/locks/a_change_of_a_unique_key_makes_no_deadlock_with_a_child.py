@@ -3,7 +3,6 @@
 If the child's transaction then updates its parent, they deadlock, and one gets 40P01. PostgreSQL waits before it takes the row.
 The write locks the row first, and the row's key only once it knows that the key changes. The default level gives the row back for that wait.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

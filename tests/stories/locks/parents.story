@@ -25,7 +25,7 @@ COMMIT;
 --> COMMIT
 
 === a_change_of_a_unique_key_does_not_hold_the_row_while_it_waits_for_a_child
-\except rc-postgresql: there it does, which is a known issue. These answers are PostgreSQL's
+-- Fixed (S5): at PostgreSQL's READ COMMITTED it did, so a child that then updated its parent was in a deadlock.
 CREATE TABLE fans (id int PRIMARY KEY, email text UNIQUE, note text, orders int DEFAULT 0); CREATE TABLE orders (id int PRIMARY KEY, fan int REFERENCES fans);
 --> CREATE TABLE
 --> CREATE TABLE
@@ -66,6 +66,47 @@ COMMIT;
 SELECT * FROM fans;
 --> id:int4 | email:text | note:text | orders:int4
 --> 1 | newer | regular | 1
+BEGIN; INSERT INTO orders VALUES (3, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] MERGE INTO fans USING (VALUES (1)) v (id) ON fans.id = v.id WHEN MATCHED THEN UPDATE SET email = 'merged';
+--> waits
+UPDATE fans SET orders = orders + 1 WHERE id = 1;
+--> UPDATE 1
+COMMIT;
+--> COMMIT
+[b] ...
+--> MERGE 1
+BEGIN; INSERT INTO orders VALUES (4, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] INSERT INTO fans VALUES (1, 'upserted') ON CONFLICT (id) DO UPDATE SET email = excluded.email;
+--> waits
+UPDATE fans SET orders = orders + 1 WHERE id = 1;
+--> UPDATE 1
+COMMIT;
+--> COMMIT
+[b] ...
+--> INSERT 0 1
+BEGIN; INSERT INTO orders VALUES (5, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] UPDATE fans SET email = md5(random()::text) WHERE id = 1;
+--> waits
+UPDATE fans SET orders = orders + 1 WHERE id = 1;
+--> UPDATE 1
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 1
+-- An update that assigns the key its own value waits for no child.
+BEGIN; INSERT INTO orders VALUES (6, 1);
+--> BEGIN
+--> INSERT 0 1
+[b] UPDATE fans SET id = 1, email = email || '', note = 'saved' WHERE id = 1;
+--> UPDATE 1
+COMMIT;
+--> COMMIT
 
 === for_update_waits_for_a_copy_of_children
 \except rc-snapshot: there a COPY may take its parent's lock only at its commit

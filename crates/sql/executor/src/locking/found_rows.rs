@@ -97,7 +97,10 @@ impl Execution<'_> {
         found_at: Epoch,
     ) -> Outcome<RowsToWrite> {
         let mut found = Found::new(Some(found_at), keys.into_iter().map(|key| [key]).enumerate());
-        let lock = async |keys: &[[Key; 1]], _: &[usize]| {
+        let rekeyed = self.rekeyed_among(rows, (0..rows.len()).map(|place| (place, write))).await?;
+        let lock = async |keys: &[[Key; 1]], places: &[usize]| {
+            let whole = governor::paced(keys).zip(places).filter(|it| rekeyed.contains(it.1));
+            self.lock_to_change(&Vec::from_iter(whole.map(|([key], _)| key.clone())), true).await?;
             self.lock_found(write, keys.as_flattened()).await.map(|()| (0..keys.len()).collect())
         };
         let (target, row_at) = (Target::of_write(write, input), |place| rows.row(place));
@@ -159,6 +162,33 @@ impl Execution<'_> {
             Action::Update(update) if !update.counters.is_empty() => Ok(()),
             _ => self.lock_to_change(rows, self.keeps_out_children(write)).await,
         }
+    }
+
+    /// The places of those `rows` to which their `writes` are likely to give another unique key. Such a row is locked
+    /// together with its key, since a child that shares the key may go on to update the row.
+    pub(crate) async fn rekeyed_among<'w>(
+        &self,
+        rows: &Spool<'_>,
+        writes: impl Iterator<Item = (usize, &'w Write)>,
+    ) -> Outcome<HashSet<usize>> {
+        let mut rekeyed = HashSet::default();
+        for (place, write) in writes {
+            governor::work(1);
+            let Action::Update(update) = &write.action else { continue };
+            let assignments = update.assignments.iter().filter(|_| update.counters.is_empty());
+            for (column, value) in assignments.filter(|it| write.layout.has_key_among(&[it.0])) {
+                rows.restore(place);
+                // An error is left to the write, which may not get that far.
+                let changes = value.is_volatile()
+                    || match Box::pin(self.evaluate(value)).await {
+                        Ok(new) => !new.is_identical(&self.get(write.first + column)),
+                        Err(Failure::Sql(_)) => false,
+                        Err(other) => return Err(other),
+                    };
+                rekeyed.extend(changes.then_some(place));
+            }
+        }
+        Ok(rekeyed)
     }
 
     /// Whether it locks its rows as `FOR UPDATE` would, before it knows what becomes of their keys.

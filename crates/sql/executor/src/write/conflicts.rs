@@ -58,9 +58,13 @@ pub(crate) async fn find_conflicts(
         let wait = context.lock_wait();
         uncharged_if_many(&present, pin!(transaction.acquire_grant(&present, LockMode::Share, wait))).await?;
     }
-    if locks_rows && layout.is_referenced && !context.locks_keys() && assigns_key(layout, clause) {
-        let rows = Vec::from_iter(found.iter().flatten().map(|row| row.0.clone()));
-        lock_rows(transaction, &rows, LockMode::UpdateParent, context.lock_wait()).await?;
+    if locks_rows && layout.is_referenced && assigns_key(layout, clause) {
+        let rows = found.iter().flatten().map(|row| row.0.clone());
+        let (keys, mode): (Vec<_>, _) = match context.locks_keys() {
+            true => (rows.flat_map(|row| [row.clone(), existence_key(&row)]).collect(), LockMode::Update),
+            false => (rows.collect(), LockMode::UpdateParent),
+        };
+        lock_rows(transaction, &keys, mode, context.lock_wait()).await?;
     }
     if !to_lock.is_empty() {
         let wait = context.lock_wait();

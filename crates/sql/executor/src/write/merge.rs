@@ -155,7 +155,10 @@ impl Execution<'_> {
         let Merging { merge, input, found_at, .. } = *merging;
         let matched = steps.iter().enumerate().filter_map(|(index, step)| Some((index, [step.key.clone()?])));
         let (mut found, target) = (Found::new(found_at, matched), Target::of_write(merge, input));
+        let rekeyed = self.rekeyed_among(rows, steps.iter().map(|step| (step.place, step.write))).await?;
         let lock = async |keys: &[[Key; 1]], indexes: &[usize]| {
+            let whole = keys.iter().zip(indexes).filter(|it| rekeyed.contains(&steps[*it.1].place));
+            self.lock_to_change(&Vec::from_iter(whole.map(|([key], _)| key.clone())), true).await?;
             let wanted = keys.iter().zip(indexes).map(|([key], &index)| (key, steps[index].write));
             self.lock_for_steps(wanted).await.map(|()| (0..keys.len()).collect())
         };
