@@ -4,6 +4,7 @@
 //! [`Key`]s, changed by [`Changes`] that are ordered by [`Epoch`].
 
 mod access;
+mod attachment;
 mod change;
 pub mod codec;
 mod detours;
@@ -29,6 +30,7 @@ pub mod timing;
 mod topology;
 
 pub use access::{LockMode, Reading};
+pub use attachment::{Attachment, FileId};
 pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
 pub use format::ClusterVersion;

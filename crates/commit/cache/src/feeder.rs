@@ -11,8 +11,8 @@ use crate::{Cache, Miss, every_bucket, table_of};
 use flow::ReplicaSelector;
 use protocol::message::read::{Answer, Lookup, Page, Read, ReadReply, Scan};
 use protocol::{
-    Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation, Report, Role,
-    TableId, Time, Topology, timing,
+    Attachment, Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation,
+    Report, Role, TableId, Time, Topology, timing,
 };
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -138,11 +138,25 @@ impl Feeder {
 
     fn apply(&mut self, epoch: Epoch, changes: &Changes) {
         for change in changes.iter() {
+            if let Some(attachment) = Attachment::made_by(&change) {
+                self.forget(&attachment.keys);
+            }
             let Some(table) = table_changed_by(&change) else { continue };
             self.policy.count_change(table);
             self.changes_applied += 1;
             if let Some(part) = self.cache.bucket_mut(change.key[0]).get_mut(&table) {
                 self.contents.apply(part, epoch, &change);
+            }
+        }
+    }
+
+    /// The stream does not say what these keys, which lie in one bucket, now hold.
+    fn forget(&mut self, keys: &KeyRange) {
+        let bucket = keys.start.bucket();
+        self.fills.retain(|_, fill| fill.keys.intersection(keys).is_none());
+        for (table, part) in self.cache.bucket_mut(bucket).iter_mut() {
+            if whole_part(bucket, *table).intersection(keys).is_some() {
+                self.contents.edit(part, |part| *part = Part::default());
             }
         }
     }

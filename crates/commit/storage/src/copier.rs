@@ -209,6 +209,16 @@ impl<E: Engine> Copier<E> {
         self.requests.iter().any(|it| it.file.is_some() && store.index.has_unflushed_wipe(&it.want.keys()[0]))
     }
 
+    /// Rows that were asked for before a file replaced them are out of date, and no changes can mend that.
+    pub fn note_attached(&mut self, keys: &KeyRange) {
+        let is_outdated = |request: &Request<E>| {
+            !matches!(request.want, Want::Digest { .. })
+                && request.want.keys().iter().any(|wanted| wanted.intersection(keys).is_some())
+        };
+        self.requests.retain(|request| !is_outdated(request));
+        self.is_idle = false;
+    }
+
     pub fn note_applied(&mut self, epoch: Epoch, changes: Changes) {
         for request in &mut self.requests {
             let changes = request.what_matters_of(&changes);

@@ -170,6 +170,11 @@ pub trait Engine: Sized + 'static {
     /// Whether it has fallen so far behind with its own upkeep that commits would soon block.
     fn is_congested(&mut self) -> Result<bool>;
 
+    /// Whether a file that it ingests now may be kept from the last level, and so be written again.
+    fn is_compacting(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     /// A hint that these are about to be read, one after another.
     fn prefetch<'a>(&self, _keys: impl Iterator<Item = &'a [u8]>) {}
 
@@ -235,6 +240,13 @@ pub trait SortedFile: Send + 'static {
     fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()>;
     /// Makes it durable. It must have some rows.
     fn finish(&mut self) -> Result<()>;
+
+    /// Finishes it, as bytes that an engine of the same kind can take in on another machine. It must have some rows.
+    fn pack(self) -> Result<Bytes>;
+    /// Fills an empty file with the next of such bytes, in place of rows.
+    fn append_packed(&mut self, bytes: &[u8]) -> Result<()>;
+    /// Makes those durable.
+    fn finish_packed(&mut self) -> Result<()>;
 }
 
 /// Makes one commit, on any thread.

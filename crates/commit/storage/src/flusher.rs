@@ -20,14 +20,16 @@ pub struct Mark {
     pub epoch: Epoch,
     pub whole: KeySet,
     pub logged: KeySet,
-    commits: u64,
+    /// It may have only parts of a range.
+    pub held: KeySet,
+    pub commits: u64,
 }
 
 impl Mark {
     fn of<E: Engine>(store: &Store<E>) -> Mark {
         let whole = store.whole();
         let logged = whole.without(&store.row_log.awaited_keys(None));
-        Mark { epoch: store.applied(), whole, logged, commits: store.commits() }
+        Mark { epoch: store.applied(), whole, logged, held: store.held().clone(), commits: store.commits() }
     }
 }
 
@@ -48,6 +50,8 @@ pub struct Flusher {
     closed: BTreeSet<JournalId>,
     /// A flush is due once this has been applied.
     awaited: Epoch,
+    /// A flush is needed until one has taken so many of the store's commits.
+    pub needed_commits: u64,
     pub flushes: u64,
 }
 
@@ -66,6 +70,7 @@ impl Flusher {
             hurried_until: None,
             closed: BTreeSet::new(),
             awaited: Epoch(0),
+            needed_commits: 0,
             flushes: 0,
         }
     }
@@ -79,13 +84,18 @@ impl Flusher {
     /// A dropped range can vanish from
     /// the disk at any time, and placement is waiting to hear that a copied one is safe.
     pub fn reconsider<E: Engine>(&mut self, store: &Store<E>) {
-        let Mark { whole, logged, .. } = Mark::of(store);
+        let Mark { whole, logged, held, .. } = Mark::of(store);
         for mark in [&mut self.durable].into_iter().chain(&mut self.flushing).chain(&mut self.writing) {
             mark.whole = mark.whole.intersection(&whole);
             mark.logged = mark.logged.intersection(&logged);
+            mark.held = mark.held.intersection(&held);
         }
-        let newest = self.writing.as_ref().or(self.flushing.as_ref()).unwrap_or(&self.durable);
+        let newest = self.newest();
         self.urgent = newest.whole != whole || newest.logged != logged;
+    }
+
+    fn newest(&self) -> &Mark {
+        self.writing.as_ref().or(self.flushing.as_ref()).unwrap_or(&self.durable)
     }
 
     /// A closed journal can go only when nobody would replay it after a crash, so each closing asks
@@ -113,6 +123,7 @@ impl Flusher {
         context: &mut Context,
     ) -> Result<Time> {
         let now = context.now;
+        let is_needed = is_needed || self.newest().commits < self.needed_commits;
         if now >= self.next_poll || is_needed {
             self.next_poll = now + POLL;
             let was_writing = self.writing.is_some();

@@ -249,6 +249,11 @@ impl<S> Index<S> {
         self.tree.split_at(bound);
     }
 
+    /// Whether the tree has a row or a deletion among `keys`.
+    pub fn has_entries(&self, keys: &KeyRange) -> bool {
+        self.tree.leaves(keys, false).any(|leaf| !leaf.block.among(keys).is_empty())
+    }
+
     pub fn tree_bytes(&self) -> usize {
         self.tree.memory_bytes()
     }

@@ -13,6 +13,7 @@
 //!      Flusher  Reader ◀── gateways, other replicas, the Verifier
 //! ```
 
+mod arrivals;
 mod background;
 mod bisect;
 mod change_log;

@@ -1,6 +1,7 @@
 //! The storage node: follows its stream, and gives its parts their turns.
 
 use crate::Config;
+use crate::arrivals::Arrivals;
 use crate::copier::{Copier, Delivery};
 use crate::engine::{Complaint, Engine, Error, Result, Space, reserve_bytes};
 use crate::flusher::Flusher;
@@ -41,6 +42,8 @@ const DOZING_ERROR_POLL: Duration = timing::RENEWAL_INTERVAL;
 const STALE: Duration = timing::MAX_DELAY;
 /// How often the disk's free space is measured, besides after each flush.
 const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
+/// A file that goes in beside a compaction makes the next one longer, and soon none gets to the last level.
+const MOST_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(3);
 const LEAST_RESERVE_BYTES: u64 = reserve_bytes(0);
 /// Old versions may always take this much, so that transactions can go on reading from a full disk.
 const LEAST_HISTORY_BYTES: u64 = LEAST_RESERVE_BYTES / 16;
@@ -76,6 +79,9 @@ pub struct Storage<E: Engine> {
     /// What has been taken from the stream, and waits its turn: the rest of a batch, or all that the store has looked ahead at.
     backlog: VecDeque<Pending>,
     long_rows: LongRows,
+    arrivals: Arrivals<E::File>,
+    /// If the epoch that is being applied has attachments, when it began.
+    attaching_since: Option<Time>,
     store: Store<E>,
     reader: Reader,
     copier: Copier<E>,
@@ -118,6 +124,8 @@ impl<E: Engine> Storage<E> {
             skip_if_before: None,
             backlog: VecDeque::new(),
             long_rows: LongRows::default(),
+            arrivals: Arrivals::new(config.retention),
+            attaching_since: None,
             space: None,
             reserve_bytes: 0,
             next_space_poll: Time::ZERO,
@@ -160,7 +168,8 @@ impl<E: Engine> Storage<E> {
             self.congestion =
                 (is_congested, context.now + if is_congested { CONGESTION_POLL } else { usual });
         }
-        let writes = self.follow_stream(context)?.min(self.copy(context)?);
+        let arrivals = self.arrivals.tick(context);
+        let writes = self.follow_stream(context)?.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;
         let reads = self.reader.tick(&self.store, context)?;
         self.store.learn_from_reads()?;
@@ -333,12 +342,19 @@ impl<E: Engine> Storage<E> {
                 Some(Pending::Epoch(mut pending)) => {
                     let bytes = pending.changes.as_bytes().len();
                     let was_amid_epoch = self.store.is_amid_epoch();
-                    let progress = self.store.apply(&mut pending, slice_bytes)?;
+                    let progress = match self.attach(&mut pending, context.now)? {
+                        true => self.store.apply(&mut pending, slice_bytes)?,
+                        false => Progress::Waiting,
+                    };
                     if progress != Progress::Applied {
                         self.backlog.push_front(Pending::Epoch(pending));
                         return Ok(
                             context.now + timing::RESOLUTION * u32::from(progress == Progress::Waiting)
                         );
+                    }
+                    if self.attaching_since.take().is_some() {
+                        // Their builders are waiting to hear that the rows are safe.
+                        self.flusher.needed_commits = self.store.commits();
                     }
                     self.copier.note_applied(pending.epoch, pending.changes);
                     // The copier has a turn only between two epochs.
@@ -360,6 +376,28 @@ impl<E: Engine> Storage<E> {
         Ok(context.now)
     }
 
+    /// Returns false while the files of the epoch whose turn it is wait for a flush or a compaction.
+    fn attach(&mut self, pending: &mut PendingEpoch, now: Time) -> Result<bool> {
+        if !pending.attachments.is_empty() {
+            let attachments = std::mem::take(&mut pending.attachments);
+            attachments.iter().for_each(|attachment| self.copier.note_attached(&attachment.keys));
+            self.store.begin_attaching(pending.epoch, attachments, |file| self.arrivals.take(file))?;
+            self.attaching_since = Some(now);
+        }
+        let Some(attaching) = &self.store.attaching else { return Ok(true) };
+        self.flusher.needed_commits = self.flusher.needed_commits.max(attaching.commits);
+        let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION);
+        if attaching.commits > 0 && is_patient && self.store.engine.is_compacting()? {
+            return Ok(false);
+        }
+        if !self.store.finish_attaching(self.flusher.durable.commits)? {
+            return Ok(false);
+        }
+        self.flusher.reconsider(&self.store);
+        self.next_report = Time::ZERO;
+        Ok(true)
+    }
+
     /// Returns false if the backlog begins with an epoch that has to wait: for its long rows, or until a flush has
     /// begun. The store looks ahead of any epoch that will take long, so that reads go on.
     fn prepare_next_epoch(&mut self) -> Result<bool> {
@@ -370,6 +408,7 @@ impl<E: Engine> Storage<E> {
         }
         let (is_outline, is_buffer_full) = (next.omitted_bytes > 0, self.store.index.is_buffer_full());
         let takes_long = is_outline
+            || !next.attachments.is_empty()
             || next.changes.as_bytes().len() > self.config.large_epoch_bytes
             || is_buffer_full && self.store.index.is_flushing();
         if takes_long && self.store.ahead.is_none() {
@@ -727,6 +766,21 @@ impl<E: Engine> Node for Storage<E> {
                 let finding = self.vouch(from, &probe, context);
                 context.send(from, ProbeReply { id: probe.id, finding });
             }
+            Message::Probe(Probe { id, question: Question::TakeFile(piece), .. }) => {
+                let has_room = self.room_bytes() != Some(0);
+                if !has_room || !self.arrivals.receive((from, id), piece, &mut self.store.engine, context) {
+                    context.send(from, ProbeReply { id, finding: None });
+                }
+            }
+            Message::Probe(Probe { id, era, snapshot, question: Question::Holds(keys), .. }) => {
+                let durable = &self.flusher.durable;
+                let held = Finding::Durable(durable.held.within(Some(keys)).ranges().to_vec());
+                let finding = (era == self.store.era() && durable.epoch >= snapshot).then_some(held);
+                if finding.is_none() {
+                    self.flusher.hurry(context.now);
+                }
+                context.send(from, ProbeReply { id, finding });
+            }
             Message::Probe(Probe { id, snapshot, question: Question::Room, .. }) => {
                 context
                     .send(from, ProbeReply { id, finding: Some(Finding::Room(self.room_after(snapshot))) });
@@ -805,6 +859,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_long_scans_total", counters.long_scans),
             ("storage_reads_from_disk_total", counters.from_disk),
             ("storage_disk_reads_waiting", self.reader.disk_reads() as u64),
+            ("storage_attached_files_total", store.attached_files),
             ("storage_copied_files_total", self.copier.copied_files),
             ("storage_copied_pages_total", self.copier.copied_pages),
             ("storage_copied_bytes_total", self.copier.copied_bytes),

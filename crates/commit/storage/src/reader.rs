@@ -388,9 +388,13 @@ impl Reader {
             (Subject::Probe(Question::RowLog(question)), _) => {
                 self.read_row_log(asker, &question, store, context)?;
             }
-            (Subject::Probe(_), None) | (Subject::Probe(Question::Durable | Question::Room), _) => {
-                asker.tell(None, context)
-            }
+            (Subject::Probe(_), None)
+            | (
+                Subject::Probe(
+                    Question::Durable | Question::Room | Question::TakeFile(_) | Question::Holds(_),
+                ),
+                _,
+            ) => asker.tell(None, context),
         }
         Ok(())
     }

@@ -8,6 +8,7 @@
 
 mod ahead;
 mod apply;
+mod attach;
 mod damage;
 mod departures;
 mod gaps;
@@ -103,6 +104,9 @@ pub struct Store<E: Engine> {
     is_amid_epoch: bool,
     /// What that epoch is waiting for.
     job: Option<job::Job>,
+    pub attaching: Option<attach::Attaching<E::File>>,
+    /// The keys that it attaches. Until it has ended, the disk is told that they are not held.
+    unsettled: KeySet,
     /// From the beginning of a large epoch until the node has caught up.
     pub ahead: Option<Ahead>,
     /// All that is applied is of the history up to this cut, which may be a later one.
@@ -124,6 +128,7 @@ pub struct Store<E: Engine> {
     held_since: VecDeque<(Epoch, Arc<KeySet>)>,
     commits: u64,
     pub rows_written: u64,
+    pub attached_files: u64,
     config: Config,
 }
 
@@ -138,6 +143,8 @@ impl<E: Engine> Store<E> {
             applied: Epoch(0),
             is_amid_epoch: false,
             job: None,
+            attaching: None,
+            unsettled: KeySet::default(),
             ahead: None,
             history: CutId::default(),
             lost_before: Epoch(0),
@@ -154,6 +161,7 @@ impl<E: Engine> Store<E> {
             holds: Holds::new(config.clone()),
             commits: 0,
             rows_written: 0,
+            attached_files: 0,
             config: config.clone(),
         }
     }
@@ -226,6 +234,7 @@ impl<E: Engine> Store<E> {
         }
         (self.held, self.replicas, self.held_since, self.topology_version) = Default::default();
         (self.gaps, self.log, self.row_log, self.ahead, self.is_amid_epoch) = Default::default();
+        (self.attaching, self.unsettled) = Default::default();
         self.holds.unload();
         (self.applied, self.oldest) = Default::default();
         self.empty_ranges.forget_all();
@@ -503,9 +512,13 @@ impl<E: Engine> Store<E> {
     }
 
     fn set_held(&mut self, held: KeySet) {
-        Record::Held.write(&[], &held, &mut self.index);
         self.held = Arc::new(held);
+        self.record_held();
         self.review_logged_keys();
+    }
+
+    fn record_held(&mut self) {
+        Record::Held.write(&[], &self.held.without(&self.unsettled), &mut self.index);
     }
 
     fn commit(&mut self, shown_from: Epoch) {

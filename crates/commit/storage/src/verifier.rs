@@ -149,7 +149,8 @@ impl Round {
             | Finding::Forgotten(_)
             | Finding::RowLog(_)
             | Finding::Durable(_)
-            | Finding::Room(_) => {
+            | Finding::Room(_)
+            | Finding::Received => {
                 return false;
             }
         }

@@ -4,7 +4,7 @@ use crate::change_log::{self, ChangeLog};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::record::Record;
 use protocol::message::probe::LogPosition;
-use protocol::{Epoch, HashMap, HashSet, Key, KeyRange, KeySet, limits};
+use protocol::{Attachment, Epoch, HashMap, HashSet, Key, KeyRange, KeySet, limits};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
@@ -34,6 +34,10 @@ impl<S: Snapshot> Version<S> {
         // The log does not tell of the deletion of a range that has moved away.
         let moved = self.held.without(&log.covered(epoch));
         moved.ranges().iter().try_for_each(|keys| self.restore(keys, &later, fork))?;
+        // Nor does it yet tell of files whose epoch had begun, and whose keys are therefore not held.
+        let later_held: KeySet = Record::Held.read(&[], &later)?.unwrap_or_default();
+        let unsettled = self.held.without(&moved).without(&later_held);
+        unsettled.ranges().iter().try_for_each(|keys| self.restore(keys, &later, fork))?;
 
         let (mut deletions, mut wiped) = (HashMap::<Key, usize>::default(), HashSet::<Key>::default());
         // The buckets of tables in which this version has no row, so that none is looked for.
@@ -58,6 +62,11 @@ impl<S: Snapshot> Version<S> {
                 }
                 for table in self.held.within(KeyRange::emptied_by(&key)).ranges() {
                     self.restore(table, &later, fork)?;
+                }
+                if let Some(attached) = Attachment::named_by(&key) {
+                    let replaced = self.held.within(Some(attached.keys));
+                    replaced.ranges().iter().try_for_each(|keys| self.restore(keys, &later, fork))?;
+                    continue;
                 }
                 if !empty.contains(table_prefix(&key))
                     && let Some(row) = self.rows.get(&key)?

@@ -24,12 +24,13 @@ use history::{History, check_page, covered};
 use order::{Order, Ordered};
 use protocol::message::check::{Check, FromChecker, Question, Refusal, ToChecker};
 use protocol::message::detour::Detour;
+use protocol::message::probe::{self, FilePiece, Probe};
 use protocol::message::read::{Answer, Lookup, Page, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::reduce::{Reducer, Reduction};
 use protocol::{
-    AttemptId, Change, Changes, Epoch, HashMap, HashSet, JournalId, Key, KeyRange, Message, NodeId,
-    Operation, Position, Timeline, Topology, TransactionId,
+    Attachment, AttemptId, Change, Changes, Epoch, FileId, HashMap, HashSet, JournalId, Key, KeyRange,
+    Message, NodeId, Operation, Position, Timeline, Topology, TransactionId,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -59,6 +60,8 @@ pub struct Oracle {
     sessions: HashMap<(NodeId, u64), Vec<KeyRange>>,
     outlined_sessions: HashSet<(NodeId, u64)>,
     reads: HashMap<(NodeId, u64), Read>,
+    /// The pieces that builders have sent, by offset.
+    files: HashMap<FileId, BTreeMap<u64, bytes::Bytes>>,
 }
 
 impl Oracle {
@@ -81,6 +84,7 @@ impl Oracle {
             sessions: HashMap::default(),
             outlined_sessions: HashSet::default(),
             reads: HashMap::default(),
+            files: HashMap::default(),
         }
     }
 
@@ -159,6 +163,12 @@ impl Oracle {
             Message::ToSequencer(protocol::message::cut::ToSequencer::Alarm(losses)) => {
                 panic!("false alarm: {from} believes in {losses:?}")
             }
+            Message::Probe(Probe {
+                question: probe::Question::TakeFile(FilePiece { file, offset, bytes, .. }),
+                ..
+            }) => {
+                self.files.entry(*file).or_default().insert(*offset, bytes.clone());
+            }
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
             Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),
             _ => {}
@@ -171,6 +181,12 @@ impl Oracle {
     }
 
     fn apply(&mut self, epoch: Epoch, entries: &[Ordered]) {
+        for Attachment { keys, file } in entries.iter().flat_map(|entry| Attachment::all_in(&entry.changes)) {
+            let packed = file.map(|file| Vec::from_iter(self.files[&file].values().flatten().copied()));
+            let rows =
+                packed.map(|it| protocol::codec::decode(&it).expect("an attached file was sent whole"));
+            self.history.replace(epoch, &keys, rows.unwrap_or_default());
+        }
         for Ordered { journal, position, changes } in entries {
             let attempt = changes.iter().next().expect("an entry has a receipt").attempt;
             let checks = self.attempts.get(&attempt).expect("unchecked commit: no checker was asked");

@@ -1,7 +1,7 @@
 //! Between a storage replica and whoever compares or copies replicas, or reads their logs.
 
 use super::row_log::{LogPage, ReadLog};
-use crate::{Epoch, Era, Key, KeyRange, Timeline};
+use crate::{Epoch, Era, FileId, Key, KeyRange, Timeline};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,20 @@ pub enum Question {
     Durable,
     /// Whether it can take a large commit after `snapshot`. From version 9 on.
     Room,
+    /// From version 10 on.
+    TakeFile(FilePiece),
+    /// Which of these keys a crash would leave held, as of `snapshot` or later. From version 10 on.
+    Holds(KeyRange),
+}
+
+/// The next part of a file that is to be [attached](crate::Attachment).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilePiece {
+    pub file: FileId,
+    pub offset: u64,
+    pub bytes: Bytes,
+    /// The last piece has the XXH3 of them all.
+    pub checksum: Option<u64>,
 }
 
 /// A place in the order of all changes, which is by epoch and then by key. It means the same to every replica.
@@ -70,6 +84,8 @@ pub enum Finding {
     RowLog(LogPage),
     Durable(Vec<KeyRange>),
     Room(Room),
+    /// The piece of a file has been written.
+    Received,
 }
 
 /// What a store could take besides all that it has been sent.

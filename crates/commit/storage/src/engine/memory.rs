@@ -5,7 +5,7 @@ use super::{
     Space, Walk,
 };
 use bytes::Bytes;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, Key, KeyRange, codec};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
@@ -188,7 +188,7 @@ pub struct Memory {
 
 impl Engine for Memory {
     type Snapshot = MemorySnapshot;
-    type File = Vec<(Key, Bytes)>;
+    type File = MemoryFile;
     type Writer = Memory;
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
@@ -232,10 +232,10 @@ impl Engine for Memory {
     }
 
     fn new_file(&mut self) -> Self::File {
-        Vec::new()
+        MemoryFile::default()
     }
 
-    fn ingest(&mut self, file: Self::File) -> Result<()> {
+    fn ingest(&mut self, MemoryFile { rows: file, .. }: MemoryFile) -> Result<()> {
         let mut platter = self.disk.lock();
         let among = platter.keys.range::<Key, _>(&file[0].0..=&file[file.len() - 1].0);
         let last_write = among.filter_map(|(_, values)| Some(values.last()?.0)).max().unwrap_or(0);
@@ -431,15 +431,37 @@ impl Scratch for MemoryScratch {
     }
 }
 
-impl SortedFile for Vec<(Key, Bytes)> {
+#[derive(Default)]
+pub struct MemoryFile {
+    rows: Vec<(Key, Bytes)>,
+    packed: Vec<u8>,
+}
+
+impl SortedFile for MemoryFile {
     fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()> {
-        self.extend_from_slice(rows);
+        self.rows.extend_from_slice(rows);
         Ok(())
     }
 
     fn finish(&mut self) -> Result<()> {
-        assert!(self.is_sorted_by(|left, right| left.0 < right.0), "a file's keys do not rise: {self:?}");
+        let rows = &self.rows;
+        assert!(rows.is_sorted_by(|left, right| left.0 < right.0), "a file's keys do not rise: {rows:?}");
         Ok(())
+    }
+
+    fn pack(mut self) -> Result<Bytes> {
+        self.finish()?;
+        Ok(codec::encode(&self.rows).into())
+    }
+
+    fn append_packed(&mut self, bytes: &[u8]) -> Result<()> {
+        self.packed.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finish_packed(&mut self) -> Result<()> {
+        self.rows = codec::decode(&std::mem::take(&mut self.packed))?;
+        self.finish()
     }
 }
 

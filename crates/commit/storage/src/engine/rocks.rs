@@ -25,7 +25,7 @@ use crate::bisect::boundary;
 use batch::RocksWriter;
 use bytes::Bytes;
 use compaction::{Compaction, Settings};
-use file::RocksFile;
+pub use file::RocksFile;
 use long::{Family, STAND_IN, Staged};
 use pool::Pool;
 use protocol::{Epoch, Key, KeyRange};
@@ -273,8 +273,7 @@ impl Rocks {
         if !self.is_large && stored_bytes > 4 * self.memory_bytes {
             tracing::info!("the store has outgrown its memory, so its oldest rows will be compressed harder");
             self.database().set_options(&COLD_COMPRESSION)?;
-            let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
-            self.options = self.options.get_options_from_string(by_name)?;
+            self.options = cold(&mut self.options)?;
             self.is_large = true;
             // Until something is known of the page cache, its reads are taken to need the disk.
             self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);
@@ -383,6 +382,11 @@ fn table_options() -> BlockBasedOptions {
 /// The size of batch that an engine with this much memory is tuned for. It leaves room for two of them.
 pub fn write_buffer_bytes(memory_bytes: usize) -> usize {
     (memory_bytes / 8).clamp(2 * MIB, 128 * MIB)
+}
+
+fn cold(options: &mut Options) -> Result<Options> {
+    let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
+    Ok(options.get_options_from_string(by_name)?)
 }
 
 fn options(memory_bytes: usize) -> Options {
@@ -520,6 +524,13 @@ impl Engine for Rocks {
         self.is_congested = self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? > most_unflushed
             || (needs_compaction && !self.has_damaged_file);
         Ok(self.is_congested)
+    }
+
+    /// RocksDB ingests no file below a compaction that spans its keys, and one from level 0 spans them all.
+    fn is_compacting(&self) -> Result<bool> {
+        Ok(self.property(properties::NUM_RUNNING_COMPACTIONS)?
+            + self.property(properties::COMPACTION_PENDING)?
+            > 0)
     }
 
     /// A turn then waits for its slowest read from the disk, and not for the sum of them. Errors are

@@ -1,8 +1,8 @@
 //! Compares the index with a map for each epoch, while flushes, fills, sweeps and evictions come at random.
 
 use super::*;
-use crate::engine::memory::{Disk, Memory, MemorySnapshot};
-use crate::engine::{Engine, Snapshot, Walk};
+use crate::engine::memory::{Disk, Memory, MemoryFile, MemorySnapshot};
+use crate::engine::{Engine, Snapshot, SortedFile, Walk};
 use protocol::KeySet;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -10,6 +10,12 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 type Model = BTreeMap<Key, Bytes>;
+
+fn file_of(key: &Key) -> MemoryFile {
+    let mut file = MemoryFile::default();
+    file.append(&[(key.clone(), Bytes::from("row"))]).unwrap();
+    file
+}
 
 /// Some keys are prefixes of others, and some differ only beyond what a head holds.
 fn random_key(random: &mut SmallRng) -> Key {
@@ -106,7 +112,7 @@ fn every_epoch_matches_the_model() {
 fn a_file_that_comes_as_soon_as_it_may_changes_no_other_row_and_loses_none_of_its_own() {
     let (mut index, mut engine) = open(&Config { cache_bytes: 0, ..Config::default() });
     let copied = KeyRange::only(b"copied"[..].into());
-    let mut file = Some(vec![(copied.start.clone(), Bytes::from("row"))]);
+    let mut file = Some(file_of(&copied.start));
     let before = index.next_stamp();
     index.delete_range(&copied);
     index.put(b"other", b"row");
@@ -135,7 +141,7 @@ fn a_file_that_is_ready_during_a_flush_shows_older_readers_none_of_that_flush() 
     while !index.can_ingest(&copied) {
         assert!(index.poll_flush(&mut engine).unwrap());
     }
-    index.ingest(&copied, vec![(copied.start.clone(), Bytes::from("row"))], &mut engine).unwrap();
+    index.ingest(&copied, file_of(&copied.start), &mut engine).unwrap();
     assert!(index.poll_flush(&mut engine).unwrap());
     while index.sweep(16) {}
     assert_eq!(index.at(before).get(b"other").unwrap(), None);

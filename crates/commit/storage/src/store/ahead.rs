@@ -89,6 +89,10 @@ impl<E: Engine> Store<E> {
         assert!(pending.is_unwritten(), "the deltas of {epoch} would be applied twice");
         let mut ahead = self.ahead.take().expect("the store is looking ahead");
         assert!(ahead.through < epoch, "{epoch} is foreseen after {}", ahead.through);
+        if !pending.attachments.is_empty() {
+            ahead.known =
+                ahead.known.without(&pending.attachments.iter().map(|it| it.keys.clone()).collect());
+        }
         let (mut unknown, mut left) = (Vec::new(), Vec::<Range<usize>>::new());
         let mut emptied_tables = HashSet::<Key>::default();
         let mut leave = |part: Range<usize>| match left.last_mut() {

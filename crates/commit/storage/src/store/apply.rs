@@ -7,7 +7,7 @@ use super::job::{Job, Made};
 use crate::engine::{Effort, Engine, Error, Result, Snapshot};
 use crate::fold::{Operations, Outcome, by_key, emptied, fold, runs};
 use crate::index::{Caching, Stamp};
-use protocol::{Changes, Epoch, Key, KeyRange, Operation, limits};
+use protocol::{Attachment, Changes, Epoch, Key, KeyRange, Operation, limits};
 use smallvec::{SmallVec, smallvec};
 use std::borrow::Cow;
 
@@ -28,6 +28,8 @@ pub struct PendingEpoch {
     pub changes: Changes,
     /// If this is not zero, the changes are only an outline, which can be foreseen but not applied.
     pub omitted_bytes: u64,
+    /// Those that have yet to be [begun](super::attach).
+    pub attachments: Vec<Attachment>,
     /// What has yet to go to the row log, then to the change log, and then to the rows.
     to_row_log: Changes,
     to_change_log: Changes,
@@ -41,6 +43,7 @@ impl PendingEpoch {
         let omitted_bytes = changes.omitted_bytes();
         PendingEpoch {
             epoch,
+            attachments: Attachment::all_in(&changes).collect(),
             changes,
             omitted_bytes,
             to_row_log,
@@ -106,6 +109,7 @@ impl<E: Engine> Store<E> {
             return Ok(Progress::Working);
         }
         self.index.enter(epoch);
+        self.settle_attached();
         let mut slice = pending.changes.slicer();
         for replica in &mut self.replicas {
             if replica.absorb(epoch, &slice(&replica.keys)) {

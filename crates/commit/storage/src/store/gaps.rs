@@ -13,7 +13,7 @@ use crate::engine::{Engine, Result, Snapshot};
 use crate::fold::bring_up_to_date;
 use crate::record::Record;
 use protocol::message::probe::{Changed, Finding, LogPosition};
-use protocol::{Changes, Epoch, HashSet, Key, KeyRange, KeySet, Report, Topology};
+use protocol::{Attachment, Changes, Epoch, HashSet, Key, KeyRange, KeySet, Report, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -154,6 +154,12 @@ impl<E: Engine> Store<E> {
                 changed.rest = Some(position);
                 break;
             }
+            if let Some(attached) = Attachment::named_by(&position.key) {
+                match keys.within(Some(attached.keys)).ranges() {
+                    [] => continue,
+                    replaced => return Ok(Some(Finding::Forgotten(replaced.to_vec()))),
+                }
+            }
             for table in keys.within(KeyRange::emptied_by(&position.key)).ranges() {
                 // A table that has been written since it was emptied is beyond this way of catching up.
                 if !version.rows.first_keys(table, 1)?.is_empty() {
@@ -194,7 +200,8 @@ fn named_in_log(
         }
         seen += 1;
         let is_emptying = KeyRange::emptied_by(key).is_some();
-        if (is_emptying || keys.around(key).is_some()) && distinct.insert(key.into()) {
+        let is_attachment = Attachment::named_by(key).is_some();
+        if (is_emptying || is_attachment || keys.around(key).is_some()) && distinct.insert(key.into()) {
             emptyings += usize::from(is_emptying);
             named.push(LogPosition { epoch, key: key.into() });
         }

@@ -1,6 +1,7 @@
 //! What a storage node promises, seen from its messages.
 
 mod absence;
+mod attachments;
 #[cfg(feature = "rocksdb")]
 mod damage;
 mod large_epochs;

@@ -37,7 +37,7 @@ pub fn key(number: u16) -> Key {
     Key::from(&number.to_be_bytes()[..])
 }
 
-fn table_key(number: u16) -> Key {
+pub fn table_key(number: u16) -> Key {
     Key::new(0, TABLE, &number.to_be_bytes())
 }
 
@@ -248,6 +248,19 @@ impl World {
 
     pub fn commit_to_table(&mut self, writes: impl IntoIterator<Item = (u16, Write)>) -> Epoch {
         self.commit_keys(writes.into_iter().map(|(number, write)| (table_key(number), write)))
+    }
+
+    /// Makes an epoch that attaches a file of these `rows`, and also has `writes` to [`TABLE`].
+    pub fn attach(
+        &mut self,
+        attachment: &Attachment,
+        rows: &[(Key, Bytes)],
+        writes: &[(u16, Write)],
+    ) -> Epoch {
+        self.rows.retain(|key, _| !attachment.keys.contains(key));
+        self.rows.extend(rows.iter().cloned());
+        let writes = writes.iter().map(|(number, write)| (table_key(*number), *write));
+        self.commit_keys(writes.chain([(attachment.key(), Write::Delete)]))
     }
 
     fn commit_keys(&mut self, writes: impl Iterator<Item = (Key, Write)>) -> Epoch {

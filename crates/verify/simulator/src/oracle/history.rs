@@ -56,15 +56,7 @@ impl History {
     pub fn apply(&mut self, epoch: Epoch, changes: &Changes, is_mark: impl Fn(&Change) -> bool) {
         for change in changes.iter() {
             if let (Operation::Delete, Some(table)) = (change.operation, KeyRange::emptied_by(change.key)) {
-                for (_, versions) in self.keys.range_mut(table.start..table.end) {
-                    versions.push(Version {
-                        epoch,
-                        is_delta: false,
-                        is_shared: false,
-                        is_load: false,
-                        row: None,
-                    });
-                }
+                self.replace(epoch, &table, Vec::new());
             }
             let before = self.row(change.key, NOW);
             let row = match change.operation {
@@ -91,6 +83,15 @@ impl History {
                 row,
             });
         }
+    }
+
+    /// Leaves `keys` with these rows and no others.
+    pub fn replace(&mut self, epoch: Epoch, keys: &KeyRange, rows: Vec<(Key, Bytes)>) {
+        let version = |row| Version { epoch, is_delta: false, is_shared: false, is_load: false, row };
+        self.keys
+            .range_mut::<Key, _>(&keys.start..&keys.end)
+            .for_each(|(_, versions)| versions.push(version(None)));
+        rows.into_iter().for_each(|(key, row)| self.keys.entry(key).or_default().push(version(Some(row))));
     }
 
     pub fn row(&self, key: &[u8], at: Epoch) -> Option<&Bytes> {

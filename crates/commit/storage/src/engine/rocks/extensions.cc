@@ -4,6 +4,7 @@
 
 #include "rocksdb/advanced_cache.h"
 #include "rocksdb/advanced_compression.h"
+#include "rocksdb/sst_partitioner.h"
 #include "rocksdb/utilities/object_registry.h"
 
 namespace {
@@ -48,6 +49,28 @@ struct KeptContext : CompressionManagerWrapper {
   }
 };
 
+struct AfterCursors : SstPartitioner {
+  const char* Name() const override { return "AfterCursors"; }
+
+  PartitionerResult ShouldPartition(const PartitionerRequest& request) override {
+    // A bucket, and then `TableId::RESTORE_CURSORS`.
+    const Slice& last = *request.prev_user_key;
+    return last.size() == 5 && last.ends_with(Slice("\0\0\0\x0f", 4)) ? kRequired : kNotRequired;
+  }
+
+  bool CanDoTrivialMove(const Slice&, const Slice&) override { return true; }
+};
+
+struct RoomForRestores : SstPartitionerFactory {
+  static constexpr int kLastLevel = 6;
+
+  const char* Name() const override { return "RoomForRestores"; }
+
+  std::unique_ptr<SstPartitioner> CreatePartitioner(const SstPartitioner::Context& context) const override {
+    return context.output_level == kLastLevel ? std::make_unique<AfterCursors>() : nullptr;
+  }
+};
+
 thread_local bool is_cache_bypassed = false;
 
 struct BypassableCache : CacheWrapper {
@@ -82,6 +105,7 @@ void Register() {
 
 extern "C" void ledgerline_register_extensions() {
   Register<CompressionManager, KeptContext>();
+  Register<SstPartitionerFactory, RoomForRestores>();
   RegisterCache();
 }
 

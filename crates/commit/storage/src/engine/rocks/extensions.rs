@@ -3,6 +3,9 @@
 //! `KeptContext` compresses a whole file with one context of Zstandard. With a dictionary, RocksDB 11 makes one for
 //! each block. That asks the processor for its features, which in a virtual machine costs more than the compression.
 //!
+//! `RoomForRestores` ends each file of the last level at a restore's cursor, which comes just before its bucket's rows. A file
+//! that spanned a bucket which is still empty would keep that bucket's attached files out of the level, to be compacted many times.
+//!
 //! `BypassableCache` is the usual block cache, which a thread can switch off for itself. No option of a read does that.
 
 #![expect(unsafe_code, reason = "it calls C++")]
@@ -36,6 +39,7 @@ pub fn options(cache_bytes: usize) -> String {
     static REGISTRATION: Once = Once::new();
     REGISTRATION.call_once(|| ledgerline_register_extensions());
     format!(
-        "compression_manager=KeptContext;block_based_table_factory={{block_cache=bypassable://{cache_bytes}}}"
+        "compression_manager=KeptContext;sst_partitioner_factory=RoomForRestores;\
+         block_based_table_factory={{block_cache=bypassable://{cache_bytes}}}"
     )
 }

@@ -1,11 +1,18 @@
 //! Table files that are written outside the store, and then moved into it.
+//!
+//! Packed for another machine, a file is the length of its first table, that table, and the table of long values if it has one.
 
 use super::long;
-use crate::engine::{Result, SortedFile};
+use crate::engine::{Error, Result, SortedFile};
 use bytes::Bytes;
 use protocol::Key;
 use rocksdb::{Options, SstFileWriter};
+use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::path::PathBuf;
+
+/// To train a dictionary costs as much as to compress ten megabytes, and most buckets are smaller.
+const QUICK_DICTIONARY: &str = "bottommost_compression_opts={use_zstd_dict_trainer=false}";
 
 self_cell::self_cell! {
     struct Writer {
@@ -19,6 +26,10 @@ self_cell::self_cell! {
 pub struct RocksFile {
     pub(super) short: Table,
     pub(super) long: Table,
+    /// Once packed bytes have begun to come, how many of the first table's are left.
+    short_bytes_left: Option<u64>,
+    /// Where its tables are, if no store has a place for them.
+    _directory: Option<tempfile::TempDir>,
 }
 
 /// It is removed when it is dropped. Once it has been ingested, the store has it under another name.
@@ -31,7 +42,19 @@ pub(super) struct Table {
 impl RocksFile {
     pub(super) fn new(path: PathBuf, options: Options) -> RocksFile {
         let long = Table::new(path.with_extension("long.sst"), long::options(&options));
-        RocksFile { short: Table::new(path, options), long }
+        RocksFile { short: Table::new(path, options), long, short_bytes_left: None, _directory: None }
+    }
+
+    /// A file that is to be [packed](SortedFile::pack). It is compressed as for the last level, which it will seldom leave.
+    pub fn for_sending() -> Result<RocksFile> {
+        let directory = tempfile::tempdir()?;
+        let options = super::cold(&mut super::options(0))?.get_options_from_string(QUICK_DICTIONARY)?;
+        let file = RocksFile::new(directory.path().join("rows.sst"), options);
+        Ok(RocksFile { _directory: Some(directory), ..file })
+    }
+
+    fn begun_tables(&self) -> impl Iterator<Item = &Table> {
+        [&self.short, &self.long].into_iter().filter(|table| table.is_open)
     }
 }
 
@@ -54,11 +77,49 @@ impl SortedFile for RocksFile {
         }
         self.short.finish()
     }
+
+    fn pack(mut self) -> Result<Bytes> {
+        self.finish()?;
+        let mut packed = fs::metadata(&self.short.path)?.len().to_le_bytes().to_vec();
+        for table in self.begun_tables() {
+            File::open(&table.path)?.read_to_end(&mut packed)?;
+        }
+        Ok(packed.into())
+    }
+
+    fn append_packed(&mut self, bytes: &[u8]) -> Result<()> {
+        let (left, bytes) = match (self.short_bytes_left, bytes.split_first_chunk()) {
+            (Some(left), _) => (left, bytes),
+            (None, Some((length, rest))) => (u64::from_le_bytes(*length), rest),
+            (None, None) => return Err(Error::Failed("a file's first piece is too short".into())),
+        };
+        let (short, long) = bytes.split_at(left.min(bytes.len() as u64) as usize);
+        self.short_bytes_left = Some(left - short.len() as u64);
+        self.short.append_bytes(short)?;
+        self.long.append_bytes(long)
+    }
+
+    fn finish_packed(&mut self) -> Result<()> {
+        if self.short_bytes_left != Some(0) || !self.short.is_open {
+            return Err(Error::Failed("a file ends too soon".into()));
+        }
+        Ok(self.begun_tables().try_for_each(|table| File::open(&table.path)?.sync_all())?)
+    }
 }
 
 impl Table {
     pub fn new(path: PathBuf, options: Options) -> Table {
         Table { path, writer: Writer::new(options, |options| SstFileWriter::create(options)), is_open: false }
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.is_open, true) {
+            fs::create_dir_all(self.path.parent().expect("it lies in a directory"))?;
+        }
+        Ok(File::options().create(true).append(true).open(&self.path)?.write_all(bytes)?)
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
