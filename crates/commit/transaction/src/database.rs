@@ -506,6 +506,10 @@ impl Database {
         })
     }
 
+    pub(crate) fn new_file_id(&self) -> protocol::FileId {
+        protocol::FileId { gateway: self.0.me, number: self.parts().next_number() }
+    }
+
     pub(crate) fn questions(&self, change: impl FnOnce(&mut Questions)) {
         change(&mut self.parts_to_send().questions);
     }

@@ -8,6 +8,7 @@ pub mod admission;
 mod cadence;
 mod commit;
 mod database;
+mod files;
 mod heed;
 mod locks;
 mod oneshot;

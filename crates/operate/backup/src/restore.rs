@@ -7,34 +7,59 @@
 //! The same two transactions create and remove a *cursor* row in each bucket: all of the backup's rows before it have
 //! been written. Each transaction in between moves the cursor of the one bucket that it writes. So any run can resume
 //! any bucket, the cluster opens only when all are done, and a late run cannot overwrite what clients did since.
+//!
+//! Only the rows of a small bucket travel in those transactions. The others go straight to their replicas, as [files].
+
+mod files;
+mod filler;
+
+pub(crate) use files::Source;
+pub use filler::{Filler, Filling};
 
 use crate::archive::{Archive, Store};
-use crate::cluster::{Cluster, persist};
+use crate::cluster::{Cluster, TIMEOUT, persist};
 use crate::format::Rows;
 use crate::share::{Share, bucket_at};
-use crate::snapshot::{Folded, Snapshot};
+use crate::snapshot::Snapshot;
 use crate::standby::replace_standing;
 use crate::take::{POLL_INTERVAL, keys_of};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use files::{Builder, bytes_of};
+use filler::Filled;
 use futures_util::future::try_join_all;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{AttemptId, Change, Changes, Epoch, Key, KeyRange, Operation, Standing, TableId};
+use protocol::{
+    AttemptId, Change, Changes, ClusterVersion, Epoch, Key, KeyRange, Operation, Standing, TableId,
+};
 use std::collections::BTreeMap;
+use storage::engine::SortedFile;
+use storage::rocks::RocksFile;
 use transaction::{Database, Isolation, Reading, Transaction};
 
 /// The size of each transaction, which should not hold up the stream for long.
 pub(crate) const RUN_BYTES: usize = 1 << 20;
+const BUILDER: Builder<RocksFile> =
+    Builder { new_file: RocksFile::for_sending, least_bytes: RUN_BYTES / 4, most_bytes: 64 << 20 };
 const UNFINISHED: &str = "the restore is unfinished; once the cluster is healthy and has room, run it again";
 pub(crate) const REQUIRED: Reading = Reading::Required(Columns::ALL);
 
 /// Loads the share's buckets, which [`Snapshot::check`] has passed, and returns once all shares are loaded.
-pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
-    let marker = Marker { backup: snapshot.manifest.identity(), epoch: snapshot.epoch };
+/// All must have the same `filler`.
+pub fn restore(
+    cluster: &Cluster,
+    snapshot: &Snapshot,
+    share: Share,
+    filler: Option<&dyn Filler>,
+) -> Result<()> {
+    let marker = Marker {
+        backup: snapshot.manifest.identity() ^ filler.map_or(0, Filler::identity),
+        epoch: snapshot.epoch,
+    };
     ensure_is_new_enough(cluster, &snapshot.archive)?;
     cluster.visit(async |database| marker.close_cluster(database).await)?;
-    load(cluster, snapshot, share)?;
+    load(cluster, snapshot, share, filler)?;
     cluster.visit(async |database| {
         let mut has_waited = false;
         while !open_cluster(database).await? {
@@ -48,7 +73,7 @@ pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<(
 }
 
 pub(crate) fn ensure_is_new_enough(cluster: &Cluster, archive: &Archive) -> Result<()> {
-    if cluster.topology.cluster_version == protocol::ClusterVersion::NEWEST {
+    if cluster.topology.cluster_version == ClusterVersion::NEWEST {
         return Ok(());
     }
     cluster.visit(async |database| {
@@ -58,14 +83,25 @@ pub(crate) fn ensure_is_new_enough(cluster: &Cluster, archive: &Archive) -> Resu
 }
 
 /// Loads what is missing of the share's buckets into a closed cluster.
-pub(crate) fn load(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
+pub(crate) fn load(
+    cluster: &Cluster,
+    snapshot: &Snapshot,
+    share: Share,
+    filler: Option<&dyn Filler>,
+) -> Result<()> {
     let progress = crate::progress("restoring", share.positions().len());
+    // A slot's reader would not see attached rows. A backup that makes its slot after this finds the cluster closed.
+    let topology = cluster.visit(crate::switch::fresh_topology)?;
+    let takes_files = topology.cluster_version >= ClusterVersion::V10 && topology.slots.is_empty();
     for pass in snapshot.passes(share.positions()) {
         let folded =
             runtime::block_on(async { snapshot.fold(&snapshot.archive.open()?, pass.clone(), None).await })?;
         let buckets: Vec<_> = pass.map(bucket_at).collect();
         cluster.for_each(&snapshot.archive, &progress, &buckets, async |database, store, bucket| {
-            load_bucket(database, store, snapshot, &folded, *bucket).await.context(UNFINISHED)
+            let open = async |keys: KeyRange| {
+                Filled::new(snapshot.read(store, &folded, keys.clone()).await?, keys, filler)
+            };
+            load_bucket(database, *bucket, open, takes_files.then_some(&BUILDER)).await.context(UNFINISHED)
         })?;
     }
     progress.finish_and_clear();
@@ -112,7 +148,7 @@ async fn write_batch(database: &Database, batch: &Batch) -> Result<()> {
     let write = async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
-        if cursor(&transaction, 0).await?.is_none() {
+        if Cursor::read(&transaction, 0).await?.is_none() {
             return Ok(None);
         }
         let (stored, mut own) = (transaction.get(&keys, REQUIRED).await?, BTreeMap::new());
@@ -131,26 +167,52 @@ async fn write_batch(database: &Database, batch: &Batch) -> Result<()> {
     }
 }
 
-async fn load_bucket(
+/// Loads what is missing of a bucket, from the sources that `open` gives for its keys.
+async fn load_bucket<S: Source>(
     database: &Database,
-    store: &Store<'_>,
-    snapshot: &Snapshot,
-    folded: &Folded,
     bucket: u8,
+    open: impl AsyncFn(KeyRange) -> Result<S>,
+    builder: Option<&Builder<impl SortedFile>>,
 ) -> Result<()> {
-    let end = keys_of(bucket).end;
-    let look = async || cursor(&database.begin(Isolation::Snapshot), bucket).await;
-    let Some(start) = persist(database, look).await?.filter(|start| *start < end) else { return Ok(()) };
-    let mut merge = snapshot.read(store, folded, KeyRange { start, end: end.clone() }).await?;
-    let mut run = merge.next_run(RUN_BYTES).await?.unwrap_or_default();
-    let is_marked = run.first().is_some_and(|(key, _)| *key == Key::unfinished_restore());
-    ensure!(!is_marked, "at that moment the cluster of the backup was itself being restored");
+    let (end, mut last_progress) = (keys_of(bucket).end, None);
+    loop {
+        let look = async || Cursor::read(&database.begin(Isolation::Snapshot), bucket).await;
+        let Some(cursor) = persist(database, look).await?.filter(|it| it.next < end) else { return Ok(()) };
+        last_progress.take_if(|(next, _)| *next != cursor.next);
+        let &mut (_, since) = last_progress.get_or_insert((cursor.next.clone(), database.now()));
+        ensure!(
+            database.now() - since < TIMEOUT,
+            "too few replicas take or keep the rows of bucket {bucket}"
+        );
+
+        let mut source = open(KeyRange { start: cursor.next.clone(), end: end.clone() }).await?;
+        let run = source.next_run(RUN_BYTES).await?.unwrap_or_default();
+        let is_marked = run.first().is_some_and(|(key, _)| *key == Key::unfinished_restore());
+        ensure!(!is_marked, "at that moment the cluster of the backup was itself being restored");
+        let is_done = match builder {
+            Some(builder) if cursor.claim.is_some() || bytes_of(&run) >= builder.least_bytes => {
+                builder.load(database, cursor.next, run, &mut source).await?
+            }
+            None if cursor.claim.is_some() => {
+                bail!("it cannot go on while the cluster has a replication slot")
+            }
+            _ => write_runs(database, bucket, run, &mut source).await.map(|()| true)?,
+        };
+        if is_done {
+            return Ok(());
+        }
+        database.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Sends `run`, and the rest of its bucket, through the journals.
+async fn write_runs(database: &Database, bucket: u8, mut run: Rows, source: &mut impl Source) -> Result<()> {
     // The last run moves the cursor to the bucket's end, so each is written only once the next is known.
-    while let Some(next) = merge.next_run(RUN_BYTES).await? {
+    while let Some(next) = source.next_run(RUN_BYTES).await? {
         write_run(database, bucket, &run, &next[0].0).await?;
         run = next;
     }
-    write_run(database, bucket, &run, &end).await
+    write_run(database, bucket, &run, &keys_of(bucket).end).await
 }
 
 /// Writes `rows`, which follow on from the bucket's cursor, and moves that to `next`.
@@ -165,13 +227,17 @@ async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> 
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
         // Otherwise they have been written, by another run or by a commit whose outcome we did not hear.
-        if cursor(&transaction, bucket).await?.is_some_and(|cursor| cursor < *next) {
+        if let Some(cursor) = Cursor::read(&transaction, bucket).await?.filter(|cursor| cursor.next < *next) {
+            if cursor.claim.is_some() {
+                return Ok(false);
+            }
             transaction.load(&loads)?;
-            set_cursor(&transaction, bucket, next)?;
+            Cursor::at(next).write(&transaction)?;
         }
-        transaction.commit().await
+        transaction.commit().await.map(|_| true)
     };
-    persist(database, write).await.map(drop)
+    ensure!(persist(database, write).await?, "another run has begun to load bucket {bucket} from files");
+    Ok(())
 }
 
 /// The other keys are about the source's own transactions and sessions.
@@ -183,18 +249,39 @@ fn cursor_key(bucket: u8) -> Key {
     Key::new(bucket, TableId::RESTORE_CURSORS, &[])
 }
 
-fn cursor_in(row: &Bytes) -> Key {
-    let Ok(Cell::Bytes(key)) = Cell::take(&mut &row[..]) else { panic!("a cursor cannot be read: {row:?}") };
-    Key::from(key)
+/// How far a bucket has got.
+#[derive(PartialEq)]
+struct Cursor {
+    /// All of the backup's rows before this have been written.
+    next: Key,
+    /// Once a file has been attached, only [files] can finish the bucket, since one may have been lost. This is then the
+    /// key of the last attachment at `next`, or is empty.
+    claim: Option<Key>,
 }
 
-/// `None` once the cluster is open. The transaction cannot commit if the answer changes.
-async fn cursor(transaction: &Transaction, bucket: u8) -> transaction::Result<Option<Key>> {
-    Ok(transaction.get(&[cursor_key(bucket)], REQUIRED).await?[0].as_ref().map(cursor_in))
-}
+impl Cursor {
+    fn at(next: &Key) -> Cursor {
+        Cursor { next: next.clone(), claim: None }
+    }
 
-fn set_cursor(transaction: &Transaction, bucket: u8, next: &Key) -> transaction::Result<()> {
-    transaction.put(cursor_key(bucket), row::from_cells([Cell::Bytes(next)]))
+    fn from_row(row: &Bytes) -> Cursor {
+        let mut cells = &row[..];
+        let mut take = || match (!cells.is_empty()).then(|| Cell::take(&mut cells))? {
+            Ok(Cell::Bytes(key)) => Some(Key::from(key)),
+            _ => panic!("a cursor cannot be read: {row:?}"),
+        };
+        Cursor { next: take().expect("a cursor has a key"), claim: take() }
+    }
+
+    /// `None` once the cluster is open. The transaction cannot commit if the answer changes.
+    async fn read(transaction: &Transaction, bucket: u8) -> transaction::Result<Option<Cursor>> {
+        Ok(transaction.get(&[cursor_key(bucket)], REQUIRED).await?[0].as_ref().map(Cursor::from_row))
+    }
+
+    fn write(&self, transaction: &Transaction) -> transaction::Result<()> {
+        let cells = [&self.next].into_iter().chain(&self.claim).map(|key| Cell::Bytes(key));
+        transaction.put(cursor_key(self.next.bucket()), row::from_cells(cells))
+    }
 }
 
 /// The row at [`Key::unfinished_restore`], which says what is being loaded.
@@ -255,7 +342,7 @@ impl Marker {
                 None => {}
             }
             transaction.put(Key::unfinished_restore(), self.to_row())?;
-            (0..=u8::MAX).try_for_each(|bucket| set_cursor(&transaction, bucket, &keys_of(bucket).start))?;
+            (0..=u8::MAX).try_for_each(|bucket| Cursor::at(&keys_of(bucket).start).write(&transaction))?;
             transaction.change_schema(TableId::FIRST_FOR_SQL);
             transaction.commit().await.map(|_| Contents::Restoring(self))
         };
@@ -282,7 +369,7 @@ async fn open_cluster(database: &Database) -> Result<bool> {
         if !is_loaded(&transaction).await? {
             return Ok(false);
         }
-        if cursor(&transaction, 0).await?.is_some() {
+        if Cursor::read(&transaction, 0).await?.is_some() {
             remove_marker(&transaction)?;
         }
         transaction.commit().await.map(|_| true)
@@ -292,7 +379,7 @@ async fn open_cluster(database: &Database) -> Result<bool> {
 
 pub(crate) async fn is_loaded(transaction: &Transaction) -> transaction::Result<bool> {
     let rows = transaction.get(&Vec::from_iter((0..=u8::MAX).map(cursor_key)), REQUIRED).await?;
-    Ok(rows.iter().flatten().map(cursor_in).all(|cursor| cursor >= keys_of(cursor.bucket()).end))
+    Ok(rows.iter().flatten().map(Cursor::from_row).all(|it| it.next >= keys_of(it.next.bucket()).end))
 }
 
 /// Has the commit open the cluster.

@@ -8,6 +8,7 @@
 
 use crate::archive::{Archive, Store};
 use crate::format::{Change, Manifest, Mark, Part, Rows, Segment, changes_in};
+use crate::restore::Source;
 use crate::share::{Share, bucket_at, position_of};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -304,9 +305,8 @@ pub(crate) struct Merge<'a> {
     emptied: &'a BTreeSet<(u8, Option<TableId>)>,
 }
 
-impl Merge<'_> {
-    /// The next rows, up to the one that makes them `run_bytes`. `None` at the end.
-    pub async fn next_run(&mut self, run_bytes: usize) -> Result<Option<Rows>> {
+impl Source for Merge<'_> {
+    async fn next_run(&mut self, run_bytes: usize) -> Result<Option<Rows>> {
         let (mut run, mut bytes) = (Rows::new(), 0);
         while bytes < run_bytes {
             if self.stored.peek().is_none()

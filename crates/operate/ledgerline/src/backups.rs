@@ -1,5 +1,6 @@
 //! `ledgerline backup`, `ledgerline restore` and `ledgerline export`.
 
+mod past_orders;
 pub mod standby;
 
 use crate::credentials::Credentials;
@@ -7,7 +8,8 @@ use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
 use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, LegacyBackup, Series, Share, Snapshot, Until};
+use backup::{Archive, Cluster, Filler, LegacyBackup, Series, Share, Snapshot, Until};
+use past_orders::PastOrders;
 use protocol::Node;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -82,6 +84,8 @@ pub struct Restore {
     database: String,
     #[command(flatten)]
     counts: Counts,
+    #[command(flatten)]
+    past: PastOrders,
 }
 
 #[derive(clap::Args)]
@@ -224,8 +228,20 @@ pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup)
 }
 
 pub fn restore(arguments: Restore) -> Result<()> {
-    let Restore { dir, check: _, follow, threads, from, until, part, table, new_name, database, counts } =
-        arguments;
+    let Restore {
+        dir,
+        check: _,
+        follow,
+        threads,
+        from,
+        until,
+        part,
+        table,
+        new_name,
+        database,
+        counts,
+        past,
+    } = arguments;
     let (started, archive) = (Instant::now(), Archive::at(&from));
     let target = dir.map(|dir| Target { directory: Directory::new(dir), threads });
     if let Some(target) = target.as_ref().filter(|_| follow) {
@@ -241,6 +257,7 @@ pub fn restore(arguments: Restore) -> Result<()> {
     let (what, load): (_, Load) = if let Some(old) = LegacyBackup::open(&archive)? {
         let (what, is_whole) = (old.to_string(), until.is_none() && table.is_none() && part == Share::ALL);
         ensure!(is_whole, "{what} can be restored only without --until, --table and --part");
+        ensure!(!past.are_wanted(), "{what} is too old for --history");
         let upgrade = extract::Upgrade::check(old)?;
         (what, Box::new(move |cluster| upgrade.restore(cluster)))
     } else {
@@ -255,7 +272,11 @@ pub fn restore(arguments: Restore) -> Result<()> {
         }
         snapshot.check(part)?;
         format = snapshot.format;
-        (snapshot.to_string(), Box::new(move |cluster| backup::restore(cluster, &snapshot, part)))
+        let (what, orders) = (snapshot.to_string(), past.beside(&snapshot, &database)?);
+        let load = move |cluster: &Cluster| {
+            backup::restore(cluster, &snapshot, part, orders.as_ref().map(|it| it as &dyn Filler))
+        };
+        (what, Box::new(load))
     };
     let load: Load = Box::new(move |cluster| {
         load(cluster)?;

@@ -34,20 +34,24 @@ const DELIVERIES: [&str; 3] = ["mobile_wallet", "print_at_home", "box_office"];
 
 /// Makes any batch of the history, always with the same rows.
 pub struct History {
-    orders: i64,
-    accounts: i64,
-    details_bytes: usize,
+    pub orders: i64,
+    pub accounts: i64,
+    pub details_bytes: usize,
     words: Vec<String>,
 }
 
 impl History {
-    pub fn new(load: &Load) -> History {
+    pub(crate) fn new(load: &Load) -> History {
+        History::of(load.history, load.accounts, load.details)
+    }
+
+    pub fn of(orders: i64, accounts: i64, details_bytes: u16) -> History {
         let mut random = SmallRng::seed_from_u64(0);
         let mut word = |_| (0..random.random_range(3..10)).map(|_| random.random_range('a'..='z')).collect();
         History {
-            orders: load.history,
-            accounts: load.accounts,
-            details_bytes: load.details.into(),
+            orders,
+            accounts,
+            details_bytes: details_bytes.into(),
             words: (0..VOCABULARY).map(&mut word).collect(),
         }
     }
@@ -68,7 +72,10 @@ impl History {
         let mut lines =
             String::with_capacity(numbers.clone().count() * (LINE_BYTES + 16 + self.details_bytes));
         for number in numbers {
-            self.write_order(number, &mut random, &mut lines).expect("a string takes any text");
+            let id = self.id(number, &mut random);
+            self.write_order(number, id, self.has_details(), &mut random, &mut lines)
+                .expect("a string takes any text");
+            lines.push('\n');
         }
         lines
     }
@@ -83,10 +90,47 @@ impl History {
         1 + number * ids_each + random.random_range(0..ids_each)
     }
 
-    fn write_order(&self, number: i64, random: &mut SmallRng, line: &mut String) -> std::fmt::Result {
-        let id = self.id(number, random);
+    /// For an order that is made by itself. It leaves the lowest 16 bits of the id to the caller.
+    pub fn least_id(&self, number: i64) -> i64 {
+        const STEP: i64 = 1 << 16;
+        let (ids_each, mut random) = (ORDER_ID_MAX / self.orders, SmallRng::seed_from_u64(!number as u64));
+        (number * ids_each + random.random_range(STEP..ids_each - STEP)) / STEP * STEP
+    }
+
+    /// Adds an order that is made by itself. It is like that number's in a batch, and not the same.
+    pub fn write_single(&self, number: i64, id: i64, with_details: bool, line: &mut String) {
+        let (with_details, random) =
+            (with_details && self.has_details(), &mut SmallRng::seed_from_u64(number as u64));
+        self.write_order(number, id, with_details, random, line).expect("a string takes any text")
+    }
+
+    /// Their numbers.
+    pub fn orders_of(&self, account: i64) -> Range<i64> {
+        let first_of = |account: i64| {
+            let mut unknown = 0..self.orders;
+            while !unknown.is_empty() {
+                let middle = unknown.start.midpoint(unknown.end);
+                if self.account(middle) < account { unknown.start = middle + 1 } else { unknown.end = middle }
+            }
+            unknown.start
+        };
+        first_of(account)..first_of(account + 1)
+    }
+
+    fn account(&self, number: i64) -> i64 {
         let share = 1.0 - (1.0 - number as f64 / self.orders as f64).sqrt();
-        let account = (share * self.accounts as f64) as i64;
+        (share * self.accounts as f64) as i64
+    }
+
+    fn write_order(
+        &self,
+        number: i64,
+        id: i64,
+        with_details: bool,
+        random: &mut SmallRng,
+        line: &mut String,
+    ) -> std::fmt::Result {
+        let account = self.account(number);
         let (year, month) = (random.random_range(YEARS), random.random_range(1..=12));
         let event =
             -((YEARS.end - year) * 12 - month) * EVENTS_PER_MONTH - random.random_range(1..=EVENTS_PER_MONTH);
@@ -97,7 +141,7 @@ impl History {
             [1..29, 0..24, 0..60, 0..60].map(|range| random.random_range::<u8, _>(range));
         write!(line, "{id}\t{account}\t{event}\t{quantity}\t{total}\t{status}\t")?;
         write!(line, "{year}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}+00")?;
-        if self.has_details() {
+        if with_details {
             line.push('\t');
             let (start, end) = (line.len(), line.len() + self.details_bytes);
             write!(line, "{:0BARCODE_DIGITS$x}", random.random::<u128>())?;
@@ -116,6 +160,6 @@ impl History {
             }
             line.truncate(end);
         }
-        line.write_char('\n')
+        Ok(())
     }
 }

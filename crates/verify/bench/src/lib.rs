@@ -33,6 +33,7 @@ use anyhow::{Result, ensure};
 
 pub use arguments::Arguments;
 use arguments::{Client, Command, Sale};
+pub use history::History;
 use meeting::Meeting;
 use plan::{Plan, Scenario};
 

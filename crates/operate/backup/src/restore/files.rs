@@ -1,0 +1,139 @@
+//! Loads a bucket of a closed cluster as sorted files, which pass no journal.
+//!
+//! Each file takes two transactions. The first [attaches](Attachment) it, and leaves a *claim* in the bucket's cursor. The second
+//! moves the cursor, once the rows are safe, and only if no other run has made a claim since.
+//!
+//! Invariant: nothing is attached before the cursor, and all the rows there would outlast the loss of any machine.
+
+use super::{Cursor, RUN_BYTES, is_restored};
+use crate::cluster::persist;
+use crate::format::Rows;
+use crate::take::{keys_of, mark};
+use anyhow::Result;
+use bytes::Bytes;
+use protocol::{Attachment, Epoch, Key, KeyRange, Node};
+use std::time::Duration;
+use storage::engine::{self, SortedFile};
+use transaction::{Database, Isolation};
+
+/// The rows of some keys of one bucket, in order. It gives the same rows whenever it is opened.
+pub(crate) trait Source {
+    /// The next rows, up to the one that makes them `run_bytes`. `None` at the end.
+    async fn next_run(&mut self, run_bytes: usize) -> Result<Option<Rows>>;
+}
+
+/// Makes files for the cluster's engine.
+pub(crate) struct Builder<F> {
+    pub new_file: fn() -> engine::Result<F>,
+    /// A bucket with less goes through the journals, since each file costs its replicas two flushes.
+    pub least_bytes: usize,
+    /// A file ends once its rows take this much. It is in memory while it is sent.
+    pub most_bytes: usize,
+}
+
+impl<F: SortedFile> Builder<F> {
+    /// Loads the rest of a bucket from `cursor` on, whose rows are `run` and then the source's. Returns false if it has to be
+    /// tried again, from wherever the cursor then is.
+    pub async fn load(
+        &self,
+        database: &Database,
+        mut cursor: Key,
+        mut run: Rows,
+        source: &mut impl Source,
+    ) -> Result<bool> {
+        let end = keys_of(cursor.bucket()).end;
+        while cursor < end {
+            let start = cursor.clone().max(Key::unfinished_restore().successor());
+            let limit = database.topology().ranges.get(&start).0.end.clone().min(end.clone());
+            let (keys, packed) =
+                self.build(database, KeyRange { start, end: limit }, &mut run, source).await?;
+            let attachment = match packed {
+                Some(packed) => database.send_file(&keys, &packed).await,
+                None => Some(Attachment { keys: keys.clone(), file: None }),
+            };
+            let Some(attachment) = attachment else { return Ok(false) };
+            let Some(epoch) = attach(database, &cursor, &attachment).await? else { return Ok(false) };
+            let is_safe = persist(database, async || database.is_attached_safely(&keys, epoch).await).await?;
+            if !is_safe || !advance(database, &attachment).await? {
+                return Ok(false);
+            }
+            cursor = keys.end;
+        }
+        Ok(true)
+    }
+
+    /// Packs the first of `keys`, unless they have no rows. Returns which those were, and leaves any later rows in `run`.
+    async fn build(
+        &self,
+        database: &Database,
+        mut keys: KeyRange,
+        run: &mut Rows,
+        source: &mut impl Source,
+    ) -> Result<(KeyRange, Option<Bytes>)> {
+        let (mut file, mut bytes) = ((self.new_file)()?, 0);
+        loop {
+            let later = run.split_off(run.partition_point(|(key, _)| *key < keys.end));
+            let mut rows = std::mem::replace(run, later);
+            rows.retain(|(key, _)| is_restored(key));
+            bytes += bytes_of(&rows);
+            file.append(&rows)?;
+            if !run.is_empty() {
+                break;
+            }
+            let Some(next) = source.next_run(RUN_BYTES.min(self.most_bytes)).await? else { break };
+            *run = next;
+            if bytes >= self.most_bytes {
+                keys.end = keys.end.min(run[0].0.clone());
+                break;
+            }
+            // The thread's other buckets have messages to answer.
+            database.sleep(Duration::ZERO).await;
+        }
+        Ok((keys, (bytes > 0).then(|| file.pack()).transpose()?))
+    }
+}
+
+pub(super) fn bytes_of(rows: &[(Key, Bytes)]) -> usize {
+    rows.iter().map(|(key, row)| key.len() + row.len()).sum()
+}
+
+/// Returns an epoch by which it was attached. `None` if the cursor is no longer at `next`.
+pub(super) async fn attach(
+    database: &Database,
+    next: &Key,
+    attachment: &Attachment,
+) -> Result<Option<Epoch>> {
+    let claimed = Cursor { next: next.clone(), claim: Some(attachment.key()) };
+    let commit = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.expect_writes();
+        match Cursor::read(&transaction, next.bucket()).await? {
+            // We did not hear the outcome of that commit. A second would find the file gone.
+            Some(cursor) if cursor == claimed => return Ok(Some(mark(database).await?.epoch)),
+            Some(cursor) if cursor.next == *next => {}
+            _ => return Ok(None),
+        }
+        transaction.delete(attachment.key())?;
+        claimed.write(&transaction)?;
+        transaction.commit().await
+    };
+    persist(database, commit).await
+}
+
+/// Moves the cursor past an attachment. Returns false if that is not the last one, since a later one may have lost the rows again.
+pub(super) async fn advance(database: &Database, attachment: &Attachment) -> Result<bool> {
+    let moved = Cursor { next: attachment.keys.end.clone(), claim: Some(Key::default()) };
+    let commit = async || {
+        let transaction = database.begin(Isolation::Snapshot);
+        transaction.expect_writes();
+        match Cursor::read(&transaction, moved.next.bucket()).await? {
+            Some(cursor) if cursor.claim == Some(attachment.key()) => moved.write(&transaction)?,
+            cursor => return Ok(cursor.is_some_and(|cursor| cursor == moved)),
+        }
+        transaction.commit().await.map(|_| true)
+    };
+    persist(database, commit).await
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,175 @@
+//! Restores through files on the simulated cluster, with a fault at each step.
+
+use super::super::{Marker, load_bucket};
+use super::*;
+use crate::TableScan;
+use futures_util::future::{Either, join, select};
+use protocol::{NodeId, Role, TableId};
+use simulator::Cluster;
+use std::pin::pin;
+use storage::engine::{Engine, Snapshot, Walk};
+use storage::memory::MemoryFile;
+
+const BUILDER: Builder<MemoryFile> =
+    Builder { new_file: || Ok(MemoryFile::default()), least_bytes: 100, most_bytes: 1000 };
+
+struct Listed(Rows);
+
+impl Source for Listed {
+    async fn next_run(&mut self, _run_bytes: usize) -> Result<Option<Rows>> {
+        Ok(Some(Rows::from_iter(self.0.drain(..self.0.len().min(20)))).filter(|run| !run.is_empty()))
+    }
+}
+
+/// They make four files, in bucket 0.
+fn rows() -> Rows {
+    (0..=159u8)
+        .map(|id| (Key::new(0, TableId(30 + u32::from(id / 50)), &[id]), vec![id; 20].into()))
+        .collect()
+}
+
+fn span() -> KeyRange {
+    KeyRange { start: Key::unfinished_restore().successor(), end: keys_of(0).end }
+}
+
+async fn load(database: &Database) {
+    let open =
+        async |keys: KeyRange| Ok(Listed(rows().into_iter().filter(|it| keys.contains(&it.0)).collect()));
+    load_bucket(database, 0, open, Some(&BUILDER)).await.unwrap()
+}
+
+fn closed() -> (Cluster, Database, Vec<NodeId>) {
+    let mut cluster = Cluster::start_wide(|_| {});
+    let database = cluster.add_gateway();
+    cluster.block_on(Marker { backup: 1, epoch: Epoch(5) }.close_cluster(&database)).unwrap();
+    let replicas = cluster.topology().ranges.get(&span().start).1.replicas.clone();
+    assert_eq!(replicas.len(), 3);
+    (cluster, database, replicas)
+}
+
+async fn read(database: &Database, epoch: Epoch) -> Rows {
+    let (mut scan, mut rows) = (TableScan::new(database, epoch, span()).await.unwrap(), Rows::new());
+    while let Some(page) = scan.next_page().await.unwrap() {
+        rows.extend(page);
+    }
+    rows
+}
+
+async fn read_now(database: &Database) -> Rows {
+    read(database, persist(database, async || mark(database).await).await.unwrap().epoch).await
+}
+
+/// How many of these nodes would have exactly the rows after a loss of power.
+fn durable_copies(cluster: &Cluster, nodes: &[NodeId]) -> usize {
+    let has_all = |node: &&NodeId| {
+        let (disk, mut found) = (cluster.rows_of(**node).copy().open().commit().unwrap(), Rows::new());
+        let visit = |key: &[u8], row: &[u8]| {
+            found.push((key.into(), row.to_vec().into()));
+            std::ops::ControlFlow::Continue(())
+        };
+        disk.scan(&span(), Walk::BULK, visit).unwrap();
+        found == rows()
+    };
+    nodes.iter().filter(has_all).count()
+}
+
+async fn send_all(database: &Database) -> Attachment {
+    let mut file = MemoryFile::default();
+    file.append(&rows()).unwrap();
+    database.send_file(&span(), &file.pack().unwrap()).await.unwrap()
+}
+
+#[test]
+fn rows_appear_at_the_epoch_of_their_attachment_and_the_marker_stays() {
+    let (mut cluster, database, replicas) = closed();
+    cluster.block_on(async {
+        let attachment = send_all(&database).await;
+        assert_eq!(read_now(&database).await, []);
+        let epoch = attach(&database, &keys_of(0).start, &attachment).await.unwrap().unwrap();
+        assert_eq!(read(&database, epoch).await, rows());
+        assert_eq!(read(&database, Epoch(epoch.0 - 1)).await, []);
+        assert!(database.is_attached_safely(&span(), epoch).await.unwrap());
+        assert!(Marker::read(&database.begin(Isolation::Snapshot)).await.unwrap().is_some());
+    });
+    assert!(durable_copies(&cluster, &replicas) >= 2);
+}
+
+#[test]
+fn a_file_that_every_replica_has_forgotten_is_built_again() {
+    let (mut cluster, database, replicas) = closed();
+    let attachment = cluster.block_on(send_all(&database));
+    cluster.restart(Role::Storage);
+    cluster.block_on(async {
+        let epoch = attach(&database, &keys_of(0).start, &attachment).await.unwrap().unwrap();
+        assert!(!database.is_attached_safely(&span(), epoch).await.unwrap());
+        load(&database).await;
+        assert_eq!(read_now(&database).await, rows());
+    });
+    assert!(durable_copies(&cluster, &replicas) >= 2);
+}
+
+#[test]
+fn a_run_that_was_overtaken_neither_moves_the_cursor_nor_attaches_behind_it() {
+    let (mut cluster, database, _) = closed();
+    cluster.block_on(async {
+        let (start, first, second) = (keys_of(0).start, send_all(&database).await, send_all(&database).await);
+        attach(&database, &start, &first).await.unwrap().unwrap();
+        attach(&database, &start, &second).await.unwrap().unwrap();
+        assert!(!advance(&database, &first).await.unwrap());
+        assert!(advance(&database, &second).await.unwrap());
+        assert_eq!(attach(&database, &start, &first).await.unwrap(), None);
+        assert_eq!(read_now(&database).await, rows());
+    });
+}
+
+#[test]
+fn two_runs_of_one_bucket_both_end() {
+    let (mut cluster, database, _) = closed();
+    let other = cluster.add_gateway();
+    cluster.block_on(join(load(&database), load(&other)));
+    assert_eq!(cluster.block_on(read_now(&database)), rows());
+}
+
+/// Strikes at one moment after another, until the load has ended before that.
+fn at_every_moment(fault: impl Fn(&mut Cluster, &[NodeId])) {
+    for moment in (0..).step_by(7) {
+        let (mut cluster, database, replicas) = closed();
+        let mut loading = pin!(load(&database));
+        let sleep = pin!(database.sleep(Duration::from_millis(moment)));
+        if let Either::Left(_) = cluster.block_on(select(loading.as_mut(), sleep)) {
+            return assert!(moment > 70, "the load took only {moment} ms");
+        }
+        fault(&mut cluster, &replicas);
+        cluster.block_on(loading);
+        assert!(durable_copies(&cluster, &replicas) >= 2, "at {moment} ms");
+        assert_eq!(cluster.block_on(read_now(&database)), rows(), "at {moment} ms");
+        cluster.block_on(database.sleep(Duration::from_secs(5)));
+        assert_eq!(durable_copies(&cluster, &replicas), 3, "at {moment} ms");
+    }
+}
+
+#[test]
+fn a_replica_may_restart_at_any_moment() {
+    at_every_moment(|cluster, replicas| cluster.restart_node(replicas[0]));
+}
+
+#[test]
+fn a_replica_may_lose_its_disk_at_any_moment() {
+    at_every_moment(|cluster, replicas| cluster.replace_disk(replicas[1]));
+}
+
+#[test]
+fn all_replicas_may_restart_at_any_moment() {
+    at_every_moment(|cluster, _| cluster.restart(Role::Storage));
+}
+
+#[test]
+fn the_builder_may_die_at_any_moment() {
+    for moment in (0..500).step_by(11) {
+        let (mut cluster, database, _) = closed();
+        cluster.block_on(select(pin!(load(&database)), pin!(database.sleep(Duration::from_millis(moment)))));
+        let next = cluster.add_gateway();
+        cluster.block_on(load(&next));
+        assert_eq!(cluster.block_on(read_now(&next)), rows(), "at {moment} ms");
+    }
+}
