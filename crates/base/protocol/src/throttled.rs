@@ -1,6 +1,6 @@
 //! The keys whose storage is falling behind, so that commits which write them should wait.
 
-use crate::{Attachment, Changes, Key, KeyRange, TableId, limits};
+use crate::{Attachment, Changes, KeyRange, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ impl Throttled {
 
     /// Whether `changes` would give that storage more to do. Receipts and locks store nothing.
     ///
-    /// Attachments and a restore's cursors pass. A range whose replicas have all lost a file counts as behind until another
+    /// A commit with an attachment passes. A range whose replicas have all lost a file counts as behind until another
     /// is attached, and builders wait for the replicas in any case.
     pub fn holds_back(&self, changes: &Changes) -> bool {
         let spans = self.spans();
@@ -42,14 +42,8 @@ impl Throttled {
                 .get(spans.partition_point(|span| &span.end[..] <= key))
                 .is_some_and(|span| span.contains(key))
         };
-        let passes = |key: &[u8]| {
-            key.get(1..Key::PREFIX_LENGTH) == Some(&TableId::RESTORE_CURSORS.0.to_be_bytes())
-                || Attachment::named_by(key).is_some()
-        };
         !spans.is_empty()
-            && changes
-                .iter()
-                .filter(|change| !passes(change.key))
-                .any(|change| change.operation.is_stored() && is_within(change.key))
+            && changes.iter().any(|change| change.operation.is_stored() && is_within(change.key))
+            && Attachment::all_in(changes).next().is_none()
     }
 }

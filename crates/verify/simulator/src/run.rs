@@ -44,6 +44,8 @@ pub enum Scenario {
     /// Transactions under every fault, held to the five promises
     #[default]
     Storm,
+    /// That storm, while builders replace rows with sorted files
+    Files,
     /// The same faults, under an on-sale in SQL
     OnSale,
     /// That on-sale, among changes of schema that race with each other
@@ -115,6 +117,7 @@ pub fn simulate_like(
             let mut run = ManuallyDrop::new(Run::new(scenario, model, seed, trace.clone()));
             match scenario {
                 Scenario::Storm
+                | Scenario::Files
                 | Scenario::OnSale
                 | Scenario::Migrations
                 | Scenario::Zones
@@ -178,6 +181,7 @@ pub struct Run {
     pub sale: Option<Rc<Sale>>,
     /// The machines of lost zones, whose supervisors start no new node until then.
     pub lost_until: BTreeMap<String, Time>,
+    has_builders: bool,
     gateways_started: u64,
     /// The copies that have been looked for on their disks.
     copies_found: BTreeSet<(NodeId, KeyRange)>,
@@ -236,6 +240,7 @@ impl Run {
                     (dice.between(2..=4), dice.between(32..=1_024));
                 mix.stories.push(Story::Truncate);
             }
+            Scenario::Files => mix.stories.extend([Story::Truncate, Story::Improvise]),
             _ => {}
         }
         if seed_of_faults != seed {
@@ -270,6 +275,7 @@ impl Run {
                 _ => None,
             },
             lost_until: BTreeMap::new(),
+            has_builders: scenario == Scenario::Files,
             gateways_started: 0,
             copies_found: BTreeSet::new(),
         }
@@ -286,6 +292,7 @@ impl Run {
         let inspector = Inspector::idle(self.cluster.oracle.clone(), self.dice.fork());
         let inspector = self.visit(Box::new(inspector));
         let follower = self.dice.percent(40).then(|| self.start_follower());
+        let builders = self.has_builders.then(|| self.start_builders());
         if self.supervised.nodes.values().any(|spec| spec.zone.is_some()) {
             self.strike_zones();
         }
@@ -311,7 +318,7 @@ impl Run {
             self.recover();
             self.close(None);
         }
-        follower.into_iter().for_each(|id| self.await_follower(id));
+        follower.into_iter().chain(builders).for_each(|id| self.await_visitor(id));
         self.audit();
         self.await_none("these hold on to work that is over", Run::hoarders);
     }
@@ -532,9 +539,26 @@ impl Run {
         self.cluster.start_gateway(None, task).0
     }
 
-    fn await_follower(&mut self, id: NodeId) {
+    /// Their gateway is never killed, since nobody else would attach again what has been lost.
+    fn start_builders(&mut self) -> NodeId {
+        let (stage, dice) = (&self.stage, &mut self.dice);
+        let tasks = |database: &Database| {
+            let client = |number| Client {
+                gateway: 0,
+                number,
+                database: database.clone(),
+                stage: stage.clone(),
+                dice: RefCell::new(dice.fork()),
+                times: Rc::default(),
+            };
+            (0..2).map(client).map(|client| client.build_files().boxed_local()).collect()
+        };
+        self.cluster.start_gateway(None, tasks).0
+    }
+
+    fn await_visitor(&mut self, id: NodeId) {
         let is_busy = |run: &Run| run.cluster.world.report(id).is_some_and(|it| metric(&it, "clients") > 0);
-        self.await_none("the follower never finishes", |run| {
+        self.await_none("the follower or a builder never finishes", |run| {
             is_busy(run).then_some(id).into_iter().collect()
         });
     }

@@ -4,6 +4,7 @@
 //! rather than all, because rare interleavings need one kind of work to be common.
 
 mod audited;
+mod builder;
 mod stories;
 
 use crate::dice::Dice;

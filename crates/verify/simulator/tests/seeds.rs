@@ -74,6 +74,11 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
+fn attached_files_keep_every_promise() {
+    check(Scenario::Files, 0..40);
+}
+
+#[test]
 fn the_on_sale_keeps_its_books_through_every_fault() {
     check(Scenario::OnSale, (0..40).chain([1753, 966_592_051]));
 }

@@ -189,6 +189,43 @@ fn machines_share_a_backup_and_a_restore_and_either_resumes_after_a_kill() {
     assert_eq!(query(&fleet.url(3), rows), "10000|50005000");
 }
 
+/// Each bucket gets 330 KB of orders, which is enough to make a file.
+#[test]
+fn a_history_is_generated_as_files_in_parts_and_resumes_after_a_kill() {
+    let (fleet, _machines) = Fleet::start();
+    let (directory, url) = (fleet.directory.path(), fleet.url(3));
+    let source = Cluster::up(&directory.join("source"), "--journals 1 --subscribers 3");
+    ledgerline("bench load --accounts 1000 --events 1 --covering-index").arg(&source.urls[0]).succeeds();
+    query(&source.urls[0], "ALTER TABLE orders ADD COLUMN details text");
+    source.command("backup --to").arg(directory.join("stock")).succeeds();
+    drop(source);
+
+    let restore = |part: u8| {
+        let history = "--history 20000 --accounts 1000 --details 4200";
+        fleet.command(&format!("restore --part {part}/2 --from stock {history}"), part + 1)
+    };
+    let has_files = || {
+        let status = fleet.command("status --json", 3).output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).ok()?;
+        let files = |it: &serde_json::Value| it["metrics"]["storage_attached_files_total"].as_u64();
+        status["processes"].as_array()?.iter().filter_map(files).find(|files| *files > 0)
+    };
+    let first = Process(restore(0).spawn().unwrap());
+    eventually("a file to be attached", has_files);
+    drop(first);
+    let mut first = restore(0);
+    let first = std::thread::spawn(move || first.succeeds());
+    restore(1).succeeds();
+    first.join().unwrap();
+
+    let sums = "SELECT count(*), count(DISTINCT account_id), min(length(details)) FROM orders";
+    assert_eq!(query(&url, sums), "20000|1000|4200");
+    let orders = |of| query(&url, &format!("SELECT order_id, total FROM orders WHERE {of} = 7 ORDER BY 1"));
+    assert_eq!((orders("account_id"), orders("account_id").lines().count()), (orders("account_id + 0"), 20));
+    ledgerline("bench audit").arg(&url).succeeds();
+    fleet.command("verify", 1).succeeds();
+}
+
 /// The scripts that made each old database are run on this release too, and both must then answer alike.
 #[test]
 fn the_backup_of_every_release_is_restored() {

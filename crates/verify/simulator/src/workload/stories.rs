@@ -17,17 +17,22 @@ use transaction::{Expected, Isolation, LockMode, Outcome, Reading, Result, Wait}
 /// Every row is a tag that no other write has, two numbers and some padding.
 const FIRST: u16 = 1;
 const SECOND: u16 = 2;
-/// Only [`Story::Truncate`] writes these tables.
-const TRUNCATED_TABLES: std::ops::RangeInclusive<u32> = 1100..=1103;
+/// Only [`Story::Truncate`] and builders of files write these tables.
+pub(super) const TRUNCATED_TABLES: std::ops::RangeInclusive<u32> = 1100..=1103;
 const OPENING_BALANCE: i64 = 100;
 
-fn truncated_buckets() -> [u8; 2] {
+pub(super) fn truncated_buckets() -> [u8; 2] {
     [seat(0).bucket(), key(STOCK, 0).bucket()]
 }
 
-/// Changes only when the table is emptied, so its readers still meet other writes at the rows themselves.
-fn guard_of_truncated(bucket: u8, table: TableId) -> Key {
-    Key::new(bucket, CATALOG, &table.0.to_be_bytes()).successor()
+/// Every writer of the table meets the others here, as those of SQL do at its guard.
+pub(super) fn meeting_place(bucket: u8, table: TableId) -> Key {
+    Key::new(bucket, CATALOG, &table.0.to_be_bytes())
+}
+
+/// Changes only when the table is emptied or gets a file, so its readers still meet other writes at the rows themselves.
+pub(super) fn guard_of_truncated(bucket: u8, table: TableId) -> Key {
+    meeting_place(bucket, table).successor()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,8 +206,7 @@ impl Client {
     fn truncate(&self, transaction: &Audited<'_>) -> Result<()> {
         let table = TableId(self.dice().between(TRUNCATED_TABLES));
         let bucket = self.dice().pick(&truncated_buckets());
-        // Every writer of the table meets the others here, as those of SQL do at its guard.
-        transaction.set(&Key::new(bucket, CATALOG, &table.0.to_be_bytes()), self.row(0, 0))?;
+        transaction.set(&meeting_place(bucket, table), self.row(0, 0))?;
         if self.percent(25) {
             transaction.set(&guard_of_truncated(bucket, table), self.row(0, 0))?;
             return transaction.set(&Key::to_empty(bucket, table), None);
@@ -620,7 +624,7 @@ impl Client {
         self.stage.tags.replace(self.stage.tags.get() + 1)
     }
 
-    fn row(&self, first: i64, second: i64) -> Option<Bytes> {
+    pub(super) fn row(&self, first: i64, second: i64) -> Option<Bytes> {
         Some(row::from_cells([self.tag(), first, second].map(Cell::integer)))
     }
 
