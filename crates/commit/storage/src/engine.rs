@@ -9,7 +9,7 @@ pub mod rocks;
 
 use bytes::Bytes;
 use protocol::codec::{Malformed, TOO_NEW};
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, FileId, Key, KeyRange};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -159,6 +159,11 @@ pub trait Engine: Sized + 'static {
     /// of earlier commits, unless those wrote among these keys: then those are made durable first.
     fn ingest(&mut self, file: Self::File) -> Result<()>;
 
+    /// An empty file for packed bytes. Once those are finished, it is kept under `id`, through restarts.
+    fn new_kept_file(&mut self, id: FileId) -> Self::File;
+    fn kept_files(&self) -> Vec<FileId>;
+    fn discard_kept_file(&mut self, id: FileId);
+
     /// Starts to make every commit so far durable.
     fn start_flush(&mut self) -> Result<()>;
     /// Whether the last flush that was started has finished.
@@ -243,7 +248,7 @@ pub trait SortedFile: Send + 'static {
 
     /// Finishes it, as bytes that an engine of the same kind can take in on another machine. It must have some rows.
     fn pack(self) -> Result<Bytes>;
-    /// Fills an empty file with the next of such bytes, in place of rows.
+    /// Fills a [file that is to be kept](Engine::new_kept_file) with the next of such bytes, in place of rows.
     fn append_packed(&mut self, bytes: &[u8]) -> Result<()>;
     /// Makes those durable.
     fn finish_packed(&mut self) -> Result<()>;
@@ -251,6 +256,9 @@ pub trait SortedFile: Send + 'static {
 
 /// Makes one commit, on any thread.
 pub trait BatchWriter: Send + 'static {
+    /// As [`Engine::ingest`], for kept files whose keys do not overlap. They stay kept.
+    fn ingest_kept(self, files: &[FileId]) -> Result<()>;
+
     /// Deletes the `wiped` keys, and then writes the `rows`, whose keys must rise. A row that is `None` is deleted.
     fn write<'a>(
         self,

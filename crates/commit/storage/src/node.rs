@@ -124,7 +124,7 @@ impl<E: Engine> Storage<E> {
             skip_if_before: None,
             backlog: VecDeque::new(),
             long_rows: LongRows::default(),
-            arrivals: Arrivals::new(config.retention),
+            arrivals: Arrivals::new(),
             attaching_since: None,
             space: None,
             reserve_bytes: 0,
@@ -161,6 +161,7 @@ impl<E: Engine> Storage<E> {
     fn turn(&mut self, context: &mut Context) -> Result<Time> {
         if self.subscription.is_none() {
             self.open()?;
+            self.arrivals.load(&self.store.engine, context.now);
         }
         if context.now >= self.congestion.1 {
             let is_congested = self.store.engine.is_congested()?;
@@ -168,7 +169,7 @@ impl<E: Engine> Storage<E> {
             self.congestion =
                 (is_congested, context.now + if is_congested { CONGESTION_POLL } else { usual });
         }
-        let arrivals = self.arrivals.tick(context);
+        let arrivals = self.arrivals.tick(self.flusher.durable.epoch, &mut self.store.engine, context);
         let writes = self.follow_stream(context)?.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;
         let reads = self.reader.tick(&self.store, context)?;
@@ -205,7 +206,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn flush(&mut self, context: &mut Context) -> Result<Time> {
-        if !self.store.has_begun() {
+        if !self.store.has_begun() || self.store.index.is_ingesting() {
             return Ok(Time::NEVER);
         }
         let (store, flushes) = (&mut self.store, self.flusher.flushes);
@@ -381,13 +382,16 @@ impl<E: Engine> Storage<E> {
         if !pending.attachments.is_empty() {
             let attachments = std::mem::take(&mut pending.attachments);
             attachments.iter().for_each(|attachment| self.copier.note_attached(&attachment.keys));
-            self.store.begin_attaching(pending.epoch, attachments, |file| self.arrivals.take(file))?;
+            let epoch = pending.epoch;
+            self.store.begin_attaching(epoch, attachments, |file| self.arrivals.attach(file, epoch))?;
+            self.flusher.reconsider(&self.store);
             self.attaching_since = Some(now);
         }
         let Some(attaching) = &self.store.attaching else { return Ok(true) };
         self.flusher.needed_commits = self.flusher.needed_commits.max(attaching.commits);
         let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION);
-        if attaching.commits > 0 && is_patient && self.store.engine.is_compacting()? {
+        let is_yet_to_ingest = attaching.commits > 0 && !self.store.index.is_ingesting();
+        if is_yet_to_ingest && is_patient && self.store.engine.is_compacting()? {
             return Ok(false);
         }
         if !self.store.finish_attaching(self.flusher.durable.commits)? {

@@ -18,6 +18,7 @@ mod salvage;
 
 pub use ahead::Ahead;
 pub use apply::{PendingEpoch, Progress};
+pub use attach::Unsettled;
 pub use gaps::{Gap, PageLimit};
 
 use crate::Config;
@@ -104,9 +105,8 @@ pub struct Store<E: Engine> {
     is_amid_epoch: bool,
     /// What that epoch is waiting for.
     job: Option<job::Job>,
-    pub attaching: Option<attach::Attaching<E::File>>,
-    /// The keys that it attaches. Until it has ended, the disk is told that they are not held.
-    unsettled: KeySet,
+    pub attaching: Option<attach::Attaching>,
+    unsettled: Unsettled,
     /// From the beginning of a large epoch until the node has caught up.
     pub ahead: Option<Ahead>,
     /// All that is applied is of the history up to this cut, which may be a later one.
@@ -144,7 +144,7 @@ impl<E: Engine> Store<E> {
             is_amid_epoch: false,
             job: None,
             attaching: None,
-            unsettled: KeySet::default(),
+            unsettled: Unsettled::default(),
             ahead: None,
             history: CutId::default(),
             lost_before: Epoch(0),
@@ -181,6 +181,8 @@ impl<E: Engine> Store<E> {
                 return Err(Error::Failed(format!("the disk is {other:?}'s, not {:?}'s", self.owner)));
             }
         }
+        self.unsettled = Unsettled::read(&rows)?;
+        let rows = self.unsettled.clear(rows, &mut self.engine)?;
         self.applied = Record::Applied.read(&[], &rows)?.unwrap_or_default();
         [self.lost_before, self.oldest, self.changed_at] = [self.applied; 3];
         self.held = Record::Held.read(&[], &rows)?.unwrap_or_default();
@@ -288,9 +290,11 @@ impl<E: Engine> Store<E> {
             .union(&buckets.map(|it| KeyRange::with_prefix(Key::new(it, TableId::EMPTIED, &[]))).collect())
     }
 
-    /// Whether it has both its rows and its digest.
+    /// Whether it has both its rows and its digest, and its next flush will say so.
     pub fn is_whole(&self, replica: &Replica) -> bool {
-        replica.digest.is_some() && self.held.covers(&replica.keys)
+        replica.digest.is_some()
+            && self.held.covers(&replica.keys)
+            && !self.unsettled.replaced.overlaps(&replica.keys)
     }
 
     pub fn whole(&self) -> KeySet {
@@ -375,6 +379,7 @@ impl<E: Engine> Store<E> {
         if !dropped.ranges().is_empty() {
             self.empty_ranges.forget_all();
         }
+        self.forget_unsettled(&self.unsettled.keys().without(&self.assigned()));
         self.set_held(self.held.without(&dropped));
         self.set_gaps(self.gaps.without(&dropped));
         self.publish_between_epochs()?;
@@ -518,7 +523,7 @@ impl<E: Engine> Store<E> {
     }
 
     fn record_held(&mut self) {
-        Record::Held.write(&[], &self.held.without(&self.unsettled), &mut self.index);
+        Record::Held.write(&[], &self.held.without(&self.unsettled.replaced), &mut self.index);
     }
 
     fn commit(&mut self, shown_from: Epoch) {

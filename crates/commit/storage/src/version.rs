@@ -3,6 +3,7 @@
 use crate::change_log::{self, ChangeLog};
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::record::Record;
+use crate::store::Unsettled;
 use protocol::message::probe::LogPosition;
 use protocol::{Attachment, Epoch, HashMap, HashSet, Key, KeyRange, KeySet, limits};
 use std::collections::BTreeSet;
@@ -34,9 +35,8 @@ impl<S: Snapshot> Version<S> {
         // The log does not tell of the deletion of a range that has moved away.
         let moved = self.held.without(&log.covered(epoch));
         moved.ranges().iter().try_for_each(|keys| self.restore(keys, &later, fork))?;
-        // Nor does it yet tell of files whose epoch had begun, and whose keys are therefore not held.
-        let later_held: KeySet = Record::Held.read(&[], &later)?.unwrap_or_default();
-        let unsettled = self.held.without(&moved).without(&later_held);
+        // Nor does it yet tell of files whose epoch had begun.
+        let unsettled = self.held.without(&moved).intersection(&Unsettled::read(&later)?.keys());
         unsettled.ranges().iter().try_for_each(|keys| self.restore(keys, &later, fork))?;
 
         let (mut deletions, mut wiped) = (HashMap::<Key, usize>::default(), HashSet::<Key>::default());

@@ -1,7 +1,7 @@
 //! A builder's side of an [`Attachment`]: sends the file beforehand, and learns afterwards whether its rows are safe.
 //!
 //! Invariant: the builder must be able to make the file again until [`Database::is_attached_safely`] has said yes.
-//! The commit alone does not show that, since a replica forgets a waiting file when it restarts, and a range may move.
+//! The commit alone does not show that, since a replica may have missed the file or lost its disk, and a range may move.
 
 use crate::{Database, Result};
 use bytes::Bytes;

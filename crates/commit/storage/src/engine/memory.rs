@@ -5,7 +5,7 @@ use super::{
     Space, Walk,
 };
 use bytes::Bytes;
-use protocol::{Epoch, Key, KeyRange, codec};
+use protocol::{Epoch, FileId, Key, KeyRange, codec};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
@@ -43,6 +43,7 @@ struct Platter {
     space: Option<Space>,
     /// Nothing writes to these, so copies of the disk can share them.
     saved: BTreeMap<Epoch, Disk>,
+    kept_files: BTreeMap<FileId, Vec<(Key, Bytes)>>,
 }
 
 impl Disk {
@@ -108,6 +109,10 @@ impl Disk {
 
     pub fn is_corrupt(&self) -> bool {
         !self.lock().corrupt.is_empty()
+    }
+
+    pub fn lose_kept_files(&self) {
+        self.lock().kept_files.clear();
     }
 
     /// While the disk is full, flushes fail.
@@ -249,6 +254,18 @@ impl Engine for Memory {
             platter.write(key, Some(row), commit);
         }
         Ok(())
+    }
+
+    fn new_kept_file(&mut self, id: FileId) -> MemoryFile {
+        MemoryFile { kept_as: Some((self.disk.clone(), id)), ..MemoryFile::default() }
+    }
+
+    fn kept_files(&self) -> Vec<FileId> {
+        self.disk.lock().kept_files.keys().copied().collect()
+    }
+
+    fn discard_kept_file(&mut self, id: FileId) {
+        self.disk.lock().kept_files.remove(&id);
     }
 
     fn start_flush(&mut self) -> Result<()> {
@@ -395,6 +412,15 @@ impl Engine for Memory {
 }
 
 impl BatchWriter for Memory {
+    fn ingest_kept(mut self, files: &[FileId]) -> Result<()> {
+        for id in files {
+            let rows = self.disk.lock().kept_files.get(id).cloned();
+            let rows = rows.ok_or_else(|| Error::Failed(format!("{id:?} is gone")))?;
+            self.ingest(MemoryFile { rows, ..MemoryFile::default() })?;
+        }
+        Ok(())
+    }
+
     fn write<'a>(
         mut self,
         wiped: &[KeyRange],
@@ -435,6 +461,7 @@ impl Scratch for MemoryScratch {
 pub struct MemoryFile {
     rows: Vec<(Key, Bytes)>,
     packed: Vec<u8>,
+    kept_as: Option<(Disk, FileId)>,
 }
 
 impl SortedFile for MemoryFile {
@@ -460,8 +487,9 @@ impl SortedFile for MemoryFile {
     }
 
     fn finish_packed(&mut self) -> Result<()> {
-        self.rows = codec::decode(&std::mem::take(&mut self.packed))?;
-        self.finish()
+        let (disk, id) = self.kept_as.take().expect("only a file that is to be kept takes packed bytes");
+        disk.lock().kept_files.insert(id, codec::decode(&self.packed)?);
+        Ok(())
     }
 }
 

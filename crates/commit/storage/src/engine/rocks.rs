@@ -8,6 +8,7 @@ mod compaction;
 mod damage;
 mod extensions;
 mod file;
+mod kept;
 mod long;
 mod manifest;
 mod pool;
@@ -26,9 +27,10 @@ use batch::RocksWriter;
 use bytes::Bytes;
 use compaction::{Compaction, Settings};
 pub use file::RocksFile;
+use kept::KeptFiles;
 use long::{Family, STAND_IN, Staged};
 use pool::Pool;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, FileId, Key, KeyRange};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ChecksumType, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
     DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options, ReadOptions,
@@ -60,12 +62,13 @@ const SCANNERS_NICENESS: i32 = 5;
 /// And this gives compaction a tenth.
 const COMPACTION_NICENESS: i32 = 10;
 /// Zstandard at its quickest. A block is too small to show what a table's rows have in common, so each file has a
-/// dictionary, which is trained on its beginning. Blocks of twice the usual size compress better still, and halve the index.
+/// dictionary, which is taken from its beginning. To train one would cost as much as to compress ten megabytes.
+/// Blocks of twice the usual size compress better still, and halve the index.
 const COLD_COMPRESSION: [(&str, &str); 3] = [
     ("bottommost_compression", "kZSTD"),
     (
         "bottommost_compression_opts",
-        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=262144;max_dict_buffer_bytes=4194304}",
+        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=262144;use_zstd_dict_trainer=false;max_dict_buffer_bytes=4194304}",
     ),
     ("block_based_table_factory", "{block_size=8192}"),
 ];
@@ -118,6 +121,7 @@ impl Rocks {
         let mut rocks = Rocks::closed(directory.join("rows"), options(memory_bytes), memory_bytes);
         _ = std::fs::remove_dir_all(rocks.incoming_directory());
         _ = std::fs::remove_dir_all(rocks.erased_directory());
+        rocks.kept().open()?;
         rocks.has_set_aside = !rocks.stores_set_aside().is_empty();
         rocks.has_unlisted_files = rocks.unlisted_directory().exists();
         // The file that names the manifest has no checksum, so damage there shows only as a file that is missing.
@@ -182,6 +186,10 @@ impl Rocks {
 
     fn incoming_directory(&self) -> PathBuf {
         self.directory.with_extension("incoming")
+    }
+
+    fn kept(&self) -> KeptFiles {
+        KeptFiles::beside(&self.directory)
     }
 
     fn next_incoming_path(&mut self) -> PathBuf {
@@ -467,6 +475,7 @@ impl Engine for Rocks {
             options: self.options.clone(),
             path: (!self.has_damaged_file).then(|| self.next_incoming_path()),
             deleted: self.compaction.deleted.clone(),
+            kept: self.kept(),
         }
     }
 
@@ -497,6 +506,21 @@ impl Engine for Rocks {
             self.database().ingest_external_file_cf_opts(&family, &options, vec![&file.long.path])?;
         }
         Ok(self.database().ingest_external_file_opts(&options, vec![&file.short.path])?)
+    }
+
+    fn new_kept_file(&mut self, id: FileId) -> RocksFile {
+        let mut file = self.new_file();
+        file.kept_as = Some(self.kept().path_of(id));
+        file
+    }
+
+    fn kept_files(&self) -> Vec<FileId> {
+        self.kept().list()
+    }
+
+    fn discard_kept_file(&mut self, id: FileId) {
+        let kept = self.kept();
+        self.run_in_background(move || kept.discard(id));
     }
 
     fn start_flush(&mut self) -> Result<()> {

@@ -4,8 +4,8 @@ use super::Index;
 use super::batch::Batch;
 use super::entry::Stamp;
 use super::history::{History, Stored};
-use crate::engine::{Engine, Error, Result, Scratch};
-use protocol::{KeyRange, limits};
+use crate::engine::{BatchWriter, Engine, Error, Result, Scratch};
+use protocol::{FileId, KeyRange, KeySet, limits};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub struct Flushes<S> {
     unflushed_bytes: usize,
     /// The flush that is under way, with its bytes.
     running: Option<(Receiver<Result<History>>, usize)>,
+    /// Attached files are on their way into the engine. No flush runs meanwhile.
+    ingesting: Option<Receiver<Result<()>>>,
     /// Oldest first: the writes of each flush, and the engine's snapshots from before it and after it.
     past: VecDeque<(Arc<History>, [Arc<S>; 2])>,
     /// The file that takes the next history, and how many it has.
@@ -40,7 +42,17 @@ impl<S> Flushes<S> {
     pub fn new(buffer_bytes: usize) -> Flushes<S> {
         let (uncommitted, committed_bytes, wipes, unflushed_bytes, running, past, scratch) =
             Default::default();
-        Flushes { buffer_bytes, uncommitted, committed_bytes, wipes, unflushed_bytes, running, past, scratch }
+        Flushes {
+            buffer_bytes,
+            uncommitted,
+            committed_bytes,
+            wipes,
+            unflushed_bytes,
+            running,
+            ingesting: None,
+            past,
+            scratch,
+        }
     }
 
     #[inline]
@@ -88,6 +100,10 @@ impl<S> Index<S> {
 
     pub fn is_flushing(&self) -> bool {
         self.flushes.running.is_some()
+    }
+
+    pub fn is_ingesting(&self) -> bool {
+        self.flushes.ingesting.is_some()
     }
 
     /// Whether even those should wait who write little, and could otherwise be kept out by the others for ever.
@@ -138,6 +154,7 @@ impl<S> Index<S> {
     /// Waits for other threads, and lets go of the engine's snapshots. Returns what was committed and may not be flushed.
     pub fn close(mut self) -> Batch {
         self.flushes.running.take().inspect(|(outcome, _)| _ = outcome.recv());
+        self.flushes.ingesting.take().inspect(|outcome| _ = outcome.recv());
         self.cache.abandon_fills();
         self.batch()
     }
@@ -157,7 +174,7 @@ impl<S> Index<S> {
 impl<S: Send + Sync + 'static> Index<S> {
     /// Starts to hand all that is committed to the engine, with what `finish` adds. No other flush may be under way.
     pub fn start_flush(&mut self, engine: &mut impl Engine, finish: impl FnOnce(&mut Batch)) -> Result<()> {
-        assert!(self.flushes.running.is_none(), "two flushes would be under way");
+        assert!(!self.is_flushing() && !self.is_ingesting(), "the engine would have two writers");
         self.commit();
         let (mut batch, scratch, writer) =
             (self.batch(), self.flushes.next_scratch(engine)?, engine.batch_writer());
@@ -220,5 +237,34 @@ impl<S: Send + Sync + 'static> Index<S> {
         self.set_base(engine.commit()?);
         self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
         Ok(())
+    }
+
+    /// As [`Self::ingest`], for kept files, and on another thread, since that takes several syncs.
+    pub fn start_ingesting(&mut self, files: Vec<FileId>, engine: &mut impl Engine) -> Result<()> {
+        let ((sender, receiver), writer) = (sync_channel(1), engine.batch_writer());
+        self.flushes.ingesting = Some(receiver);
+        engine.run_writer(move || _ = sender.send(writer.ingest_kept(&files)))
+    }
+
+    /// How that has ended, if it has. After a failure the `keys` of those files may have any of their rows.
+    pub fn poll_ingesting(
+        &mut self,
+        keys: &KeySet,
+        engine: &mut impl Engine<Snapshot = S>,
+    ) -> Result<Option<Result<()>>> {
+        let ingesting = self.flushes.ingesting.as_ref().filter(|_| !engine.is_writer_held());
+        let outcome = match ingesting.map(Receiver::try_recv) {
+            Some(Ok(outcome)) => outcome,
+            None | Some(Err(TryRecvError::Empty)) => return Ok(None),
+            Some(Err(TryRecvError::Disconnected)) => {
+                return Err(Error::Failed("an ingestion panicked".into()));
+            }
+        };
+        self.flushes.ingesting = None;
+        self.set_base(engine.commit()?);
+        for keys in keys.ranges() {
+            self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
+        }
+        Ok(Some(outcome))
     }
 }

@@ -11,11 +11,13 @@ use protocol::{Changes, Epoch, Key, KeySet, limits};
 impl<E: Engine> Store<E> {
     /// Only rows that are held are right. A range that is being copied is logged once all of it is there.
     /// Damage to a few keys must not end the logging of their range, since each replica may have some.
+    /// Nor must a crash amid an attachment, since nothing changes its keys before it is begun again.
     pub(super) fn review_logged_keys(&mut self) {
         if self.row_log.is_wanted() {
             let ranges = self.replicas.iter().map(|replica| replica.keys.clone());
             let whole: KeySet = ranges.filter(|keys| self.held.covers(keys)).collect();
-            let keys = whole.union(&self.row_log.logged().intersection(&self.held));
+            let known = self.held.union(&self.unsettled.replaced);
+            let keys = whole.union(&self.row_log.logged().intersection(&known));
             self.row_log.follow(keys, self.applied, &mut self.index);
         }
     }

@@ -10,7 +10,7 @@ use protocol::{Attachment, Epoch, FileId, Key, KeyRange, Message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::ops::Range;
-use storage::engine::SortedFile;
+use storage::engine::{Engine, SortedFile};
 use storage::memory::MemoryFile;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -114,9 +114,35 @@ fn other_keys_are_read_while_a_file_waits_for_its_flush() {
 }
 
 #[test]
-fn a_crash_just_after_a_file_went_in_does_not_show_its_rows_too_early() {
-    for turns in 0..30 {
+fn all_replicas_may_lose_power_at_any_moment_after_they_have_taken_a_file() {
+    for millis in 0..40 {
         let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
+        file.send(&mut world, &[0, 1, 2]);
+        file.attach(&mut world, &[]);
+        world.run_millis(millis);
+        (0..3).for_each(|node| world.start(node, disks[node as usize].copy().open()));
+        world.run_millis(500);
+        assert_eq!(scan_now(&mut world, 0), model(&world), "after {millis} ms");
+    }
+}
+
+#[test]
+fn a_replica_copies_the_rows_of_a_file_that_its_disk_has_lost() {
+    let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
+    file.send(&mut world, &[0, 1, 2]);
+    disks[0].lose_kept_files();
+    file.attach(&mut world, &[]);
+    world.run_millis(2000);
+    assert_eq!(scan_now(&mut world, 0), model(&world));
+    assert!(disks.iter().all(|disk| disk.open().kept_files().is_empty()));
+}
+
+#[test]
+fn a_crash_just_after_a_file_went_in_does_not_show_its_rows_too_early() {
+    for (turns, has_rows) in (0..30).flat_map(|turns| [(turns, false), (turns, true)]) {
+        let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
+        world.commit_to_table((0..3).filter(|_| has_rows).map(|number| (number, Put(1))));
+        world.epoch.0 += 10;
         file.send(&mut world, &[0, 1, 2]);
         let (before, epoch) = (model(&world), file.attach(&mut world, &[]));
         world.run_millis(5 * turns);

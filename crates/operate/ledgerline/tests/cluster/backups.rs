@@ -197,7 +197,7 @@ fn a_history_is_generated_as_files_in_parts_and_resumes_after_a_kill() {
     let source = Cluster::up(&directory.join("source"), "--journals 1 --subscribers 3");
     ledgerline("bench load --accounts 1000 --events 1 --covering-index").arg(&source.urls[0]).succeeds();
     query(&source.urls[0], "ALTER TABLE orders ADD COLUMN details text");
-    source.command("backup --to").arg(directory.join("stock")).succeeds();
+    source.command("backup").arg("--to").arg(directory.join("stock")).succeeds();
     drop(source);
 
     let restore = |part: u8| {

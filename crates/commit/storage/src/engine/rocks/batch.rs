@@ -5,11 +5,12 @@
 
 use super::compaction::Deleted;
 use super::file::Table;
+use super::kept::KeptFiles;
 use super::long::{self, Staged};
 use super::{DB, MIB, MOST_SKIPPED_KEYS, families, flush, manifest, unlogged};
-use crate::engine::{BatchWriter, LONG_BYTES, Result};
+use crate::engine::{BatchWriter, Error, LONG_BYTES, Result};
 use crate::version::table_prefix;
-use protocol::{Key, KeyRange};
+use protocol::{FileId, Key, KeyRange};
 use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, ReadOptions, properties};
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
@@ -35,6 +36,7 @@ pub struct RocksWriter {
     /// reads other files to find a level for a new one.
     pub(super) path: Option<PathBuf>,
     pub(super) deleted: Arc<Deleted>,
+    pub(super) kept: KeptFiles,
 }
 
 type Row<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -67,6 +69,12 @@ impl Survey {
 }
 
 impl BatchWriter for RocksWriter {
+    fn ingest_kept(self, files: &[FileId]) -> Result<()> {
+        let links = self.path.ok_or_else(|| Error::Failed("the store has a damaged file".into()))?;
+        self.kept.ingest(files, &links, &self.database, &self.options)?;
+        manifest::note_end(self.database.path())
+    }
+
     fn write<'a>(self, wiped: &[KeyRange], rows: impl Iterator<Item = Row<'a>> + Clone) -> Result<()> {
         let (database, survey) = (&*self.database, self.survey(wiped, rows.clone()));
         self.deleted.add(self.deleted_bytes(wiped, &survey), database.path())?;

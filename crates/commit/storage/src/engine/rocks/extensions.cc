@@ -49,25 +49,28 @@ struct KeptContext : CompressionManagerWrapper {
   }
 };
 
-struct AfterCursors : SstPartitioner {
-  const char* Name() const override { return "AfterCursors"; }
+struct AfterBuckets : SstPartitioner {
+  const char* Name() const override { return "AfterBuckets"; }
 
-  PartitionerResult ShouldPartition(const PartitionerRequest& request) override {
-    // A bucket, and then `TableId::RESTORE_CURSORS`.
-    const Slice& last = *request.prev_user_key;
-    return last.size() == 5 && last.ends_with(Slice("\0\0\0\x0f", 4)) ? kRequired : kNotRequired;
+  // The store's own records begin at `Key::end`, and count as one more bucket.
+  static int BucketOf(const Slice& key) {
+    return key.empty() ? 0 : key.starts_with("\xff\xff\xff\xff\xff") ? 256 : static_cast<unsigned char>(key[0]);
   }
 
-  bool CanDoTrivialMove(const Slice&, const Slice&) override { return true; }
+  PartitionerResult ShouldPartition(const PartitionerRequest& request) override {
+    return CanDoTrivialMove(*request.prev_user_key, *request.current_user_key) ? kNotRequired : kRequired;
+  }
+
+  bool CanDoTrivialMove(const Slice& first, const Slice& last) override { return BucketOf(first) == BucketOf(last); }
 };
 
-struct RoomForRestores : SstPartitionerFactory {
+struct RoomForFiles : SstPartitionerFactory {
   static constexpr int kLastLevel = 6;
 
-  const char* Name() const override { return "RoomForRestores"; }
+  const char* Name() const override { return "RoomForFiles"; }
 
   std::unique_ptr<SstPartitioner> CreatePartitioner(const SstPartitioner::Context& context) const override {
-    return context.output_level == kLastLevel ? std::make_unique<AfterCursors>() : nullptr;
+    return context.output_level == kLastLevel ? std::make_unique<AfterBuckets>() : nullptr;
   }
 };
 
@@ -105,7 +108,7 @@ void Register() {
 
 extern "C" void ledgerline_register_extensions() {
   Register<CompressionManager, KeptContext>();
-  Register<SstPartitionerFactory, RoomForRestores>();
+  Register<SstPartitionerFactory, RoomForFiles>();
   RegisterCache();
 }
 

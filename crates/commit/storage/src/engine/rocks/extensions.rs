@@ -3,8 +3,8 @@
 //! `KeptContext` compresses a whole file with one context of Zstandard. With a dictionary, RocksDB 11 makes one for
 //! each block. That asks the processor for its features, which in a virtual machine costs more than the compression.
 //!
-//! `RoomForRestores` ends each file of the last level at a restore's cursor, which comes just before its bucket's rows. A file
-//! that spanned a bucket which is still empty would keep that bucket's attached files out of the level, to be compacted many times.
+//! `RoomForFiles` ends each file of the last level with its bucket, since new tables come last there. A file that reached into
+//! the next bucket would keep their attached files out of the level, to be compacted many times.
 //!
 //! `BypassableCache` is the usual block cache, which a thread can switch off for itself. No option of a read does that.
 
@@ -39,7 +39,7 @@ pub fn options(cache_bytes: usize) -> String {
     static REGISTRATION: Once = Once::new();
     REGISTRATION.call_once(|| ledgerline_register_extensions());
     format!(
-        "compression_manager=KeptContext;sst_partitioner_factory=RoomForRestores;\
+        "compression_manager=KeptContext;sst_partitioner_factory=RoomForFiles;\
          block_based_table_factory={{block_cache=bypassable://{cache_bytes}}}"
     )
 }

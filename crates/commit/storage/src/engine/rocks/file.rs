@@ -9,10 +9,7 @@ use protocol::Key;
 use rocksdb::{Options, SstFileWriter};
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::path::PathBuf;
-
-/// To train a dictionary costs as much as to compress ten megabytes, and most buckets are smaller.
-const QUICK_DICTIONARY: &str = "bottommost_compression_opts={use_zstd_dict_trainer=false}";
+use std::path::{Path, PathBuf};
 
 self_cell::self_cell! {
     struct Writer {
@@ -28,6 +25,8 @@ pub struct RocksFile {
     pub(super) long: Table,
     /// Once packed bytes have begun to come, how many of the first table's are left.
     short_bytes_left: Option<u64>,
+    /// Where its first table goes once those have all come.
+    pub(super) kept_as: Option<PathBuf>,
     /// Where its tables are, if no store has a place for them.
     _directory: Option<tempfile::TempDir>,
 }
@@ -41,14 +40,20 @@ pub(super) struct Table {
 
 impl RocksFile {
     pub(super) fn new(path: PathBuf, options: Options) -> RocksFile {
-        let long = Table::new(path.with_extension("long.sst"), long::options(&options));
-        RocksFile { short: Table::new(path, options), long, short_bytes_left: None, _directory: None }
+        let long = Table::new(long_table_beside(&path), long::options(&options));
+        RocksFile {
+            short: Table::new(path, options),
+            long,
+            short_bytes_left: None,
+            kept_as: None,
+            _directory: None,
+        }
     }
 
     /// A file that is to be [packed](SortedFile::pack). It is compressed as for the last level, which it will seldom leave.
     pub fn for_sending() -> Result<RocksFile> {
         let directory = tempfile::tempdir()?;
-        let options = super::cold(&mut super::options(0))?.get_options_from_string(QUICK_DICTIONARY)?;
+        let options = super::cold(&mut super::options(0))?;
         let file = RocksFile::new(directory.path().join("rows.sst"), options);
         Ok(RocksFile { _directory: Some(directory), ..file })
     }
@@ -103,8 +108,22 @@ impl SortedFile for RocksFile {
         if self.short_bytes_left != Some(0) || !self.short.is_open {
             return Err(Error::Failed("a file ends too soon".into()));
         }
-        Ok(self.begun_tables().try_for_each(|table| File::open(&table.path)?.sync_all())?)
+        self.begun_tables().try_for_each(|table| File::open(&table.path)?.sync_all())?;
+        let path = self.kept_as.as_ref().expect("only a file that is to be kept takes packed bytes");
+        let folder = path.parent().expect("it lies in a directory");
+        // The first table's name says that the file is whole, so that comes last.
+        for (table, path) in [(&self.long, &long_table_beside(path)), (&self.short, path)] {
+            if table.is_open {
+                fs::rename(&table.path, path)?;
+                File::open(folder)?.sync_all()?;
+            }
+        }
+        Ok(())
     }
+}
+
+pub(super) fn long_table_beside(first: &Path) -> PathBuf {
+    first.with_extension("long.sst")
 }
 
 impl Table {

@@ -98,6 +98,7 @@ fn rows_appear_at_the_epoch_of_their_attachment_and_the_marker_stays() {
 fn a_file_that_every_replica_has_forgotten_is_built_again() {
     let (mut cluster, database, replicas) = closed();
     let attachment = cluster.block_on(send_all(&database));
+    replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
     cluster.restart(Role::Storage);
     cluster.block_on(async {
         let epoch = attach(&database, &keys_of(0).start, &attachment).await.unwrap().unwrap();
