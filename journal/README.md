@@ -38,7 +38,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 - [What the fixes of 0.5 cost a checkout](the-cost-of-the-fixes-of-0.5.md): about a tenth more processor time, on a noisy host
 - [Failed runs of 0.5](failed-runs-of-0.5.md): each run of the suite or the drill that failed, and why
-- [Built, and not yet merged](built-and-not-merged.md): deltas in any statement, and [sorted files](sorted-files.md)
+- [Built, and not yet merged](built-and-not-merged.md): deltas in any statement
 - [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 
 ## The fixes since 0.3
@@ -169,6 +169,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Stored SQL is bound once](stored-sql.md): text with a table of what each name meant
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [Sorted files](sorted-files.md): bulk rows are sorted and compressed once, and all replicas attach them at one epoch
 - [Covering indexes, and cheaper loads](covering-indexes-and-cheaper-loads.md): included columns, and one scan in place of a bucket's lookups
 - [Large transactions](large-transactions.md): a write set that outgrows one entry is spilled to staged storage
 - [Rewrites beside writers](rewrites-beside-writers.md): the cheap copy first, and a second form of the table if that loses

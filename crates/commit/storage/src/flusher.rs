@@ -29,7 +29,13 @@ impl Mark {
     fn of<E: Engine>(store: &Store<E>) -> Mark {
         let whole = store.whole();
         let logged = whole.without(&store.row_log.awaited_keys(None));
-        Mark { epoch: store.applied(), whole, logged, held: store.held().clone(), commits: store.commits() }
+        Mark {
+            epoch: store.applied(),
+            whole,
+            logged,
+            held: store.recorded_as_held(),
+            commits: store.commits(),
+        }
     }
 }
 

@@ -690,8 +690,11 @@ impl<E: Engine> Storage<E> {
         let is_replica = |keys: &KeyRange| {
             self.subscriber.topology().ranges.get(&keys.start).1.replicas.contains(&self.me)
         };
-        let ranges = ranges.filter(move |keys| self.flusher.durable.epoch > Epoch(0) || is_replica(keys));
-        ranges.filter(|keys| self.flusher.durable.whole.covers(keys))
+        // Nor does one that joins take a replica's place while a crash would leave it waiting for an attachment.
+        let durable = &self.flusher.durable;
+        let ranges = ranges
+            .filter(move |keys| is_replica(keys) || durable.epoch > Epoch(0) && durable.held.covers(keys));
+        ranges.filter(|keys| durable.whole.covers(keys))
     }
 
     fn load(&mut self, GetLoad { large_bytes }: GetLoad, context: &mut Context) -> Load {

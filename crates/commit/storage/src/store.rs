@@ -290,11 +290,9 @@ impl<E: Engine> Store<E> {
             .union(&buckets.map(|it| KeyRange::with_prefix(Key::new(it, TableId::EMPTIED, &[]))).collect())
     }
 
-    /// Whether it has both its rows and its digest, and its next flush will say so.
+    /// Whether it has both its rows and its digest.
     pub fn is_whole(&self, replica: &Replica) -> bool {
-        replica.digest.is_some()
-            && self.held.covers(&replica.keys)
-            && !self.unsettled.replaced.overlaps(&replica.keys)
+        replica.digest.is_some() && self.held.covers(&replica.keys)
     }
 
     pub fn whole(&self) -> KeySet {
@@ -523,7 +521,12 @@ impl<E: Engine> Store<E> {
     }
 
     fn record_held(&mut self) {
-        Record::Held.write(&[], &self.held.without(&self.unsettled.replaced), &mut self.index);
+        Record::Held.write(&[], &self.recorded_as_held(), &mut self.index);
+    }
+
+    /// What a start would hold after the next flush. Any other key that is held now gets its file again, from the stream.
+    pub fn recorded_as_held(&self) -> KeySet {
+        self.held.without(&self.unsettled.replaced)
     }
 
     fn commit(&mut self, shown_from: Epoch) {
