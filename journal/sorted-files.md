@@ -11,7 +11,7 @@ So a restore builds files, which all replicas attach at one epoch. That costs 19
 |---|---|---|
 | The attachment | `protocol/attachment.rs` | A transaction deletes one key, which names a span and a file. From that epoch on the span has the file's rows and no others. Without a file it is empty |
 | Packed files | `storage/engine/rocks/file.rs`, `engine/memory.rs` | `SortedFile` gains `pack`, `append_packed` and `finish_packed`, in both engines. Long rows are included |
-| Receiving | `storage/arrivals.rs` | Pieces of 512 KB come as probes, and are written, checked and synced on another thread. At most 256 files wait, for five minutes at most |
+| Receiving | `storage/arrivals.rs` | Pieces of 512 KB come as probes, and are written, checked and synced on another thread. At most 1,024 files wait, for ten minutes at most |
 | Attaching | `storage/store/attach.rs`, `Storage::attach` | Flushes, ingests, applies the epoch, and flushes again. A replica without the file stops holding the span, and the copier repairs it |
 | Its neighbours | `ahead.rs`, `gaps.rs`, `version.rs`, `copier.rs`, `cache/feeder.rs`, `throttled.rs` | Looking ahead, catching up, saved snapshots, copies under way, the gateway's cache and throttling all know of attachments |
 | The builder's side | `transaction/files.rs` | `send_file` needs a majority of each range. `is_attached_safely` waits until at most one replica or joiner lacks the rows on disk |
@@ -36,10 +36,10 @@ The orders have the shape of `bench load --history`, and not the same values. Ru
 ## Where it leaves the proposal, and why
 
 **There are no masks.** The proposal had each replica ingest a file early, and hide its span from all readers until the epoch. That needs a new record, and a test in every path that reads the engine.
-But the index already reads an epoch before its last flush from the engine's older snapshot. So a flush just before the ingestion hides the file from all earlier epochs. The same flush records the span as not held, so a crash leaves only stray rows, which a start already deletes.
-No record is new, and no path of reading has changed. The price is that the stream waits for a flush, while the store looks ahead and answers for other keys. **What that does to a sale has not been measured.** If it hurts, masks can replace it inside the store, with the same messages and the same attachment.
+But the index already reads an epoch before its last flush from the engine's older snapshot. So a flush just before the ingestion hides the file from all earlier epochs. The same flush records the span as *unsettled*, so a start deletes what a crash has left there.
+No path of reading has changed. The price is that the stream waits for a flush, while the store looks ahead and answers for other keys. **What that does to a sale has not been measured.** If it hurts, masks can replace it inside the store, with the same messages and the same attachment.
 
-**A waiting file need not survive a restart.** The builder has to confirm afterwards in any case, since a move may race the attachment. So one rule covers both: keep the source until the rows are safe, and otherwise attach again.
+**The builder confirms afterwards,** since a move or a lost disk may race the attachment. It keeps the source until the rows are safe, and otherwise attaches again.
 
 **An attachment replaces.** It does not require an empty span, so it can be repeated, and a lost span is mended by the same means.
 
@@ -57,9 +57,9 @@ No record is new, and no path of reading has changed. The price is that the stre
 
 - **A file does not reach the last level by itself.** RocksDB puts none below a running compaction that spans its keys. Every flush has cursors from many buckets and the records after all rows, so every compaction from level 0 spans everything.
   A file that lands higher makes the next compaction longer, and soon all do. That explanation is from reading and from the cure: the levels were not looked at.
-- **The first guess was that wide files in the last level left no gap.** `RoomForRestores` cuts them at the cursors, and alone it did not help. The wait has not been measured without it, so try deleting it.
+- **The first guess was that wide files in the last level left no gap.** Cutting them at the cursors did not help alone. They now end with their buckets, where new tables begin.
 - **The builder took 60 s/GB with files of 1.2 MB.** Training a dictionary for each file is the likely cause, and was not profiled. Sent files now use the quick dictionary. They take 0.26 of the text, as the prototype's did.
-- **A span that all replicas had lost could never be mended.** No replica reported the range as whole, so the sequencer throttled its writes, the mending attachment among them. A test with all stores restarted found it. Attachments and cursors now pass the throttle.
+- **A span that all replicas had lost could never be mended.** No replica reported the range as whole, so the sequencer throttled its writes, the mending attachment among them. A test with all stores restarted found it. A commit with an attachment now passes the throttle.
 - Two of the new mutants survived at first. One test had no skipped epochs before its attachment, and in another the attachment's key lay inside the absent replica's range.
 
 ## Measured
@@ -80,29 +80,21 @@ The two sizes fit about 20 s for a restore's 256 files, whatever their size, and
 
 After each generation `verify` and the audit passed, and the index agreed with a scan for four accounts. Each restore gave the count and sums of its source. `verify` also passed after the lost disk.
 
+## What the storm found
+
+The scenario `files` attaches files while others write, empty and scan the same tables, under every fault. About one seed in ten failed at first.
+
+| failure | cause | cure |
+|---|---|---|
+| The row log was lost, and ranges never became ready | A waiting file did not outlast a restart. So one loss of power amid an attachment lost its keys on all replicas, which would have ended a continuous backup | Files are kept on the disk until their epoch has been flushed. RocksDB gets a hard link |
+| A joiner called its copy safe, and its disk lacked the keys | The flush before an ingestion recorded them as not held | Keys that were empty stay held, and a start deletes what a file has left there. For other keys a joiner waits for the next flush |
+| A range stayed throttled under a series of attachments | The first cure for that took the range for incomplete on replicas too | A replica gets the file again from the stream, so only a joiner waits |
+| Two builders attached in turn for ever | Each took the other's replacement for a loss | The question whether keys are held ignores a replacement that is under way |
+
+The ingestion also moved to another thread, since it takes several syncs, and all replicas would have stood still together.
+
 ## Tested
 
-- Nine stories in `storage/tests/stories/attachments.rs`, one of them on RocksDB. One mixes files, writes, crashes and a move over 40 seeds.
+- Eleven stories in `storage/tests/stories/attachments.rs`, one of them on RocksDB, and the storm.
 - Eight tests in `backup/restore/files/tests.rs`, on the simulated cluster under its oracle. Every 7 ms of a load, a replica restarts, or loses its disk, or all restart. Others abandon the builder, or run two at once.
-- Eight mutants, of which seven were planted and caught. The throttle's was not planted, but its test failed before that rule existed.
-- Clippy, all other tests of `storage` and `backup`, the released forms, and the six real-cluster tests of backups pass. Those six have small buckets, so they exercise the journals' path.
-- Once, by script: a restore of 1 GB in two parts, of which one was killed and run again. `verify` passed, and the sums agreed.
-
-No test covers the cache's forgetting, the rewinding of a fork that was taken amid an attachment, `Filled`, or the generator, except for the runs above. The storm has no attachments. Nothing has run at cluster version 9, and the simulator's sweeps have not been run. Nobody but the author has checked the promises.
-
-## What is left, in order
-
-1. **Before merging:** run CI. Add a real-cluster test with buckets over 256 KB, `--part`, `--history` and a killed restore, and the tests that are missing above. Try a full disk: stores refuse the pieces, and the restore should then fail after 120 s, with a message that does not name the disk.
-   Try a standby's first copy. Write the changelog and `docs/backup.md`, which should say that the builder needs room in `TMPDIR`, and memory for four packed files on each thread.
-2. **Put attachments in the storm,** with moves, splits and damage. Its check of joiners' finished copies may object, since the flush before an ingestion counts the span as whole while the disk says that it is not held.
-   `Version::rewind` now also restores the keys that a fork has lost to damage, which the storm should exercise.
-3. **Rehearse the trial,** on the release build, with several parts and with stores of gigabytes. A new cluster's few ranges split and move as it fills, which has only been seen once, with one split. A paused replica costs each file 5 s.
-   Each bucket hashes every account to find its own, which is 8 billion hashes for the trial. The generator prints each row as text and parses it, which is most of its extra 9 s/GB.
-4. **Cut the fixed cost,** if small restores matter: wake the store when a flush ends, where it now polls every millisecond, and attach several buckets in one commit.
-5. **Before `COPY`, `import` or an index build may attach anything:**
-   - The row log does not have attachments, so slots, continuous backups and standbys would silently miss the rows. Only the restore's own test for slots prevents that now. Log them, and have those readers merge the runs.
-   - A lost span throttles its whole range, and readers of it are refused, until it is attached again. Whoever retires a lease must therefore attach an empty file: emptying the table does not make the span held.
-     That takes two replicas without the file for a pause, and all three for a stop. If that is too likely, keep waiting files through restarts.
-   - A busy store is always compacting, so the wait of 3 s will stall it and gain nothing. Files then need a gap at the end of each bucket in the last level, and compactions that do not span it. Masks would have the same problem.
-   - `Builder` is tied to the cursor only by `attach` and `advance`. A lease's task would replace those, and merged runs would be a `Source`.
-6. Every epoch now takes one more pass over its keys, to find attachments. Measure it in a sale, or fold it into `omitted_bytes`.
+- On real processes, a history is generated in two parts, of which one is killed and run again.

@@ -22,6 +22,8 @@ pub struct Mark {
     pub logged: KeySet,
     /// It may have only parts of a range.
     pub held: KeySet,
+    /// Those of them that a start would hold at once. The others would get their files again, from the stream.
+    pub recorded: KeySet,
     pub commits: u64,
 }
 
@@ -33,7 +35,8 @@ impl Mark {
             epoch: store.applied(),
             whole,
             logged,
-            held: store.recorded_as_held(),
+            held: store.held().clone(),
+            recorded: store.recorded_as_held(),
             commits: store.commits(),
         }
     }
@@ -90,11 +93,12 @@ impl Flusher {
     /// A dropped range can vanish from
     /// the disk at any time, and placement is waiting to hear that a copied one is safe.
     pub fn reconsider<E: Engine>(&mut self, store: &Store<E>) {
-        let Mark { whole, logged, held, .. } = Mark::of(store);
+        let Mark { whole, logged, held, recorded, .. } = Mark::of(store);
         for mark in [&mut self.durable].into_iter().chain(&mut self.flushing).chain(&mut self.writing) {
             mark.whole = mark.whole.intersection(&whole);
             mark.logged = mark.logged.intersection(&logged);
             mark.held = mark.held.intersection(&held);
+            mark.recorded = mark.recorded.intersection(&recorded);
         }
         let newest = self.newest();
         self.urgent = newest.whole != whole || newest.logged != logged;

@@ -692,8 +692,9 @@ impl<E: Engine> Storage<E> {
         };
         // Nor does one that joins take a replica's place while a crash would leave it waiting for an attachment.
         let durable = &self.flusher.durable;
-        let ranges = ranges
-            .filter(move |keys| is_replica(keys) || durable.epoch > Epoch(0) && durable.held.covers(keys));
+        let ranges = ranges.filter(move |keys| {
+            is_replica(keys) || durable.epoch > Epoch(0) && durable.recorded.covers(keys)
+        });
         ranges.filter(|keys| durable.whole.covers(keys))
     }
 

@@ -524,7 +524,7 @@ impl<E: Engine> Store<E> {
         Record::Held.write(&[], &self.recorded_as_held(), &mut self.index);
     }
 
-    /// What a start would hold after the next flush. Any other key that is held now gets its file again, from the stream.
+    /// What a start would hold after the next flush.
     pub fn recorded_as_held(&self) -> KeySet {
         self.held.without(&self.unsettled.replaced)
     }
