@@ -36,7 +36,8 @@ with fleet(f"gateway = 1, {REST}", *[f"router = 1, {REST}"] * 2, *["journal = 1"
         commit = session.waiting("COMMIT", 0.04)
         send(signal.SIGSTOP, *journals)
         send(signal.SIGCONT, *sequencer)
-        if (told := commit.result(60)) != "40001":
+        # An entry that was not ordered in time ends in 40003 as well, since no journal can keep the cut that made it void.
+        if (told := commit.result(60)) != "40001" and answer_at(f[0].url, "SELECT count(*) FROM orders") == 2:
             break
     if os.environ.get("CONTROL"):
         send(signal.SIGCONT, *journals)

@@ -170,8 +170,10 @@ fn is_question(message: &Message) -> bool {
     matches!(
         message,
         Message::Append(_)
+            | Message::BasedAppend(_)
             | Message::KeepCut(_)
             | Message::ToChecker(ToChecker::Check(_) | ToChecker::Ask { .. } | ToChecker::Sequence(_))
+            | Message::ToChecker(ToChecker::BasedSequence(..))
             | Message::ToSequencer(ToSequencer::Join { .. } | ToSequencer::Holdings(_))
     )
 }

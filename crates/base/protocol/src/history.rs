@@ -56,6 +56,15 @@ impl CutId {
     }
 }
 
+/// The newest cut that something may depend on: an entry, a grant, or the word that an attempt is void. It is that of
+/// a committed cut, and needs no digest, since a snapshot has none. See journal/recovering-uncovered-entries.md.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Basis {
+    /// It comes first, so that no cut which an override has dropped seems newer than one that it has kept.
+    pub era: Era,
+    pub epoch: Epoch,
+}
+
 impl Timeline {
     pub fn era(self) -> Era {
         Era::of(self.term)
@@ -205,9 +214,13 @@ impl CutsSeen {
         }
     }
 
+    pub fn shown(&self) -> [CutId; 2] {
+        [self.first.unwrap_or_default(), self.newest]
+    }
+
     /// A roll call also waits for one that has seen none.
     pub fn message(&self) -> ToSequencer {
-        ToSequencer::Seen([self.first.unwrap_or_default(), self.newest])
+        ToSequencer::Seen(self.shown())
     }
 }
 

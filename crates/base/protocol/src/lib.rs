@@ -34,7 +34,7 @@ pub use attachment::{Attachment, FileId};
 pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
 pub use format::ClusterVersion;
-pub use history::{Ancestry, CutId, CutsSeen, Link, Relation, SharedCutsSeen, Timeline};
+pub use history::{Ancestry, Basis, CutId, CutsSeen, Link, Relation, SharedCutsSeen, Timeline};
 pub use id::{AttemptId, Epoch, Era, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
 pub use key::{BUCKETS, Key, KeyRange};
 pub use key_set::KeySet;

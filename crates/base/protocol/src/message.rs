@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod append;
+mod awaited;
 pub mod check;
 pub mod cut;
 pub mod detour;
@@ -84,6 +85,8 @@ messages! {
     Partitioning(load::Partitioning),
 
     KeepCut(append::KeepCut),
+
+    BasedAppend(append::BasedAppend),
 }
 
 impl Message {
@@ -99,6 +102,10 @@ impl Message {
             self,
             Message::FromRouter(stream::FromRouter::Batch(_))
                 | Message::Append(append::Append { is_urgent: false, .. })
+                | Message::BasedAppend(append::BasedAppend {
+                    append: append::Append { is_urgent: false, .. },
+                    ..
+                })
                 | Message::KeepCut(_)
         )
     }
@@ -122,6 +129,7 @@ impl Message {
                         | cut::ToSequencer::Vouch
                         | cut::ToSequencer::KeptLog
                         | cut::ToSequencer::Digests(..)
+                        | cut::ToSequencer::Uncovered(_)
                 )
                 | FromRouter(_)
                 | FromChecker(_)

@@ -40,7 +40,7 @@ pub struct Topology {
     /// That of the same cut.
     #[serde(default, skip_serializing_if = "is_default")]
     pub timeline: Timeline,
-    /// Changes whenever `checkers` does, and with the first slot of a [`SlotScope`].
+    /// Changes whenever `checkers` or `cluster_version` does, and with the first slot of a [`SlotScope`].
     pub generation: Generation,
     #[serde(default, skip_serializing_if = "is_default")]
     pub succession: Succession,
@@ -87,6 +87,7 @@ pub struct Topology {
     pub full_disks: Vec<NodeId>,
     /// After a start of the whole cluster: the nodes that have yet to show the sequencer their newest cut. Any of
     /// them may be the only one to know that the other disks are old, so nothing is read or committed. Since version 9.
+    /// From version 10 on, the list is as a rule [in the leader's memory](crate::message::cut::Awaited) instead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited: BTreeSet<NodeId>,
     /// When a seal was last undone. No transaction id from before that can commit. From version 9 on.
@@ -100,6 +101,10 @@ pub struct Topology {
     /// look again. From version 10 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_handed_over: bool,
+    /// This version came with the cut that recovered the journals' entries after a start of the whole cluster. The next
+    /// cut begins a generation, whoever makes it. From version 10 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_just_recovered: bool,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -288,6 +293,7 @@ impl Topology {
             standing: Standing::Primary,
             sealed_for: BTreeMap::new(),
             is_handed_over: false,
+            has_just_recovered: false,
             unsealed: Epoch::default(),
             cold_starts: Vec::new(),
             distance: Duration::ZERO,

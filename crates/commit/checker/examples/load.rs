@@ -251,8 +251,8 @@ impl World {
 
     fn hear(&mut self, message: FromChecker) {
         let (number, reply) = match message {
-            FromChecker::Checked { revision: 0, .. } => return,
-            FromChecker::Checked { attempt, result: Ok(_), .. } => {
+            FromChecker::Checked { revision: 0, .. } | FromChecker::Granted { revision: 0, .. } => return,
+            FromChecker::Checked { attempt, result: Ok(_), .. } | FromChecker::Granted { attempt, .. } => {
                 return self.plan(attempt.number, 15, Step::Commit);
             }
             FromChecker::Checked { result, .. } => panic!("{result:?}"),
@@ -261,6 +261,7 @@ impl World {
             | FromChecker::Preview { .. }
             | FromChecker::Transferred { .. }
             | FromChecker::Sequence(_)
+            | FromChecker::BasedSequence(..)
             | FromChecker::Recall(_) => {
                 return;
             }

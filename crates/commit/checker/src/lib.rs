@@ -34,8 +34,8 @@ use protocol::message::check::{
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::detour::Detour;
 use protocol::{
-    AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
-    NodeId, Report, Time, Topology, TransactionId, limits, timing,
+    AttemptId, Basis, Changes, ClusterVersion, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange,
+    Message, Meter, Node, NodeId, Report, Time, Topology, TransactionId, limits, timing,
 };
 use sequences::Sequences;
 use std::sync::Arc;
@@ -98,6 +98,8 @@ pub struct Checker {
     outgoing: Vec<Outgoing>,
     /// The newest generation known. No other is granted.
     generation: Generation,
+    /// The newest cut by which a gateway has freed keys here, or supplied numbers. Our own stream may not have got there.
+    told_basis: Basis,
     keys: Keys,
     next_tidying: Time,
     /// When to ask next that its partitions be moved, because it is to stop.
@@ -144,6 +146,7 @@ impl Checker {
             incoming: Incoming::default(),
             outgoing: Vec::new(),
             generation,
+            told_basis: Basis::default(),
             keys: Keys::default(),
             next_tidying: Time::ZERO,
             leave_at: Time::NEVER,
@@ -372,7 +375,22 @@ impl Checker {
                 Err(refusal)
             }
         };
-        context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result });
+        let answer = match (result, self.basis()) {
+            (Ok(grant), Some(basis)) => FromChecker::Granted { attempt, revision, grant, basis },
+            (result, _) => FromChecker::Checked { attempt, revision, result },
+        };
+        context.send(attempt.gateway, answer);
+    }
+
+    /// The newest cut that any of our answers may depend on, once gateways can read that.
+    fn basis(&self) -> Option<Basis> {
+        let is_read = self.subscriber.topology().cluster_version >= ClusterVersion::V10;
+        is_read.then(|| self.told_basis.max(self.subscriber.basis()))
+    }
+
+    fn abandon(&mut self, attempt: AttemptId) {
+        self.huge.abandon(attempt);
+        self.drop_intent(attempt);
     }
 
     /// Counts a request for placement, under each of its keys in turn.
@@ -594,9 +612,10 @@ impl Node for Checker {
         self.waits.count(Stage::Thread);
         match message {
             ToChecker::Check(check) => self.receive_check(check, context),
-            ToChecker::Abandon(attempt) => {
-                self.huge.abandon(attempt);
-                self.drop_intent(attempt);
+            ToChecker::Abandon(attempt) => self.abandon(attempt),
+            ToChecker::AbandonVoid(attempt, basis) => {
+                self.told_basis = self.told_basis.max(basis);
+                self.abandon(attempt)
             }
             ToChecker::Ask { id, question } => self.answer(from, id, question, context),
             // It may be about a queue entry that the transaction has since taken anew.
@@ -618,6 +637,10 @@ impl Node for Checker {
             ToChecker::TransferReceived(generation) => self.forget_transfer(from, generation),
             ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
             ToChecker::Sequence(message) => self.answer_as_owner(from, message, context),
+            ToChecker::BasedSequence(message, basis) => {
+                self.told_basis = basis.max(self.told_basis);
+                self.answer_as_owner(from, message, context)
+            }
             ToChecker::Renew(leases) => self.progressed |= self.lock_table.renew(leases, context.now),
         }
     }

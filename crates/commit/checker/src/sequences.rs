@@ -60,7 +60,9 @@ impl Checker {
             true => self.sequences.answer(from, message, context),
             false => Answer::NotOwner,
         };
-        context.send(from, FromChecker::Sequence(FromOwner { id, generation: self.generation, answer }));
+        let reply = FromOwner { id, generation: self.generation, answer };
+        let based = self.basis().map(|basis| FromChecker::BasedSequence(reply, basis));
+        context.send(from, based.unwrap_or(FromChecker::Sequence(reply)));
     }
 }
 

@@ -1241,6 +1241,9 @@ fn read_write_set(snapshot: Epoch, uses: &[&str]) -> ReadWriteSet {
 fn describe(message: FromChecker) -> String {
     let letter = |number: u64| char::from(number as u8);
     let (number, words) = match message {
+        FromChecker::Granted { .. } | FromChecker::BasedSequence(..) => {
+            unreachable!("these stories are at the oldest cluster version")
+        }
         FromChecker::Checked { attempt, result, .. } => (
             attempt.number,
             match result {

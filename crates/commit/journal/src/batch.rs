@@ -1,5 +1,7 @@
 //! What one command of the log holds: many small entries and perhaps a [cut](crate::kept_cuts), or one piece of a large entry.
 //!
+//! From version 10 on, either begins with the newest [`Basis`] of its entries.
+//!
 //! A large entry is cut into pieces at consecutive indexes, so that no message, sync or turn grows
 //! with it. Each piece names the index of the last.
 //!
@@ -11,7 +13,7 @@ use consensus::Group;
 use protocol::codec::{self, Malformed, put_bytes, put_varint, take_bytes, take_varint};
 use protocol::message::append::Entry;
 use protocol::message::tail::BatchDigest;
-use protocol::{Changes, CutId, Epoch, Fatal, Generation, Position};
+use protocol::{Basis, Changes, CutId, Epoch, Fatal, Generation, Position};
 use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,18 +21,41 @@ use xxhash_rust::xxh3::xxh3_64;
 const NOT_A_PIECE: u64 = 0;
 /// Likewise, and is followed by a cut. No piece has this index, which is that of the first members. Since version 9.
 const NAMES_A_CUT: u64 = 1;
+/// Comes before either of those, and is followed by a basis. No piece has this index either. Since version 10.
+const NAMES_A_BASIS: u64 = 2;
 /// Any tail or fetch may start a search for the last batch with entries. After this many without, it finds none.
 const MOST_BATCHES_SEARCHED: usize = 64;
 
-pub fn begin(cut: Option<CutId>, capacity_bytes: usize) -> Vec<u8> {
+fn begin_with(basis: Option<Basis>, capacity_bytes: usize) -> Vec<u8> {
     let mut batch = Vec::with_capacity(capacity_bytes);
+    if let Some(basis) = basis {
+        put_varint(&mut batch, NAMES_A_BASIS);
+        put_bytes(&mut batch, &codec::encode(&basis));
+    }
+    batch
+}
+
+pub fn begin(basis: Option<Basis>, cut: Option<CutId>, capacity_bytes: usize) -> Vec<u8> {
+    let mut batch = begin_with(basis, capacity_bytes);
     put_varint(&mut batch, if cut.is_some() { NAMES_A_CUT } else { NOT_A_PIECE });
     cut.inspect(|cut| put_bytes(&mut batch, &codec::encode(cut)));
     batch
 }
 
+fn take_basis<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
+    let Some(after) = rest.strip_prefix(&[NAMES_A_BASIS as u8]) else { return Ok(None) };
+    *rest = after;
+    take_bytes(rest).map(Some)
+}
+
+pub fn basis((position, batch): &(Position, Bytes)) -> Result<Option<Basis>, Fatal> {
+    let basis = take_basis(&mut &batch[..]).and_then(|bytes| bytes.map(codec::decode).transpose());
+    basis.map_err(|Malformed| Fatal(format!("{position:?} is not a journal's batch")))
+}
+
 /// What comes before the entries: the index of the last piece or [`NOT_A_PIECE`], and an encoded cut.
 fn take_head<'a>(rest: &mut &'a [u8]) -> Result<(u64, Option<&'a [u8]>), Malformed> {
+    take_basis(rest)?;
     match if rest.is_empty() { NOT_A_PIECE } else { take_varint(rest)? } {
         NAMES_A_CUT => Ok((NOT_A_PIECE, Some(take_bytes(rest)?))),
         last => Ok((last, None)),
@@ -47,8 +72,8 @@ pub fn push(entry: &Entry, batch: &mut Vec<u8>) {
     put_bytes(batch, entry.changes.as_bytes());
 }
 
-pub fn piece(piece: &Entry, last_index: u64) -> Bytes {
-    let mut batch = Vec::with_capacity(piece.changes.as_bytes().len() + 40);
+pub fn piece(piece: &Entry, basis: Option<Basis>, last_index: u64) -> Bytes {
+    let mut batch = begin_with(basis, piece.changes.as_bytes().len() + 64);
     put_varint(&mut batch, last_index);
     push(piece, &mut batch);
     batch.into()

@@ -44,10 +44,7 @@ impl Continuity {
         context: &mut Context,
     ) -> bool {
         let Tail { session, covered, settled, .. } = *tail;
-        let lacking = match holds(group, covered) {
-            true => digest.filter(|digest| self.has_another_batch(*digest, group)).map(|it| it.position),
-            false => Some(covered),
-        };
+        let lacking = self.lacking(covered, digest, group);
         self.is_confirmed = lacking.is_none();
         if let Some(lacking) = lacking {
             group.rouse(context);
@@ -61,6 +58,19 @@ impl Continuity {
             context.send(router, FromJournal::Trimmed { journal, session });
         }
         holds(group, settled)
+    }
+
+    /// Where the log differs from what a cut has `covered`, if it does.
+    pub fn lacking(
+        &mut self,
+        covered: Position,
+        digest: Option<BatchDigest>,
+        group: &Group,
+    ) -> Option<Position> {
+        match holds(group, covered) {
+            true => digest.filter(|digest| self.has_another_batch(*digest, group)).map(|it| it.position),
+            false => Some(covered),
+        }
     }
 
     /// A batch that has been trimmed, or cannot be read, proves nothing.

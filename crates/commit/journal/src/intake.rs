@@ -10,7 +10,7 @@ use crate::{Config, batch};
 use bytes::Bytes;
 use consensus::Group;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{Context, Epoch, HashMap, NodeId, Time};
+use protocol::{Basis, Context, Epoch, HashMap, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -32,6 +32,8 @@ pub struct Intake {
     /// The indexes of the newest large entry, and those of its pieces that are yet to be proposed.
     large: Range<u64>,
     pieces: VecDeque<Entry>,
+    /// The newest of any append that this leader has taken. Each batch with entries names it.
+    basis: Option<Basis>,
     /// Proposed, and not yet committed: the index, the gateway and the append's number.
     proposed: VecDeque<(u64, NodeId, u64)>,
     counters: Counters,
@@ -75,6 +77,7 @@ impl Intake {
             cuts: KeptCuts::default(),
             large: 0..0,
             pieces: VecDeque::new(),
+            basis: None,
             proposed: VecDeque::new(),
             counters: Counters::default(),
         }
@@ -85,6 +88,7 @@ impl Intake {
         &mut self,
         from: NodeId,
         append: Append,
+        basis: Option<Basis>,
         open_term: Option<u64>,
         group: &Group,
         context: &mut Context,
@@ -110,6 +114,7 @@ impl Intake {
             return self.refuse(from, number, group, context);
         }
         self.counters.appends += u64::from(entry.is_some());
+        self.basis = self.basis.max(basis);
         self.waiting_bytes += cost_bytes(entry.as_ref());
         self.waiting.push_back(Waiting { gateway: from, number, entry, wants_position });
     }
@@ -124,7 +129,7 @@ impl Intake {
         self.proposed.clear();
         self.pieces.clear();
         self.cuts = KeptCuts::default();
-        self.large = 0..0;
+        (self.large, self.basis) = (0..0, None);
         self.waiting_bytes = 0;
         for Waiting { gateway, number, .. } in std::mem::take(&mut self.waiting) {
             self.refuse(gateway, number, group, context);
@@ -160,7 +165,7 @@ impl Intake {
                 let place = self.large.end - 1 - self.pieces.len() as u64;
                 assert_eq!(group.last().index + 1, place, "a piece misses its place among {:?}", self.large);
                 self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
-                self.propose_batch(batch::piece(&piece, self.large.end - 1), group);
+                self.propose_batch(batch::piece(&piece, self.basis, self.large.end - 1), group);
                 self.pacer.note_batch(self.large.end - 1, context.now);
             } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config))
                 || self.cuts.unwritten().is_some()
@@ -198,7 +203,8 @@ impl Intake {
         );
         let mut placed = BTreeMap::<NodeId, Vec<u64>>::new();
         let cut = self.cuts.unwritten();
-        let mut batch = batch::begin(cut, self.waiting_bytes.min(self.config.batch_bytes) as usize);
+        let mut batch =
+            batch::begin(self.basis, cut, self.waiting_bytes.min(self.config.batch_bytes) as usize);
         let (empty_length, first) = (batch.len(), self.proposed.len());
         while ((batch.len() - empty_length) as u64) < self.config.batch_bytes
             && let Some(next) = self.waiting.pop_front_if(|next| !next.is_large(&self.config))

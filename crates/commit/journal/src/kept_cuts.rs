@@ -1,7 +1,6 @@
-//! Puts in the log the cuts by which gateways are about to acknowledge commits.
+//! Puts in the log the cuts that gateways have gone by, so that a sequencer which forgets one is noticed.
 //!
-//! An entry that no cut covers may be what a loss of power has left, or a commit whose cut the sequencer has forgotten.
-//! Only the cut itself tells which. It rides with the next batch, so a busy journal makes no further sync.
+//! A cut rides with the next batch, so a busy journal makes no further sync.
 //!
 //! Invariant: a gateway is answered only once a committed batch names a cut that is no older than its own.
 
@@ -24,8 +23,8 @@ pub struct KeptCuts {
 
 impl KeptCuts {
     /// `seen` is no older than any cut that earlier leaders have written. So the cuts in the log only rise.
-    pub fn ask(&mut self, gateway: NodeId, cut: CutId, seen: CutId) {
-        if self.askers.len() < limits::BACKLOG {
+    pub fn ask(&mut self, asker: Option<NodeId>, cut: CutId, seen: CutId) {
+        if let Some(gateway) = asker.filter(|_| self.askers.len() < limits::BACKLOG) {
             self.askers.push((gateway, cut));
         }
         if cut > self.wanted {

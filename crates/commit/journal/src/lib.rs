@@ -12,6 +12,7 @@ mod kept_cuts;
 mod outlet;
 mod pacer;
 mod report;
+mod uncovered;
 
 pub use batch::unpack_all;
 
@@ -22,16 +23,17 @@ use intake::Intake;
 use kept_cuts::CutFinder;
 use outlet::Outlet;
 use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
-use protocol::message::append::KeepCut;
-use protocol::message::cut::FromSequencer;
+use protocol::message::append::{Append, BasedAppend, KeepCut};
+use protocol::message::cut::{FromSequencer, GetUncovered};
 use protocol::message::tail::{BatchDigest, FromJournal, Tail, ToJournal, Trim};
 use protocol::{
-    Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology,
-    codec, limits, timing,
+    Basis, Context, CutId, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time,
+    Topology, codec, limits, timing,
 };
 use report::Reporter;
 use std::sync::Arc;
 use std::time::Duration;
+use uncovered::Inquiry;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -97,6 +99,7 @@ pub struct Journal {
     /// The term in which the intake and the outlet last saw this replica lead.
     leading: Option<u64>,
     continuity: Continuity,
+    inquiry: Inquiry,
     /// The newest goes to the disk after new entries and with each trim, so a journal that is newer than the sequencer
     /// shows that.
     seen: CutsSeen,
@@ -132,6 +135,7 @@ impl Journal {
         stated.max(cut_finder.find(&group)?).into_iter().for_each(|cut| seen.note(cut));
         let mut journal = Journal {
             continuity: Continuity::default(),
+            inquiry: Inquiry::default(),
             seen,
             cut_finder,
             committed_when_seen: [group.committed(); 2],
@@ -229,12 +233,39 @@ impl Journal {
         }
     }
 
-    /// A gateway of another history gets no answer, and so acknowledges nothing.
-    fn keep_cut(&mut self, gateway: NodeId, cut: CutId, context: &mut Context) {
+    /// Returns whether the next batch will name `cut`, or a later one. A gateway of another history gets no answer.
+    fn keep_cut(&mut self, asker: Option<NodeId>, cut: CutId, context: &mut Context) -> bool {
         self.group.rouse(context);
         let newest = self.seen.newest();
-        if self.leading.is_some() && !cut.timeline.contradicts(cut.epoch, newest.timeline, newest.epoch) {
-            self.intake.cuts.ask(gateway, cut, newest);
+        let is_kept =
+            self.leading.is_some() && !cut.timeline.contradicts(cut.epoch, newest.timeline, newest.epoch);
+        if is_kept {
+            self.intake.cuts.ask(asker, cut, newest);
+        }
+        is_kept
+    }
+
+    fn append(
+        &mut self,
+        gateway: NodeId,
+        append: Append,
+        named: Option<(Basis, CutId)>,
+        context: &mut Context,
+    ) {
+        self.group.rouse(context);
+        let is_open =
+            !self.is_over_budget() && named.is_none_or(|(_, cut)| self.keep_cut(None, cut, context));
+        let (basis, term) = (named.map(|(basis, _)| basis), self.leading.filter(|_| is_open));
+        self.intake.receive(gateway, append, basis, term, &self.group, context);
+    }
+
+    /// A log that has forgotten gets no further entry, and gives no answer. The routers' tails expose it.
+    fn hear_inquiry(&mut self, sequencer: NodeId, question: GetUncovered, context: &mut Context) {
+        self.group.rouse(context);
+        if self.leading.is_some()
+            && self.continuity.lacking(question.covered, question.digest, &self.group).is_none()
+        {
+            self.inquiry.ask(sequencer, question);
         }
     }
 
@@ -245,7 +276,7 @@ impl Journal {
             return;
         }
         self.leading = leading;
-        self.continuity = Continuity::default();
+        (self.continuity, self.inquiry) = Default::default();
         self.intake.reset(&self.group, context);
         self.outlet.drop_tails();
         if let (Some(term), Some(journal)) = (leading, self.id) {
@@ -284,12 +315,11 @@ impl Node for Journal {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
-            Message::Append(append) => {
-                self.group.rouse(context);
-                let term = self.leading.filter(|_| !self.is_over_budget());
-                self.intake.receive(from, append, term, &self.group, context);
+            Message::Append(append) => self.append(from, append, None, context),
+            Message::BasedAppend(BasedAppend { append, basis, cut }) => {
+                self.append(from, append, Some((basis, cut)), context)
             }
-            Message::KeepCut(KeepCut(cut)) => self.keep_cut(from, cut, context),
+            Message::KeepCut(KeepCut(cut)) => _ = self.keep_cut(Some(from), cut, context),
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
@@ -299,6 +329,9 @@ impl Node for Journal {
             }
             Message::FromSequencer(FromSequencer::Clock { sent, arrived }) => {
                 self.intake.pacer.hear_clock(from, sent, arrived, context.now)
+            }
+            Message::FromSequencer(FromSequencer::GetUncovered(question)) => {
+                self.hear_inquiry(from, *question, context)
             }
             Message::ToJournal(message) => self.receive_from_router(from, message, context),
             _ => {}
@@ -317,6 +350,9 @@ impl Node for Journal {
         self.trim();
         self.ask_for_flush_if_short_of_room(context);
         self.seen.tick(&self.topology.sequencer, context);
+        if let Some(id) = self.id {
+            self.inquiry.tick(id, &self.seen, &mut self.group, context)?;
+        }
         let next_batch = match self.continuity.is_confirmed {
             true => self.intake.propose(&mut self.group, context),
             false => Time::NEVER,

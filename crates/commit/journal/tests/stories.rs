@@ -3,12 +3,12 @@
 use consensus::MemoryDisk;
 use journal::{Config, Journal};
 use protocol::message::Credit;
-use protocol::message::append::{Append, AppendReply, Entry, KeepCut};
-use protocol::message::cut::{FromSequencer, ToSequencer};
+use protocol::message::append::{Append, AppendReply, BasedAppend, Entry, KeepCut};
+use protocol::message::cut::{FromSequencer, GetUncovered, ToSequencer, Uncovered};
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail, ToJournal, Trim};
 use protocol::{
-    AttemptId, Change, Context, CutId, Epoch, Generation, JournalId, JournalSpec, Key, KeyRange, Message,
-    Node, NodeId, Operation, Position, Topology,
+    AttemptId, Basis, Change, Context, CutId, Epoch, Generation, JournalId, JournalSpec, Key, KeyRange,
+    Message, Node, NodeId, Operation, Position, Topology,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -421,4 +421,48 @@ fn a_cut_that_ends_an_earlier_term_is_served_as_committed() {
     }));
     assert!(slices.last().is_some_and(|it| it.through.term > rig.term), "{slices:?}");
     assert!(slices.iter().all(|it| it.committed == it.through), "{slices:?}");
+}
+
+fn basis(epoch: u64) -> Basis {
+    Basis { epoch: Epoch(epoch), ..Basis::default() }
+}
+
+/// What the leader tells a sequencer whose last cut has this epoch and has `covered` so much.
+fn uncovered(rig: &mut Rig, epoch: u64, covered: Position) -> Option<Uncovered> {
+    let question = GetUncovered { timeline: Default::default(), last: basis(epoch), covered, digest: None };
+    rig.send(0, FromSequencer::GetUncovered(Box::new(question)));
+    rig.run(50);
+    rig.received.drain(..).find_map(|message| match message {
+        Message::ToSequencer(ToSequencer::Uncovered(answer)) => Some(*answer),
+        _ => None,
+    })
+}
+
+#[test]
+fn an_uncovered_entry_shows_its_basis_whatever_its_size() {
+    for piece_bytes in [1, 1_000] {
+        let mut rig = Rig::new(Config { piece_bytes, ..Config::default() });
+        let attempt = AttemptId { gateway: US, number: 1 };
+        let changes = b"abc".chunks(1).map(|key| Change { key, attempt, operation: Operation::Delete });
+        let entry = Entry { deadline: Epoch(100), generation: Generation(0), changes: changes.collect() };
+        let append = Append { number: 1, term: rig.term, entry: Some(entry), ..Append::default() };
+        rig.send(0, BasedAppend { append, basis: basis(7), cut: CutId::default() });
+        assert_eq!(rig.heard(), ["durable 1"]);
+        assert_eq!(uncovered(&mut rig, 6, Position::default()).unwrap().later, Some(basis(7)));
+        let answer = uncovered(&mut rig, 7, Position::default()).unwrap();
+        assert_eq!(
+            (answer.later, rig.fetch(1, answer.through).unwrap().replace(' ', "")),
+            (None, "abc".into())
+        );
+    }
+}
+
+#[test]
+fn only_a_leader_with_a_quorum_and_the_covered_entries_says_what_is_uncovered() {
+    let mut rig = Rig::new(Config::default());
+    let beyond_the_log = Position { index: 99, term: rig.term };
+    assert!(uncovered(&mut rig, 5, beyond_the_log).is_none());
+    assert!(uncovered(&mut rig, 5, Position::default()).is_some());
+    (rig.replicas[1], rig.replicas[2]) = (None, None);
+    assert!(uncovered(&mut rig, 6, Position::default()).is_none());
 }

@@ -168,7 +168,7 @@ impl Router {
                 cuts.into_iter().for_each(|(node, cut)| self.sessions.note_known(node, cut));
                 self.stirred = true;
             }
-            FromSequencer::Clock { .. } => {}
+            FromSequencer::Clock { .. } | FromSequencer::GetUncovered(_) => {}
         }
     }
 

@@ -31,12 +31,17 @@ impl Continuity {
     /// `node` has seen `cut`.
     pub fn check(&mut self, node: NodeId, cut: CutId) -> Relation {
         let relation = self.ancestry.relation_of(cut);
-        if matches!(relation, Relation::Ahead | Relation::Diverged)
-            && self.suspected.note_cut(node, cut.epoch)
-        {
-            self.doubted_after = Some(self.ancestry.newest().epoch);
+        if matches!(relation, Relation::Ahead | Relation::Diverged) {
+            self.suspect_cut(node, cut.epoch);
         }
         relation
+    }
+
+    /// `node` knows of a cut of `epoch`, which we lack.
+    pub fn suspect_cut(&mut self, node: NodeId, epoch: Epoch) {
+        if self.suspected.note_cut(node, epoch) {
+            self.doubted_after = Some(self.ancestry.newest().epoch);
+        }
     }
 
     /// Whether the cut that brought in some topology is of our history. `None` if it or any other may have been forgotten.
@@ -63,6 +68,11 @@ impl Continuity {
 
     pub fn is_in_doubt(&self) -> bool {
         self.doubted_after.is_some()
+    }
+
+    /// For a leader that may make no cut. Any entry that it proposes from now on proves these losses, by committing.
+    pub fn take_doubt(&mut self) -> Option<Losses> {
+        self.doubted_after.take().map(|_| self.suspected.clone())
     }
 
     /// Whether a doubt waits for a cut that has yet to be proposed.

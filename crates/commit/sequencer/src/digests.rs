@@ -34,6 +34,10 @@ impl Digests {
         Digests { covered: covered.iter().copied().collect(), reported: BTreeMap::new() }
     }
 
+    pub fn last_covered(&self, journal: JournalId) -> Option<BatchDigest> {
+        self.covered.get(&journal).copied()
+    }
+
     /// Returns false if a cut has covered another batch at that position.
     pub fn hear(&mut self, journal: JournalId, shown: BatchDigest) -> bool {
         match self.covered.get(&journal) {

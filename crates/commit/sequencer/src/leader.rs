@@ -9,18 +9,19 @@ use crate::continuity::Continuity;
 use crate::digests::Digests;
 use crate::history::{History, State};
 use crate::pacer::Pacer;
+use crate::recovery::Recovery;
 use crate::retention::{Retention, Verdict};
 use crate::roll_call::{self, RollCall};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
 use protocol::message::admin::Admin;
-use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
+use protocol::message::cut::{Awaited, Cut, FromSequencer, Holdings, Losses, Pace, Uncovered};
 use protocol::message::stream::Progress;
 use protocol::message::tail::{BatchDigest, Trim};
 use protocol::{
-    Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap,
-    Relation, Role, Time, Topology, timing,
+    ClusterVersion, Context, CutId, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner,
+    Position, RangeMap, Relation, Role, Time, Topology, timing,
 };
 use rand::Rng;
 use std::sync::Arc;
@@ -49,8 +50,10 @@ pub struct Leader {
     has_news: bool,
     pub continuity: Continuity,
     digests: Digests,
-    /// The next cut begins a generation. After a cold start the journals may be from a later moment than our log, and
-    /// their entries of many lost epochs, void ones too, must not commit together in one.
+    /// While there is one, no cut is made.
+    recovery: Option<Recovery>,
+    /// The next cut begins a generation, unless it ends a recovery. After a cold start the journals may be from a later
+    /// moment than our log, and their entries of many lost epochs, void ones too, must not commit together in one.
     voids_entries: bool,
     /// The next cut tells the slots' readers of the cold start.
     lists_start: bool,
@@ -67,6 +70,17 @@ pub struct Leader {
     notices: usize,
 }
 
+/// What has happened since the last cut.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Start {
+    /// This replica has seen a leader make cuts.
+    Warm,
+    /// It has not, but a peer or an operator has vouched for its log.
+    Vouched,
+    /// All replicas that had the last cuts may be on old disks.
+    Cold,
+}
+
 fn may_propose(group: &Group) -> bool {
     group.last().index - group.applied().index < MOST_CUTS_IN_FLIGHT && !group.is_handing_over()
 }
@@ -76,7 +90,7 @@ impl Leader {
         term: u64,
         history: &History,
         last_leader: Option<LastLeader>,
-        is_cold: bool,
+        start: Start,
         config: &Config,
         context: &mut Context,
     ) -> Leader {
@@ -86,9 +100,14 @@ impl Leader {
             context.send(reporter, FromSequencer::Leader { leader: context.me, term });
         }
         let Cut { epoch, unwanted, .. } = *state.cut;
+        let (topology, is_cold) = (&state.topology, start != Start::Warm);
+        let calls_roll = config.calls_roll && start == Start::Cold;
+        let may_have_entries = topology.checkers.values().any(Option::is_some);
+        let recovers =
+            start == Start::Cold && may_have_entries && topology.cluster_version >= ClusterVersion::V10;
         Leader {
             term,
-            config: config.clone(),
+            config: Config { calls_roll, ..config.clone() },
             clock: Clock::start(context.now),
             first_epoch: epoch,
             proposed_at: Time::ZERO,
@@ -99,7 +118,8 @@ impl Leader {
             has_news: false,
             continuity: Continuity::new(history.ancestry.clone(), term, context.random.random()),
             digests: Digests::new(&history.digests),
-            voids_entries: is_cold && state.topology.checkers.values().any(Option::is_some),
+            recovery: recovers.then(|| Recovery::new(topology, calls_roll)),
+            voids_entries: is_cold && may_have_entries || topology.has_just_recovered,
             lists_start: is_cold && !state.topology.slots.is_empty(),
             roll_call: RollCall::default(),
             watermark: Watermark::new(&state.topology, config.router_timeout),
@@ -187,6 +207,26 @@ impl Leader {
         }
     }
 
+    pub fn hear_uncovered(&mut self, replica: NodeId, answer: Uncovered) {
+        let Uncovered { journal, timeline, through, later, seen } = answer;
+        if timeline != self.continuity.timeline || !self.may_speak_for(replica, journal) {
+            return;
+        }
+        self.hear_seen(replica, seen);
+        if let Some(recovery) = &mut self.recovery {
+            later.into_iter().for_each(|basis| self.continuity.suspect_cut(replica, basis.epoch));
+            recovery.hear_journal(journal, through);
+        }
+    }
+
+    pub fn stop_waiting_for(&mut self, nodes: &[NodeId]) {
+        self.recovery.iter_mut().for_each(|recovery| recovery.give_up(nodes, &self.proposed.topology));
+    }
+
+    pub fn awaited(&self) -> Awaited {
+        self.recovery.as_ref().map(|recovery| recovery.awaited(&self.roll_call)).unwrap_or_default()
+    }
+
     pub fn hear_restart(&mut self, node: NodeId) {
         self.roll_call.hear_restart(node, &self.proposed.topology);
     }
@@ -246,6 +286,9 @@ impl Leader {
     }
 
     pub fn consider(&mut self, topology: Arc<Topology>, oldest: &Cut) {
+        if self.recovery.is_some() {
+            return;
+        }
         let (mut topology, State { topology: current, cut: newest, .. }) =
             (Arc::unwrap_or_clone(topology), &self.proposed);
         self.slot_changes.rebase(&mut topology, current);
@@ -309,9 +352,13 @@ impl Leader {
         &mut self,
         group: &mut Group,
         history: &History,
-        losses: &Losses,
+        losses: &mut Losses,
         context: &mut Context,
     ) -> Result<Time, Fatal> {
+        if let Some(wake) = self.recover(group, history, losses, context)? {
+            self.clock.stop();
+            return Ok(wake);
+        }
         if self.continuity.is_in_doubt() || !losses.cuts.is_empty() {
             // Nothing is ordered, moved or trimmed. The only cuts are those that settle a doubt.
             self.next_topology = None;
@@ -341,6 +388,39 @@ impl Leader {
         let next_cut = self.cut_if_due(losses, group, context.now);
         let is_busy = self.covered_at.is_some_and(|at| now - at < Cut::IDLE_INTERVAL);
         Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
+    }
+
+    /// Returns when to look again, for as long as no other cut may be made.
+    fn recover(
+        &mut self,
+        group: &mut Group,
+        history: &History,
+        losses: &mut Losses,
+        context: &mut Context,
+    ) -> Result<Option<Time>, Fatal> {
+        let Some(recovery) = &mut self.recovery else { return Ok(None) };
+        if recovery.settle_doubts(&mut self.continuity, group, losses) || !losses.cuts.is_empty() {
+            return Ok(Some(Time::NEVER));
+        }
+        if !losses.is_empty() {
+            // A journal has forgotten, so nothing more is covered. Empty cuts let the data be read.
+            self.recovery = None;
+            return Ok(None);
+        }
+        let awaited = recovery.awaited(&self.roll_call);
+        if awaited.is_empty() && may_propose(group) {
+            let positions = recovery.positions(&self.proposed.cut);
+            self.cut(positions, group);
+            return Ok(self.recovery.is_some().then_some(Time::NEVER));
+        }
+        if context.now < recovery.call_at {
+            return Ok(Some(recovery.call_at));
+        }
+        recovery.call(&awaited, self.continuity.timeline, &self.proposed, &self.digests, context);
+        let next_call = recovery.call_at;
+        // A replica whose topology is old may not know whom to show its cut.
+        self.notify_journals(group, history, context)?;
+        Ok(Some(next_call))
     }
 
     fn review(&mut self, context: &mut Context) {
@@ -422,7 +502,7 @@ impl Leader {
     fn cut_if_due(&mut self, losses: &Losses, group: &mut Group, real_time: Time) -> Time {
         let (now, State { cut: last, topology, .. }) = (self.clock.now, &self.proposed);
         let latest = self.proposed_at + Cut::IDLE_INTERVAL;
-        let must_cut = now >= latest || self.next_topology.is_some();
+        let must_cut = now >= latest || self.next_topology.is_some() || topology.has_just_recovered;
         if !must_cut && !self.has_news {
             return latest;
         }
@@ -460,7 +540,9 @@ impl Leader {
 
     fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {
         let State { cut: last, topology: current, .. } = &self.proposed;
-        let epoch = self.next_epoch();
+        let recovers = self.recovery.is_some();
+        // Whatever a forgotten cut has committed is in time for this epoch.
+        let epoch = if recovers { last.epoch.next() } else { self.next_epoch() };
         for &(journal, new) in &positions {
             let old = last.position(journal);
             assert!(
@@ -468,8 +550,8 @@ impl Leader {
                 "a cut would take {journal} from {old:?} to {new:?}"
             );
         }
-        let may_change_schema =
-            positions != last.positions && self.watermark.may_change_schema(current, self.clock.now);
+        let may_change_schema = positions != last.positions
+            && (recovers || self.watermark.may_change_schema(current, self.clock.now));
         let schema_changed = if may_change_schema { epoch } else { last.schema_changed };
         // Only an override makes a term leap.
         let era = Era::of(self.term);
@@ -477,7 +559,7 @@ impl Leader {
             let next = self.next_topology.get_or_insert_with(|| Topology::clone(current));
             next.past_eras.insert(current.era(), last.epoch);
         }
-        let voids_entries = std::mem::take(&mut self.voids_entries);
+        let voids_entries = !recovers && std::mem::take(&mut self.voids_entries);
         if voids_entries {
             let next = self.next_topology.get_or_insert_with(|| Topology::clone(current));
             if self.config.calls_roll {
@@ -485,12 +567,13 @@ impl Leader {
             }
         }
         let lists_start = std::mem::take(&mut self.lists_start);
-        if lists_start {
+        if lists_start || recovers {
             self.next_topology.get_or_insert_with(|| Topology::clone(current));
         }
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, self.continuity.timeline, epoch, voids_entries);
             proposal::list_starts(&mut next, current, lists_start);
+            next.has_just_recovered = recovers;
             next.succession = self.assignment.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.checkers != current.checkers {
@@ -518,6 +601,8 @@ impl Leader {
         });
         if group.propose(cut.to_stored_with(&self.digests.cover(&cut))).is_some() {
             self.continuity.note_proposal(&cut);
+            // Whoever a recovery has heard is not called again.
+            self.config.calls_roll &= self.recovery.take().is_none();
             let next = self.proposed.after(Arc::new(cut));
             if next.cut.topology.is_some() {
                 self.slot_changes.note(&self.proposed.topology, &next.topology);

@@ -23,6 +23,7 @@ mod leader;
 mod pacer;
 mod paths;
 mod proposal;
+mod recovery;
 mod retention;
 mod roll_call;
 mod stored;
@@ -38,7 +39,7 @@ use audience::Audience;
 use consensus::{Disk, Event, Group};
 use digests::CoveredDigests;
 use history::{History, State};
-use leader::{Leader, MOST_CUTS_IN_FLIGHT};
+use leader::{Leader, MOST_CUTS_IN_FLIGHT, Start};
 use protocol::message::admin::Admin;
 use protocol::message::check::{FromChecker, Reply};
 use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
@@ -179,7 +180,6 @@ impl Sequencer {
     /// has vouched too.
     fn owes_roll_call(&self) -> bool {
         (self.is_cold || self.has_missed_cuts)
-            && self.config.calls_roll
             && !self.is_vouched_for
             && Era::of(self.group.term()) <= self.topology.era()
     }
@@ -287,6 +287,7 @@ impl Sequencer {
             | ToSequencer::Vouch
             | ToSequencer::KeptLog
             | ToSequencer::Digests(..)
+            | ToSequencer::Uncovered(_)
             | ToSequencer::Alarm(_) => {}
         }
     }
@@ -370,6 +371,9 @@ impl Node for Sequencer {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
+            Message::Admin(Admin::StopWaitingFor(nodes)) => {
+                self.leader.iter_mut().for_each(|leader| leader.stop_waiting_for(&nodes))
+            }
             Message::Admin(Admin::CheckOrigin { origin, witness }) => {
                 if let Some(leader) = &mut self.leader
                     && let Some(is_kept) = leader.continuity.check_origin(origin, witness)
@@ -402,6 +406,9 @@ impl Node for Sequencer {
             }
             Message::ToSequencer(ToSequencer::Digests(journal, digests)) => {
                 self.leader.iter_mut().for_each(|leader| leader.hear_digests(from, journal, &digests))
+            }
+            Message::ToSequencer(ToSequencer::Uncovered(answer)) => {
+                self.leader.iter_mut().for_each(|leader| leader.hear_uncovered(from, *answer))
             }
             Message::ToSequencer(ToSequencer::Pace(pace)) => {
                 self.leader.iter_mut().for_each(|leader| leader.hear_pace(from, pace, context))
@@ -438,7 +445,11 @@ impl Node for Sequencer {
         }
         self.answer_snapshot_requests(context)?;
         self.alarm.tick(&self.topology.sequencer, context);
-        let calls_roll = self.owes_roll_call();
+        let start = match self.owes_roll_call() {
+            true => Start::Cold,
+            false if self.is_cold => Start::Vouched,
+            false => Start::Warm,
+        };
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
         self.seen.note(history.newest.cut.id());
         self.seen.tick(&self.topology.sequencer, context);
@@ -447,19 +458,12 @@ impl Node for Sequencer {
             let leader = self.leader.get_or_insert_with(|| {
                 let last =
                     self.followed.take().map(|(node, at)| LastLeader { node, silence: context.now - at });
-                Leader::new(
-                    term,
-                    history,
-                    last,
-                    self.is_cold || calls_roll,
-                    &Config { calls_roll, ..self.config.clone() },
-                    context,
-                )
+                Leader::new(term, history, last, start, &self.config, context)
             });
             leader.clock.advance(context.now);
             leader.least_tick = self.audience.least_tick();
             leader.allow_for(self.topology.distance, &self.config);
-            wake = wake.min(leader.tick(&mut self.group, history, &self.alarm.losses, context)?);
+            wake = wake.min(leader.tick(&mut self.group, history, &mut self.alarm.losses, context)?);
         }
         if let Some((router, request, after)) = self.questions.pop_front() {
             let cuts = match after {
@@ -503,6 +507,7 @@ impl Node for Sequencer {
             ("sequencer_unwanted_epoch", newest.map_or(0, |cut| cut.unwanted.0)),
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.to_owned(), value));
+        let metrics = metrics.chain(self.leader.iter().flat_map(|leader| leader.awaited().metrics()));
         Report {
             ready: self.group.is_ready() && !self.has_diverged && !self.awaits_roll_call(),
             leader: self.leader.is_some(),

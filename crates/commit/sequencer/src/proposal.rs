@@ -102,7 +102,9 @@ pub fn check(
 
 pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
     let has_new_slot_scope = next.slot_scopes().any(|new| current.slot_scopes().all(|old| old != new));
-    next.checkers != current.checkers || has_new_slot_scope || unseals(next, current)
+    // No entry or grant from before version 10 names its basis, so none of those may be recovered.
+    let is_upgrade = next.cluster_version != current.cluster_version;
+    next.checkers != current.checkers || is_upgrade || has_new_slot_scope || unseals(next, current)
 }
 
 /// The entries that the seal has held up must then be void, since their clients may have been told that they failed.
@@ -160,6 +162,13 @@ mod tests {
         };
         assert_ne!(start(1, 100), start(2, 100));
         assert!(image.generation < start(u32::MAX, 100) && start(u32::MAX, 100) < start(0, 101));
+    }
+
+    #[test]
+    fn an_upgrade_begins_a_generation() {
+        let old = Topology::empty(1);
+        let new = Topology { cluster_version: protocol::ClusterVersion::NEWEST, ..old.clone() };
+        assert!(begins_generation(&new, &old) && !begins_generation(&new, &new));
     }
 
     #[test]

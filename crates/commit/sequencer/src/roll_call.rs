@@ -4,7 +4,8 @@
 //!
 //! Invariant: no entry is covered, and no snapshot given, until each node that may know a later cut has shown its newest,
 //! or an operator has given up on it. A node that keeps nothing on disk is excused once its machine reports that it has
-//! restarted. The [list](Topology::awaited) is in the topology, so it outlasts elections and restarts.
+//! restarted. From version 10 on, that is part of a [recovery](crate::recovery), and each leader calls the roll anew.
+//! Otherwise the [list](Topology::awaited) is in the topology, so it outlasts elections and restarts.
 
 use protocol::message::cut::FromSequencer;
 use protocol::{ClusterVersion, Context, NodeId, NodeSpec, Role, Time, Topology, timing};
@@ -42,7 +43,11 @@ fn nodes_with_data(topology: &Topology) -> BTreeSet<NodeId> {
 
 impl RollCall {
     pub fn hear(&mut self, node: NodeId, topology: &Topology) {
-        self.heard.extend(topology.awaited.get(&node));
+        self.heard.extend(topology.nodes.contains_key(&node).then_some(node));
+    }
+
+    pub fn missing(&self, awaited: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        awaited - &self.heard
     }
 
     /// The supervisor of `node` has started afresh, and with it every process of that machine. It says so only once,
@@ -61,7 +66,7 @@ impl RollCall {
         term: u64,
         context: &mut Context,
     ) -> Option<BTreeSet<NodeId>> {
-        let missing = &topology.awaited - &self.heard;
+        let missing = self.missing(&topology.awaited);
         if !missing.is_empty() {
             if context.now < self.call_at {
                 return None;

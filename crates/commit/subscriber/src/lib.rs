@@ -24,7 +24,7 @@ use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, Stride, ToRouter};
 use protocol::{
-    Changes, Context, CutId, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology,
+    Basis, Changes, Context, CutId, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology,
     TopologyUpdate, limits, timing,
 };
 use rand::seq::IteratorRandom;
@@ -153,6 +153,11 @@ impl Subscriber {
 
     pub fn seen(&self) -> &Seen {
         &self.routers.seen
+    }
+
+    /// No batch or snapshot that the owner has been given is of a later cut.
+    pub fn basis(&self) -> Basis {
+        Basis { era: self.topology().era(), epoch: self.seen }
     }
 
     /// Says which history the owner has on its disk.

@@ -702,6 +702,10 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Sequence(reply)) => {
                 parts.owners.receive(reply, parts.stream.newest_generation(), self.config(), context.now)
             }
+            Message::FromChecker(FromChecker::BasedSequence(reply, basis)) => {
+                parts.attempts.note_basis(basis);
+                parts.owners.receive(reply, parts.stream.newest_generation(), self.config(), context.now)
+            }
             Message::FromChecker(FromChecker::Recall(attempt)) => {
                 if let Some(check) = parts.attempts.take_back_early(attempt, from) {
                     parts.checkers.send(from, ToChecker::Check(check));
@@ -715,6 +719,10 @@ impl Node for Database {
             }
             Message::FromChecker(FromChecker::Checked { attempt, revision, result }) => {
                 parts.attempts.checked(from, attempt, revision, result, context);
+            }
+            Message::FromChecker(FromChecker::Granted { attempt, revision, grant, basis }) => {
+                parts.attempts.note_basis(basis);
+                parts.attempts.checked(from, attempt, revision, Ok(grant), context);
             }
             _ => {}
         }
@@ -756,7 +764,7 @@ impl Node for Database {
             parts.tick_cache_and_single_reads(config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
-            parts.owners.tick(parts.stream.topology(), config, context),
+            parts.owners.tick(parts.stream.topology(), parts.stream.basis(), config, context),
             parts.wake_sleepers(),
             parts.stream.tick(&parts.attempts, config, context),
             parts.scout.tick(parts.stream.topology(), context),

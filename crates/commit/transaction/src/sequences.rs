@@ -8,7 +8,7 @@ use crate::{Config, Database, Error, Result, Transaction};
 use flow::Backoff;
 use protocol::message::check::ToChecker;
 use protocol::message::sequence::{Answer, FromOwner, Request, ToOwner};
-use protocol::{Context, Generation, Key, NodeId, Time, Topology};
+use protocol::{Basis, ClusterVersion, Context, Generation, Key, NodeId, Time, Topology};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
 
@@ -75,7 +75,13 @@ impl Owners {
     }
 
     /// Sends what is new, overdue, or has another owner by now.
-    pub fn tick(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
+    pub fn tick(
+        &mut self,
+        topology: &Topology,
+        basis: Basis,
+        config: &Config,
+        context: &mut Context,
+    ) -> Time {
         let (now, mut next) = (context.now, Time::NEVER);
         self.unsent_draws.clear();
         self.open.retain(|&id, open| {
@@ -92,7 +98,10 @@ impl Owners {
                 if let Some(owner) = owner {
                     self.requests += 1;
                     let message = ToOwner { id, key: open.key.clone(), request: open.request };
-                    context.send(owner, ToChecker::Sequence(message));
+                    match topology.cluster_version >= ClusterVersion::V10 {
+                        true => context.send(owner, ToChecker::BasedSequence(message, basis)),
+                        false => context.send(owner, ToChecker::Sequence(message)),
+                    }
                 }
             }
             next = next.min(open.send_at).min(deadline);

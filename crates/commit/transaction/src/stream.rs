@@ -23,8 +23,8 @@ use crate::{Config, Error, Result};
 use protocol::message::cut::{Cut, Snapshot, ToSequencer};
 use protocol::message::stream::Stride;
 use protocol::{
-    Changes, Context, CutId, Epoch, Generation, Key, KeyRange, NodeId, Operation, TableId, Time, Topology,
-    timing,
+    Basis, Changes, Context, CutId, Epoch, Generation, Key, KeyRange, NodeId, Operation, TableId, Time,
+    Topology, timing,
 };
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -175,6 +175,12 @@ impl Stream {
         self.subscriber.seen().cut().max(self.last_cut.as_ref().map(|(cut, _)| cut.id()).unwrap_or_default())
     }
 
+    /// No cut, batch or snapshot that this thread has been given is newer.
+    pub fn basis(&self) -> Basis {
+        let by_proxy = self.last_cut.as_ref().map(|(cut, _)| Basis { era: cut.era, epoch: cut.epoch });
+        self.subscriber.basis().max(by_proxy.unwrap_or_default())
+    }
+
     /// The newest committed epoch whose schema is known. It may be older than an acknowledged commit.
     pub fn newest_epoch(&self) -> Option<Epoch> {
         let position = self.position?;
@@ -317,7 +323,7 @@ impl Stream {
             self.answer_waiters(context.now);
         }
         if let Some(position) = self.position.filter(|_| news) {
-            attempts.expire(position, self.topology().generation, context);
+            attempts.expire(position, self.topology(), context);
         }
     }
 

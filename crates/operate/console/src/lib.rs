@@ -13,4 +13,4 @@ mod warnings;
 pub use monitor::{Monitor, Scope};
 pub use server::{Guard, Passwords, serve};
 pub use single_points::single_points;
-pub use status::{Condition, Process, Status};
+pub use status::{Condition, Process, Status, awaited_by};

@@ -5,6 +5,7 @@ use crate::monitor::{State, Word};
 use crate::sessions::Sessions;
 use crate::warnings::warnings;
 use crate::{Monitor, single_points};
+use protocol::message::cut::Awaited;
 use protocol::{ClusterVersion, Epoch, NodeId, REPLICAS, Report, Role, Topology};
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -118,7 +119,7 @@ impl Monitor {
             }
         }
         let losses = losses(topology, &processes);
-        let wait = out_of_touch(topology, &processes).or_else(|| awaited(topology));
+        let wait = out_of_touch(topology, &processes).or_else(|| awaited(topology, &processes));
         problems.splice(..0, losses.iter().cloned().chain(wait.filter(|_| losses.is_empty())));
         for range in topology.ranges.values() {
             for node in &range.replicas {
@@ -209,8 +210,25 @@ impl Process {
     }
 }
 
-fn awaited(topology: &Topology) -> Option<String> {
-    let specs = topology.awaited.iter().filter_map(|node| topology.nodes.get(node));
+/// Whom a start of the whole cluster still waits for.
+pub fn awaited_by<'a>(topology: &Topology, processes: impl IntoIterator<Item = &'a Process>) -> Awaited {
+    let replicas = processes.into_iter().filter(|it| it.role == Role::Sequencer);
+    let mut awaited = Awaited::from_metrics(replicas.flat_map(|it| it.metrics.keys()));
+    awaited.nodes.extend(&topology.awaited);
+    awaited
+}
+
+fn awaited(topology: &Topology, processes: &BTreeMap<NodeId, Process>) -> Option<String> {
+    let Awaited { nodes, journals } = awaited_by(topology, processes.values());
+    if nodes.is_empty() {
+        let names = Vec::from_iter(journals.iter().map(ToString::to_string)).join(", ");
+        let problem = format!(
+            "the whole cluster has restarted, and serves nothing until each of the journals {names} has a leader, since \
+             it may hold commits that the sequencer lacks. If its replicas stay rejoining, name them to `ledgerline force-rejoin`"
+        );
+        return (!journals.is_empty()).then_some(problem);
+    }
+    let specs = nodes.iter().filter_map(|node| topology.nodes.get(node));
     let machines = Vec::from_iter(BTreeSet::from_iter(specs.map(|spec| &*spec.machine))).join(", ");
     let problem = format!(
         "the whole cluster has restarted, and serves nothing until it has heard from {machines}, which may have seen \

@@ -64,13 +64,21 @@ pub fn run(Arguments { directory, nodes, risks }: Arguments) -> Result<()> {
 
 /// Has a cluster that has restarted as a whole go on without word from these `nodes`.
 async fn stop_awaiting(nodes: BTreeSet<NodeId>, monitor: &Monitor, access: &Access) -> Result<()> {
-    let (started, awaited) = (Instant::now(), &monitor.topology().awaited & &nodes);
-    while !monitor.topology().awaited.is_disjoint(&nodes) {
+    let still_awaited =
+        || &console::awaited_by(&monitor.topology(), &monitor.status().processes).nodes & &nodes;
+    let (started, awaited) = (Instant::now(), still_awaited());
+    tell_the_leader(&nodes, &monitor.topology(), access).await;
+    while !still_awaited().is_empty() {
         ensure!(
             started.elapsed() < scale::PROPOSAL_TIME,
             "the cluster goes on waiting; see `ledgerline status`"
         );
         let current = monitor.topology();
+        if current.awaited.is_disjoint(&nodes) {
+            tokio::time::sleep(timing::REVIEW_INTERVAL).await;
+            tell_the_leader(&nodes, &current, access).await;
+            continue;
+        }
         scale::propose(
             &current,
             Topology { awaited: &current.awaited - &nodes, ..Topology::clone(&current) },
@@ -80,6 +88,19 @@ async fn stop_awaiting(nodes: BTreeSet<NodeId>, monitor: &Monitor, access: &Acce
     }
     awaited.iter().for_each(|node| println!("The cluster no longer waits for {node}."));
     Ok(())
+}
+
+/// From version 10 on, only the sequencer's leader has the list of those that are awaited.
+async fn tell_the_leader(nodes: &BTreeSet<NodeId>, topology: &Topology, access: &Access) {
+    let tell = async |replica: &NodeId| {
+        let mut call = Call::dial(topology, *replica, access).await?;
+        call.send(Admin::StopWaitingFor(nodes.iter().copied().collect())).await?;
+        call.ask(Admin::Inspect).await
+    };
+    if topology.cluster_version >= protocol::ClusterVersion::V10 && !nodes.is_empty() {
+        let others = topology.sequencer.iter().filter(|replica| !nodes.contains(replica));
+        join_all(others.map(|replica| timeout(timing::LEASE, tell(replica)))).await;
+    }
 }
 
 /// The last in the log of each replica of the sequencer.

@@ -6,7 +6,7 @@ use crate::partitions::Partitions;
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
 use protocol::message::admin::Admin;
-use protocol::message::cut::ToSequencer;
+use protocol::message::cut::{Awaited, ToSequencer};
 use protocol::message::load::GetLoad;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
 use std::collections::BTreeMap;
@@ -47,6 +47,8 @@ pub struct Placement {
     host: NodeId,
     topology: Arc<Topology>,
     host_leads: bool,
+    /// The whole cluster has restarted, and not everybody has been heard.
+    host_waits: bool,
     /// It outlasts the host's leadership for as long as it is [timing](Survey::is_timing) something. Otherwise frequent
     /// elections would put off every repair for good.
     survey: Option<Survey>,
@@ -71,6 +73,7 @@ impl Placement {
             host,
             topology: seed,
             host_leads: false,
+            host_waits: false,
             survey,
             history,
             partitions,
@@ -114,6 +117,7 @@ impl Placement {
     }
 
     fn hear_host(&mut self, report: &Report, topology_version: u64, context: &mut Context) {
+        self.host_waits = !Awaited::from_metrics(report.metrics.iter().map(|(name, _)| name)).is_empty();
         if std::mem::replace(&mut self.host_leads, report.leader) != report.leader {
             (self.history, self.followers) = Default::default();
             self.plan_at = Time::NEVER;
@@ -134,7 +138,7 @@ impl Placement {
             self.survey.take_if(|survey| !survey.is_timing(&self.topology));
             return;
         }
-        if !is_trusted || !self.topology.awaited.is_empty() {
+        if !is_trusted || self.host_waits || !self.topology.awaited.is_empty() {
             return;
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());

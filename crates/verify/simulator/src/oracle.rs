@@ -22,6 +22,7 @@ use checks::Checks;
 use conduct::Conduct;
 use history::{History, check_page, covered};
 use order::{Order, Ordered};
+use protocol::message::append::{Append, BasedAppend};
 use protocol::message::check::{Check, FromChecker, Question, Refusal, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::message::probe::{self, FilePiece, Probe};
@@ -126,10 +127,26 @@ impl Oracle {
             }) => {
                 self.hear_check(to, check);
             }
-            Message::ToChecker(ToChecker::Abandon(attempt)) => {
+            Message::ToChecker(ToChecker::Abandon(attempt) | ToChecker::AbandonVoid(attempt, _)) => {
                 self.attempts.get_mut(attempt).into_iter().for_each(|checks| checks.hear_abandon(to));
             }
-            Message::FromChecker(FromChecker::Checked { attempt, revision, result: Ok(grant) }) => {
+            Message::BasedAppend(BasedAppend {
+                append: Append { entry: Some(entry), .. }, basis, ..
+            }) => {
+                assert!(
+                    basis.era < self.topology().era() || basis.epoch <= self.newest_epoch(),
+                    "false basis: {from} names {basis:?}, which has not been cut"
+                );
+                let attempt = entry.changes.iter().next().expect("an entry has a receipt").attempt;
+                self.attempts
+                    .get_mut(&attempt)
+                    .into_iter()
+                    .for_each(|checks| checks.basis = Some(basis.epoch));
+            }
+            Message::FromChecker(
+                FromChecker::Checked { attempt, revision, result: Ok(grant) }
+                | FromChecker::Granted { attempt, revision, grant, .. },
+            ) => {
                 if let Some(checks) = self.attempts.get_mut(attempt) {
                     checks.hear_grant(from, *revision, *grant);
                 }
@@ -202,6 +219,11 @@ impl Oracle {
                 Some(conduct) => conduct.snapshot.max(checks.named_snapshot),
                 None => checks.judged_snapshot(),
             };
+            assert!(
+                checks.basis.is_none_or(|basis| snapshot <= basis),
+                "hidden basis: {id:?} has read at {snapshot}, and its entry names {:?}",
+                checks.basis
+            );
             let verdict = match &conduct {
                 Some(conduct) => {
                     conduct.check_commit(&self.history, snapshot, self.too_old.contains(&id), changes)

@@ -84,6 +84,8 @@ pub enum Scenario {
     SecondHistory,
     /// A replica of the sequencer is away while one peer is put back with its memory and the other dies: nothing may be served
     OutOfTouch,
+    /// All but the journals go back to just before some commits: the cluster must recover exactly those, or stop
+    Recovery,
     /// Garbled messages, which no node may panic at
     Nonsense,
     /// Garbled SQL, which must get rows or an SQLSTATE
@@ -136,12 +138,16 @@ pub fn simulate_like(
                 Scenario::LostZone | Scenario::LostRegion => run.lose_each_zone(),
                 Scenario::SecondHistory => run.forget_commits(),
                 Scenario::OutOfTouch => run.fall_out_of_touch(),
+                Scenario::Recovery => run.recover_entries(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
             }
             let summary = ManuallyDrop::into_inner(run).summary();
-            if !matches!(scenario, Scenario::SecondHistory | Scenario::OutOfTouch | Scenario::Nonsense) {
+            if !matches!(
+                scenario,
+                Scenario::SecondHistory | Scenario::OutOfTouch | Scenario::Recovery | Scenario::Nonsense
+            ) {
                 let is_zero = |name: &str| summary.counters.get(name).is_none_or(|count| *count == 0);
                 // Routers mend by digests what they get wrong by terms, and that would hide it.
                 assert!(
@@ -231,6 +237,7 @@ impl Run {
                     Arc::make_mut(&mut plan.topology).cluster_version = protocol::ClusterVersion::V9;
                 }
             }
+            Scenario::Recovery => plan.settings = crate::second_history::recovery::settings(&mut dice.fork()),
             Scenario::OutOfTouch => plan.settings = crate::second_history::settings(),
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             // A storm's ranges fit in one page, and only a range of many pages is copied as a file.

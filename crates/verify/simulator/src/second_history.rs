@@ -4,6 +4,7 @@
 //! that finds two values has seen part of a transaction, or two histories.
 
 mod out_of_touch;
+pub mod recovery;
 
 use crate::clock::Clock;
 use crate::cluster::metric;
@@ -176,6 +177,8 @@ impl Run {
     fn forget_cuts(&mut self, record: &Rc<Record>, gateways: Vec<NodeId>) {
         let kind = self.dice.between(0..=7);
         let mut has_proof = kind < 6 || self.dice.percent(67);
+        // From version 10 on, no entry reaches a journal without naming its basis.
+        let entries_are_proof = self.cluster.topology().cluster_version >= ClusterVersion::V10;
         // As witnesses, the journals have their proof only from routers (6) or only from gateways (7).
         self.cluster.world.kept_cuts = match kind {
             _ if kind == 6 || !has_proof => KeptCuts::None,
@@ -253,6 +256,7 @@ impl Run {
             let seen = |id| metric(&self.cluster.world.report(id).expect("it runs"), Report::SEEN_EPOCH);
             has_proof = witnesses.iter().any(|id| seen(*id) >= last_topology.since.0);
         }
+        has_proof |= entries_are_proof;
         self.restore(&others, &images);
         let restored_at = self.now();
         if !witnesses[0].is_visitor() {
@@ -281,6 +285,10 @@ impl Run {
         assert!(
             !blocks_commits || record.last_commit.get().max(record.last_cover.get()) < restored_at,
             "commit in a second history: {witnesses:?} had yet to agree"
+        );
+        assert!(
+            !(blocks_commits && calls_everybody) || record.last_cut.get() < restored_at,
+            "commit in a second history: a cut, which may recover entries, came before {witnesses:?} had agreed"
         );
         match has_proof {
             true => self.expect_a_stop(record, false),

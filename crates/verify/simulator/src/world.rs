@@ -28,6 +28,9 @@ pub trait Device {
 /// Sees each message as it leaves its sender, whatever then becomes of it.
 pub type Wiretap = Box<dyn FnMut(NodeId, NodeId, &Message)>;
 
+/// Says whether a message is lost as it leaves its sender.
+pub type Censor = Box<dyn FnMut(NodeId, NodeId, &Message) -> bool>;
+
 pub struct World {
     pub clock: Clock,
     pub network: Network,
@@ -35,6 +38,7 @@ pub struct World {
     pub trace: Trace,
     pub wiretap: Wiretap,
     pub kept_cuts: KeptCuts,
+    pub censor: Option<Censor>,
     /// The nodes that have stopped themselves, with their reasons.
     pub stopped: Vec<(NodeId, String)>,
     /// The counters of every process that has ended, summed by name.
@@ -142,6 +146,7 @@ impl World {
             dice,
             wiretap,
             kept_cuts: KeptCuts::All,
+            censor: None,
             processes: HashMap::default(),
             refusing: HashSet::default(),
             agenda: BinaryHeap::new(),
@@ -374,6 +379,9 @@ impl World {
                         continue;
                     }
                     (self.wiretap)(from, to, message);
+                    if self.censor.as_mut().is_some_and(|is_lost| is_lost(from, to, message)) {
+                        continue;
+                    }
                     encoded.clear();
                     codec::encode_into(message, &mut encoded);
                     codec::put_bytes(&mut write, &encoded);

@@ -170,6 +170,11 @@ fn a_second_history_stops_the_cluster() {
 }
 
 #[test]
+fn a_start_from_images_recovers_exactly_what_had_committed_or_stops() {
+    check(Scenario::Recovery, 0..100);
+}
+
+#[test]
 fn a_replica_that_was_out_of_touch_waits_for_both_its_peers() {
     check(Scenario::OutOfTouch, 0..60);
 }

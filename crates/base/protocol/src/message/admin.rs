@@ -59,6 +59,8 @@ pub enum Admin {
     /// From the sequencer's leader, to a storage node that does not gain on the writes. If it is still before this epoch,
     /// which two other replicas of every range have made durable, it is to catch up from them. From version 9 on.
     SkipIfBefore(Epoch),
+    /// The sequencer's leader is to end a start of the whole cluster without word from these nodes. From version 10 on.
+    StopWaitingFor(Vec<NodeId>),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].

@@ -1,7 +1,7 @@
 //! Between a gateway and a journal.
 
 use crate::message::cut::Cut;
-use crate::{Changes, CutId, Epoch, Generation, JournalId, NodeId, Position};
+use crate::{Basis, Changes, CutId, Epoch, Generation, JournalId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -71,6 +71,16 @@ pub struct Append {
     /// Another transaction waits for this one, so it is not held back. Unlike a short `patience`, that says nothing
     /// about the appends to come.
     pub is_urgent: bool,
+}
+
+/// An [`Append`] whose entry can be recovered if the sequencer forgets the cut that covers it. Since version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BasedAppend {
+    pub append: Append,
+    /// It is stored in the entry's batch.
+    pub basis: Basis,
+    /// The newest that the gateway can name in full. It is kept as for a [`KeepCut`], with no answer.
+    pub cut: CutId,
 }
 
 /// Asks a journal's leader to put this cut, or a later one, in its log. It may be repeated, and only

@@ -3,7 +3,7 @@
 use crate::message::append::Appended;
 use crate::message::sequence::{FromOwner, ToOwner};
 use crate::row::{Columns, Filter};
-use crate::{AttemptId, Epoch, Generation, HashMap, Key, KeyRange, NodeId, TransactionId};
+use crate::{AttemptId, Basis, Epoch, Generation, HashMap, Key, KeyRange, NodeId, TransactionId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,11 @@ pub enum ToChecker {
     Sequence(ToOwner),
     /// Answers the [transfer](Self::Transfer) of this generation. Since version 10.
     TransferReceived(Generation),
+    /// An `Abandon` of an attempt that was sent to a journal, and that the cuts up to this one have made void. Every
+    /// later grant names that cut. Since version 10.
+    AbandonVoid(AttemptId, Basis),
+    /// A `Sequence`, which may pass on numbers that a commit up to this cut has reserved. Since version 10.
+    BasedSequence(ToOwner, Basis),
 }
 
 /// A stretch of time in which one checker takes none of a transaction's queue entries away. Every lock grant and
@@ -124,6 +129,15 @@ pub enum FromChecker {
     /// transaction has begun to commit, the gateway is to revise it to nothing.
     Recall(AttemptId),
     Sequence(FromOwner),
+    /// In place of a `Checked` that grants. No later cut than `basis` has freed any of its keys. Since version 10.
+    Granted {
+        attempt: AttemptId,
+        revision: u32,
+        grant: Grant,
+        basis: Basis,
+    },
+    /// A `Sequence`, whose numbers no later cut than this has reserved. Since version 10.
+    BasedSequence(FromOwner, Basis),
 }
 
 /// A lock request whose reply a checker is holding back.

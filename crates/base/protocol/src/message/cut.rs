@@ -1,13 +1,14 @@
 //! Between the sequencer and those who talk to it: routers, the replicas of journals, and gateways' proxies.
 
+pub use super::awaited::Awaited;
 pub use super::losses::Losses;
 
 use super::replication::Incarnation;
 use super::stream::Progress;
 use super::tail::{BatchDigest, Trim};
 use crate::{
-    CutId, Difference, Epoch, Era, Generation, JournalId, KeyRange, Link, NodeId, Position, Throttled, Time,
-    Timeline, Topology, timing,
+    Basis, CutId, Difference, Epoch, Era, Generation, JournalId, KeyRange, Link, NodeId, Position, Throttled,
+    Time, Timeline, Topology, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -165,6 +166,33 @@ pub enum ToSequencer {
     Digests(JournalId, Vec<BatchDigest>),
     /// In place of a `Vouch`, from a replica that has kept its log and may have missed cuts. Since version 10.
     KeptLog,
+    /// Answers [`FromSequencer::GetUncovered`]. Since version 10.
+    Uncovered(Box<Uncovered>),
+}
+
+/// After a start of the whole cluster, the sequencer's leader asks each open journal what it has beyond the last cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetUncovered {
+    /// That of the leader. No earlier start had the same.
+    pub timeline: Timeline,
+    /// The last cut, how far it covers the journal, and the last batch with entries up to there.
+    pub last: Basis,
+    pub covered: Position,
+    pub digest: Option<BatchDigest>,
+}
+
+/// From a journal's leader, whose log has what the last cut covers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Uncovered {
+    pub journal: JournalId,
+    /// That of the question.
+    pub timeline: Timeline,
+    /// It is committed, and no earlier than anything that was when the question came.
+    pub through: Position,
+    /// If some uncovered entry up to there names a later cut than the last: that cut.
+    pub later: Option<Basis>,
+    /// As in [`ToSequencer::Seen`].
+    pub seen: [CutId; 2],
 }
 
 /// How soon a journal's batches need a cut. One that has said nothing lately needs it at once.
@@ -232,6 +260,8 @@ pub enum FromSequencer {
         request: u64,
         cuts: Vec<DigestedCut>,
     },
+    /// To each replica of a journal. Only its leader answers. Since version 10.
+    GetUncovered(Box<GetUncovered>),
 }
 
 /// A cut, which names entries only by their positions, and what tells those from a second history's.

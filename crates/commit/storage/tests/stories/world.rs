@@ -134,6 +134,7 @@ impl World {
             standing: Default::default(),
             sealed_for: Default::default(),
             is_handed_over: false,
+            has_just_recovered: false,
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),

@@ -3,6 +3,9 @@
 //! Invariant: an attempt is called void only if it was never sent, or once the stream has passed its
 //! deadline or its generation without its receipt. Its intents are given back early only if it was
 //! never sent, or is void.
+//!
+//! From version 10 on, a start of the whole cluster may commit an entry whose verdict the sequencer has forgotten. So each
+//! entry names its [`Basis`], and whatever follows from a void names the cut that made it so.
 
 use crate::commit::grants::{Grants, LeaseIds, Progress};
 use crate::commit::journals::Journals;
@@ -17,8 +20,8 @@ use protocol::message::append::{Append, Appended, Entry, Verdict};
 use protocol::message::check::{Check, Grant, ReadWriteSet, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
-    AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Throttled, Time,
-    TransactionId, timing,
+    AttemptId, Basis, Changes, ClusterVersion, Context, Epoch, Generation, HashMap, JournalId, NodeId,
+    Position, Throttled, Time, Topology, TransactionId, timing,
 };
 
 use std::collections::{BTreeMap, VecDeque};
@@ -69,6 +72,10 @@ pub struct Attempts {
     /// Where entries are in their journals, until a cut goes that far.
     placed: Vec<(AttemptId, Appended)>,
     pub unacknowledged: Unacknowledged,
+    /// The newest that any checker has named.
+    granted_basis: Basis,
+    /// How far the stream had got when attempts were last found void.
+    expired_by: Basis,
     /// The latest attempt whose fate the cuts will not tell.
     left_to_stream: Option<AttemptId>,
     /// How long an attempt takes to be ordered, by the epochs.
@@ -141,7 +148,11 @@ struct Live {
     grants: Grants,
     transaction: TransactionId,
     changes: Changes,
+    /// A checker may have moved it beyond all that this thread has heard.
+    snapshot: Epoch,
     is_sent: bool,
+    /// It was sent with its basis, so a start of the whole cluster may recover it.
+    is_based: bool,
     is_urgent: bool,
     /// Whether [`OrderingTime`] applies to it.
     is_hurried: bool,
@@ -191,6 +202,11 @@ impl Attempts {
     /// How long an ordinary attempt is given.
     pub fn usual_time(&self, config: &Config) -> Duration {
         self.latency.timeout().clamp(config.least_deadline.min(LONGEST_DEADLINE), LONGEST_DEADLINE)
+    }
+
+    /// A checker has answered by the cuts up to `basis`.
+    pub fn note_basis(&mut self, basis: Basis) {
+        self.granted_basis = self.granted_basis.max(basis);
     }
 
     pub fn checked(
@@ -253,13 +269,14 @@ impl Attempts {
                 self.ordering_time.note_commit(epoch.since(sent_at));
             }
             (self.commits, self.doublings) = (self.commits + 1, 0);
-            self.unacknowledged.add(epoch, live.give_up, live.sender, live.trace);
+            self.unacknowledged.add(epoch, Fate::Committed(epoch), live.give_up, live.sender, live.trace);
         }
     }
 
     /// Has `epoch` acknowledged as if an attempt of ours had committed in it.
     pub fn acknowledge(&mut self, epoch: Epoch, timeout: Duration, sender: Sender<Fate>) {
-        self.unacknowledged.add(epoch, self.time_awake + timeout, sender, Trace::default());
+        let give_up = self.time_awake + timeout;
+        self.unacknowledged.add(epoch, Fate::Committed(epoch), give_up, sender, Trace::default());
     }
 
     /// Adds to the trace of an attempt that is still under way.
@@ -317,8 +334,10 @@ impl Attempts {
             || self.left_to_stream.is_some_and(|id| self.live.contains_key(&id))
     }
 
-    /// Every receipt up to `position` has been seen, and `generation` is the newest known.
-    pub fn expire(&mut self, position: Epoch, generation: Generation, context: &mut Context) {
+    /// Every receipt up to `position` has been seen, and `topology` is the newest known.
+    pub fn expire(&mut self, position: Epoch, topology: &Topology, context: &mut Context) {
+        let generation = topology.generation;
+        self.expired_by = Basis { era: topology.era(), epoch: position };
         for live in
             self.live.values().filter(|it| position >= it.deadline && it.commits_before == self.commits)
         {
@@ -348,9 +367,11 @@ impl Attempts {
     fn end(&mut self, id: AttemptId, fate: Fate, context: &mut Context) {
         let live = self.live.remove(&id).expect("only a live attempt ends");
         assert!(!live.is_sent || !matches!(fate, Fate::Refused(_)), "{id:?} was sent, and then refused");
+        let voided_by = (live.is_based && matches!(fate, Fate::Void)).then_some(self.expired_by);
         // An early grant outlasts the entry's deadline, and would be in the way of the next attempt.
         if !matches!(fate, Fate::Unknown) {
-            live.grants.checkers().for_each(|checker| context.send(checker, ToChecker::Abandon(id)));
+            let abandon = voided_by.map_or(ToChecker::Abandon(id), |cut| ToChecker::AbandonVoid(id, cut));
+            live.grants.checkers().for_each(|checker| context.send(checker, abandon.clone()));
         }
         if live.is_sent && live.commits_before == self.commits {
             self.doublings = self.doublings.max(live.doublings + 1);
@@ -371,7 +392,12 @@ impl Attempts {
             _ => self.refusals += 1,
         }
         let is_cut_short = live.is_cut_short && matches!(fate, Fate::Void);
-        live.sender.send(if is_cut_short { Fate::CutShort } else { fate });
+        let fate = if is_cut_short { Fate::CutShort } else { fate };
+        match voided_by {
+            // Its client may now be told of an error, after which the entry must never be recovered.
+            Some(cut) => self.unacknowledged.add(cut.epoch, fate, live.give_up, live.sender, live.trace),
+            None => live.sender.send(fate),
+        }
     }
 
     pub fn tick(
@@ -459,6 +485,7 @@ impl Attempts {
             trace,
         } = attempt;
         let keys_checked: usize = read_write_sets.values().map(ReadWriteSet::size).sum();
+        let snapshot = read_write_sets.values().map(|part| part.snapshot).max().unwrap_or_default();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
         let doublings = voids.max(self.doublings);
@@ -500,7 +527,9 @@ impl Attempts {
                 grants,
                 transaction,
                 changes,
+                snapshot,
                 is_sent: false,
+                is_based: false,
                 is_urgent,
                 is_hurried: may_hurry && for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
                 is_cut_short: false,
@@ -541,10 +570,18 @@ impl Attempts {
                     is_urgent: live.is_urgent || checkers.is_awaited(live.transaction),
                     ..Append::default()
                 };
-                // A reader may see this entry before any journal has the cut that covers it. This earlier cut
-                // shares the entry's batch, and exposes a sequencer that has gone back any further.
-                journals.keep_cut_if_newer(stream.newest_cut(), context);
-                journals.append(journal, *id, append, context);
+                live.is_based = stream.topology().cluster_version >= ClusterVersion::V10;
+                if !live.is_based {
+                    // A reader may see this entry before any journal has the cut that covers it. This earlier cut
+                    // shares the entry's batch, and exposes a sequencer that has gone back any further.
+                    journals.keep_cut_if_newer(stream.newest_cut(), context);
+                }
+                let own = stream.basis().max(Basis { era: stream.topology().era(), epoch: live.snapshot });
+                // Threads share what they have reserved, such as a sequence's cached numbers.
+                let shared = config.cuts_seen.lock().newest();
+                let own = own.max(Basis { era: shared.timeline.era(), epoch: shared.epoch });
+                let named = live.is_based.then(|| (own.max(self.granted_basis), stream.newest_cut()));
+                journals.append(journal, *id, append, named, context);
             }
             self.granted.pop_front();
         }

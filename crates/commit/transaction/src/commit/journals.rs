@@ -15,9 +15,9 @@ use crate::Config;
 use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
-use protocol::message::append::{Append, AppendReply, KeepCut};
+use protocol::message::append::{Append, AppendReply, BasedAppend, KeepCut};
 use protocol::{
-    AttemptId, Context, CutId, Epoch, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing,
+    AttemptId, Basis, Context, CutId, Epoch, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing,
 };
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -177,14 +177,25 @@ impl Journals {
             && self.journals.get(&id).is_some_and(|journal| journal.unanswered.len() < MAX_UNANSWERED)
     }
 
-    /// Fills in the number and the term.
-    pub fn append(&mut self, id: JournalId, attempt: AttemptId, append: Append, context: &mut Context) {
+    /// Fills in the number and the term. Only from version 10 on does an append name its basis and a cut.
+    pub fn append(
+        &mut self,
+        id: JournalId,
+        attempt: AttemptId,
+        append: Append,
+        named: Option<(Basis, CutId)>,
+        context: &mut Context,
+    ) {
         let journal = self.journals.get_mut(&id).expect("a chosen journal is known");
         self.last_number += 1;
         journal.unanswered.push_back(Unanswered { number: self.last_number, sent: context.now, attempt });
         // A journal is not slow for the time that we let it wait.
         self.selector.sent(id, self.last_number, context.now + append.patience);
-        context.send(journal.leader, Append { number: self.last_number, term: journal.term, ..append });
+        let append = Append { number: self.last_number, term: journal.term, ..append };
+        match named {
+            Some((basis, cut)) => context.send(journal.leader, BasedAppend { append, basis, cut }),
+            None => context.send(journal.leader, append),
+        }
     }
 
     /// Called while attempts are under way. The first survey overlaps their checks.
@@ -365,7 +376,7 @@ mod tests {
             journals.survey(&topology, &config, &mut context);
             if let Some(id) = journals.choose(&topology, &config, &mut context) {
                 let append = Append { wants_position: true, ..Append::default() };
-                journals.append(id, AttemptId::default(), append, &mut context);
+                journals.append(id, AttemptId::default(), append, None, &mut context);
                 chosen.push((id, takes(id.0 as usize, millis)));
             }
             for (leader, message) in context.outbox.drain(..) {

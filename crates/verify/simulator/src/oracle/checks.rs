@@ -12,6 +12,8 @@ pub struct Checks {
     pub transaction: TransactionId,
     /// The newest snapshot that the gateway has named in a check.
     pub named_snapshot: Epoch,
+    /// That which its entry names, from version 10 on.
+    pub basis: Option<Epoch>,
     /// The latest revision that each checker was asked.
     parts: BTreeMap<NodeId, Part>,
 }
@@ -25,7 +27,7 @@ struct Part {
 
 impl Checks {
     pub fn new(transaction: TransactionId) -> Checks {
-        Checks { transaction, named_snapshot: Epoch(0), parts: BTreeMap::new() }
+        Checks { transaction, named_snapshot: Epoch(0), basis: None, parts: BTreeMap::new() }
     }
 
     pub fn hear_check(&mut self, checker: NodeId, check: &Check) {

@@ -567,11 +567,11 @@ impl Tally {
             Message::ToChecker(message) => {
                 let kind = match message {
                     ToChecker::Check(_) => "checks",
-                    ToChecker::Abandon(_) => "abandons",
+                    ToChecker::Abandon(_) | ToChecker::AbandonVoid(..) => "abandons",
                     ToChecker::Ask { question: Question::Lock { .. }, .. } => "claims",
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
-                    ToChecker::Sequence(_) => "requests about sequences",
+                    ToChecker::Sequence(_) | ToChecker::BasedSequence(..) => "requests about sequences",
                     ToChecker::Transfer(_)
                     | ToChecker::InheritedHistory(_)
                     | ToChecker::TransferReceived(_) => "transfers of locks",
@@ -583,14 +583,15 @@ impl Tally {
             }
             Message::FromChecker(message) => {
                 let kind = match message {
-                    FromChecker::Checked { result: Ok(_), .. } => "grants",
+                    FromChecker::Checked { result: Ok(_), .. } | FromChecker::Granted { .. } => "grants",
                     FromChecker::Checked { .. } => "refusals",
                     FromChecker::Reply { reply: Reply::Granted(_), .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
                     FromChecker::Reply { .. }
                     | FromChecker::Transferred { .. }
                     | FromChecker::Recall(_)
-                    | FromChecker::Sequence(_) => "other replies",
+                    | FromChecker::Sequence(_)
+                    | FromChecker::BasedSequence(..) => "other replies",
                     FromChecker::Wanted { .. } => "requests for previews",
                     FromChecker::Preview { .. } => "previews",
                 };
