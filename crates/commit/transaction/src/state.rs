@@ -7,6 +7,7 @@
 mod absence;
 pub(crate) mod buffer;
 pub(crate) mod change_list;
+mod currency;
 mod departures;
 mod few_rows;
 mod following;

@@ -29,7 +29,7 @@ use self::position::Position;
 pub use self::position::position_key;
 pub use self::succession::{hand_over, overruled};
 use crate::context::{Context, SetToDo};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::services::Services;
 use crate::table_locks;
 
@@ -79,6 +79,9 @@ pub async fn call(
         Effect::NextValue => !sequence.takes_blocks(),
         _ => matches!(effect, Effect::SetValue | Effect::SequenceState),
     };
+    if shows_order && drawer.has_unwritten_deltas {
+        return Err(Failure::CounterMatters);
+    }
     if shows_order {
         transaction.lock_rows_of_deltas(context.lock_wait()).await?;
     }

@@ -63,6 +63,8 @@ pub struct Execution<'a> {
     /// From hash joins to the scans that feed them, until those pick them up.
     pub(crate) join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
     pub(crate) changes: RefCell<Vec<Changes>>,
+    /// Some of those are deltas, which the transaction has yet to hear of.
+    pub(crate) has_unwritten_deltas: Cell<bool>,
     pub(crate) row_order: crate::write::row_order::RowOrder,
     /// The moves between partitions that are among those.
     pub(crate) crossings: routing::Crossings,
@@ -162,6 +164,7 @@ impl<'a> Execution<'a> {
             rescans: OnDemand::default(),
             join_filters: RefCell::default(),
             changes: RefCell::default(),
+            has_unwritten_deltas: Cell::new(false),
             row_order: Default::default(),
             crossings: Default::default(),
             changed: OnDemand::default(),
@@ -217,6 +220,7 @@ impl<'a> Execution<'a> {
             self.end_operations()?;
         }
         let changes = self.changes.take();
+        self.has_unwritten_deltas.set(false);
         if self.context.locks_keys() {
             self.require_no_old_values(&changes)?;
             self.note_inserted_keys(&changes);

@@ -327,7 +327,16 @@ impl Execution<'_> {
             };
         }
         if !update.counters.is_empty() {
-            let delta = self.delta(write, update, &key, &old, new).await?;
+            let delta = match self.delta(write, update, &key, &old, new).await {
+                // What another write has given this one may rest on a row that its lock would have found changed.
+                Err(Failure::Sql(_))
+                    if self.has_unwritten_deltas.get() && self.program.ctes.iter().any(|cte| cte.writes) =>
+                {
+                    return Err(Failure::CounterMatters);
+                }
+                delta => delta?,
+            };
+            self.has_unwritten_deltas.set(true);
             return Ok(Some(Change::Add { key, delta }));
         }
         match new? {

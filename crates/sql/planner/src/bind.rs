@@ -10,6 +10,7 @@ mod column_rights;
 mod counter;
 mod cte;
 mod declared;
+mod delta_choice;
 mod domain;
 mod doubtful_body;
 mod dry_run;
@@ -171,7 +172,7 @@ pub struct Binder<'a> {
     notifies: bool,
     /// The same goes for an advisory lock.
     takes_advisory_lock: bool,
-    draws_numbers: bool,
+    sets_a_sequence: bool,
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
     time_literals: Cell<TimeLiterals>,
@@ -184,8 +185,7 @@ pub struct Binder<'a> {
     asked_rules: Option<catalog::Rules>,
     /// Literals such as `'now'` are read at once.
     is_for_this_moment: bool,
-    allow_deltas: bool,
-    made_deltas: bool,
+    possible_deltas: Vec<delta_choice::Candidate>,
 
     within: Option<reference::Within>,
     resolving: Option<Rc<resolve::Resolving>>,
@@ -232,7 +232,8 @@ pub struct Binder<'a> {
     stored_depth: usize,
     tables: Vec<Rc<Layout>>,
     has_before_triggers: bool,
-    shows_updated_rows: bool,
+    /// The tables whose updated rows are shown to a trigger.
+    shown_tables: Vec<Oid>,
     column_rights: column_rights::Unreadable,
     asked_rights: column_rights::AskedRights,
     /// The tables whose policies are being bound.
@@ -306,22 +307,20 @@ fn compile_with(
     let routine = scope.and_then(|scope| scope.routine);
     let path = routine.map(|it| Binder::new(context, &catalog).path_for_body(it)).transpose()?;
     let has_set_function = Cell::new(false);
-    let compile_inlining = |allow_deltas, most_inlined| {
+    let compile_inlining = |allow_deltas: bool, most_inlined| {
         let room = vec![OnceCell::new(); most_inlined];
         let mut binder = Binder {
             inlining: Inlining::with(&room),
             parameters: parameters.to_vec(),
-            allow_deltas,
             is_for_this_moment: for_this_moment.is_some(),
             earlier_labels: for_this_moment.unwrap_or_default().to_vec(),
             ..Binder::new(context, &catalog).in_scope(scope)
         };
         path.iter().for_each(|path| binder.search_path = path.clone());
-        let query = binder.statement(statement)?;
+        let mut query = binder.statement(statement)?;
         has_set_function.set(binder.inlining.has_call);
         let references = binder.references.clone();
-        let has_effects = binder.notifies || binder.takes_advisory_lock || binder.draws_numbers;
-        let (made_deltas, needs_rows) = (binder.made_deltas, binder.shows_updated_rows || has_effects);
+        let made_deltas = allow_deltas && binder.choose_deltas(&mut query);
         let tag = match statement {
             Syntax::InsertStmt(_) => "INSERT 0",
             Syntax::UpdateStmt(_) => "UPDATE",
@@ -331,7 +330,7 @@ fn compile_with(
             Syntax::DoStmt(_) => "DO",
             _ => "SELECT",
         };
-        Ok::<_, Error>((binder.finish(query, tag)?, references, made_deltas, needs_rows))
+        Ok::<_, Error>((binder.finish(query, tag)?, references, made_deltas))
     };
     let compile = |allow_deltas| {
         let compiled = compile_inlining(allow_deltas, 0)?;
@@ -341,11 +340,11 @@ fn compile_with(
         let inlined = may_inline.then(|| compile_inlining(allow_deltas, MOST_INLINED).ok());
         Ok::<_, Error>(inlined.flatten().unwrap_or(compiled))
     };
-    let (mut program, references, made_deltas, needs_rows) = compile(true)?;
+    let (mut program, references, made_deltas) = compile(true)?;
     if made_deltas {
         let plain = compile(false)?.0;
         // Giving up on deltas means starting again, which must come before anything has had an effect.
-        if needs_rows || program.nesting.is_interleaved {
+        if program.nesting.is_interleaved {
             return Ok((plain, references));
         }
         program.without_deltas = Some(Box::new(plain));
@@ -378,7 +377,7 @@ impl<'a> Binder<'a> {
             fires_stable: false,
             notifies: false,
             takes_advisory_lock: false,
-            draws_numbers: false,
+            sets_a_sequence: false,
             row_uses: Vec::new(),
             needs_literals: false,
             time_literals: Cell::default(),
@@ -387,8 +386,7 @@ impl<'a> Binder<'a> {
             borrowed_rules: None,
             asked_rules: None,
             is_for_this_moment: false,
-            allow_deltas: false,
-            made_deltas: false,
+            possible_deltas: Vec::new(),
 
             within: None,
             resolving: None,
@@ -415,7 +413,7 @@ impl<'a> Binder<'a> {
             stored_depth: 0,
             tables: Vec::new(),
             has_before_triggers: false,
-            shows_updated_rows: false,
+            shown_tables: Vec::new(),
             column_rights: Default::default(),
             asked_rights: Default::default(),
             open_policies: Vec::new(),

@@ -169,12 +169,14 @@ fn joins_a_whole_table(program: &mut Program) -> bool {
 
 /// Visits every operator of a statement, those of its CTEs and subqueries included.
 pub(crate) fn each_operator(program: &mut Program, visit: &mut dyn FnMut(&mut Plan)) {
-    fn within(plan: &mut Plan, outputs: &mut [Expr], visit: &mut dyn FnMut(&mut Plan)) {
-        plan.walk(&mut |plan| visit(plan));
-        each_subquery(plan, outputs, &mut |plan, output| within(plan, output, visit));
-    }
-    within(&mut program.plan, &mut program.outputs, visit);
-    program.ctes.iter_mut().for_each(|cte| within(&mut cte.plan, &mut cte.outputs, visit));
+    each_operator_of(&mut program.plan, &mut program.outputs, visit);
+    program.ctes.iter_mut().for_each(|cte| each_operator_of(&mut cte.plan, &mut cte.outputs, visit));
+}
+
+/// The same for one query and its subqueries.
+pub(crate) fn each_operator_of(plan: &mut Plan, outputs: &mut [Expr], visit: &mut dyn FnMut(&mut Plan)) {
+    plan.walk(&mut |plan| visit(plan));
+    each_subquery(plan, outputs, &mut |plan, output| each_operator_of(plan, output, visit));
 }
 
 fn is_inlined(cte: &Cte) -> bool {

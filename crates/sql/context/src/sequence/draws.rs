@@ -60,6 +60,8 @@ struct Knowledge {
 pub struct Drawer<'a> {
     pub program: &'a Program,
     pub is_in_routine: bool,
+    /// It has gathered deltas, whose rows the transaction cannot lock before it has heard of them.
+    pub has_unwritten_deltas: bool,
 }
 
 async fn knowledge(context: &Context, transaction: &Transaction) -> Outcome<Knowledge> {

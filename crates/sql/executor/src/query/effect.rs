@@ -62,7 +62,11 @@ impl Execution<'_> {
     }
 
     fn drawer(&self) -> context::sequence::Drawer<'_> {
-        context::sequence::Drawer { program: self.program, is_in_routine: self.caller.is_some() }
+        context::sequence::Drawer {
+            program: self.program,
+            is_in_routine: self.caller.is_some(),
+            has_unwritten_deltas: self.has_unwritten_deltas.get(),
+        }
     }
 
     async fn take_effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {

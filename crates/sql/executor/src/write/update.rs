@@ -3,11 +3,11 @@
 use catalog::Column;
 use context::failure::{Failure, Outcome};
 use planner::expression::Op;
-use planner::plan::{Counter, Update, Write};
+use planner::plan::{Action, Counter, Layout, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Key, rarely};
 use transaction::{Addition, Transaction};
-use types::{Type, Value};
+use types::{Type, Value, code};
 
 use super::apply::complete_update;
 use super::integers_where;
@@ -70,7 +70,7 @@ pub(crate) trait Updating: Bounding {
     }
 
     /// The delta that does to the row `old` what [`Self::assign`] has. Where none would, it fails so that the update is
-    /// made in the ordinary way.
+    /// made in the ordinary way. But a `CHECK` that refuses the row as it is at present is final, and takes no lock.
     async fn delta(
         &self,
         write: &Write,
@@ -81,6 +81,14 @@ pub(crate) trait Updating: Bounding {
     ) -> Outcome<Delta> {
         let new = match assigned {
             Ok(Some(new)) => new,
+            // As in PostgreSQL, an UPDATE tests its new row before it waits for anybody. An upsert locks the row first.
+            Err(Failure::Sql(error))
+                if error.code == code::CHECK_VIOLATION
+                    && matches!(write.action, Action::Update(_))
+                    && rarely(|| self.is_current(&write.layout, key)).await? =>
+            {
+                return Err(error.into());
+            }
             Ok(None) | Err(Failure::Sql(_)) => return Err(Failure::CounterMatters),
             Err(other) => return Err(other),
         };
@@ -108,6 +116,11 @@ pub(crate) trait Updating: Bounding {
             }
         }
         Ok(Delta { additions, stamps: stamps.into() })
+    }
+
+    async fn is_current(&self, named: &Layout, key: &Key) -> Outcome<bool> {
+        let layout = named.family.as_ref().map_or(named, |family| &family.leaf_at(key).layout);
+        Ok(self.transaction().read_is_current(key, &layout.definitions).await?)
     }
 
     /// A row that was written before a column was added has no cell to add to.

@@ -330,7 +330,7 @@ impl Binder<'_> {
             self.has_effects = true;
             self.context.note_late_use_of_rights();
             self.notifies |= effect == Effect::Notify;
-            self.draws_numbers |= matches!(effect, Effect::NextValue | Effect::SetValue);
+            self.sets_a_sequence |= effect == Effect::SetValue;
             if effect == Effect::CheckSchema {
                 // It tries out the routines' changes of schema, so its statement must be run as a `DO` is.
                 let block = catalog::Routine::new(name, catalog::Language::PlPgSql, String::new());

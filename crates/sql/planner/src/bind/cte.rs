@@ -60,8 +60,6 @@ impl Binder<'_> {
             (matches!(statement, Syntax::MergeStmt(_)), "MERGE in a WITH query"),
             (writes && !is_top, "a WITH that writes below the top level"),
         ])?;
-        // Two writes to one row are told apart by their old values, which deltas do not keep.
-        self.allow_deltas &= !writes;
         let mut query = match statement {
             Syntax::SelectStmt(select) if recursive && select.op() == ast::SetOperation::SetopUnion => {
                 self.with(&select.with_clause, |binder| binder.recursive_union(definition, select))?

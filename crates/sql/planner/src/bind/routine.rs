@@ -320,6 +320,11 @@ impl Binder<'_> {
         self.may_reach(|routine, _| routine.is_volatile())
     }
 
+    /// Likewise, whether they may draw from a sequence, which even a stable one can.
+    pub(super) fn may_reach_a_draw(&self) -> bool {
+        self.may_reach(|_, words| words.contains("nextval") || words.contains("setval"))
+    }
+
     /// Likewise, whether they may read `table`.
     pub fn may_reach_table(&self, table: &catalog::Table) -> bool {
         let guarded =

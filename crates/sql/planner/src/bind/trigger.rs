@@ -67,8 +67,9 @@ impl Binder<'_> {
             self.has_before_triggers |= trigger.timing == Timing::Before;
             self.fires_stable |= self.catalog.routine(trigger.function).is_some_and(|it| !it.is_volatile());
             // A delta never learns the row that it makes, and the trigger must be shown that.
-            self.shows_updated_rows |=
-                (trigger.for_each_row || trigger.has_transition_tables()) && event == Event::Update;
+            if (trigger.for_each_row || trigger.has_transition_tables()) && event == Event::Update {
+                self.shown_tables.push(layout.table.oid);
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use catalog::{Column, Generated, Object, PolicyCommand, Privileges, Table, undef
 use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use types::{Error, Result, Type, code};
 
-use super::counter::make_deltas;
+use super::delta_choice::Candidate;
 use super::expression::at;
 use super::from::aliased;
 use super::policy::hide_unless;
@@ -16,7 +16,7 @@ use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::implication::follows;
-use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowChecks, RowUse, Update, Write};
+use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowUse, Update, Write};
 
 impl<'a> Binder<'a> {
     fn named_target(&self, written: &ast::RangeVar) -> Option<&'a Object> {
@@ -132,13 +132,7 @@ impl<'a> Binder<'a> {
             let checks = binder.row_checks(&layout.table, first, commands)?;
             if let Some(update) = update {
                 binder.guard_conflict(&layout.table, first, update)?;
-                binder.try_deltas(
-                    update,
-                    &mut Vec::new(),
-                    &layout,
-                    first,
-                    &observers(&outputs, &[], &checks),
-                );
+                binder.possible_deltas.push(Candidate { first, policy: Vec::new() });
             }
             let write = Write { checks, ..Write::new(layout, first, Action::Insert { values, on_conflict }) };
             binder.note_triggers(&write)?;
@@ -545,32 +539,18 @@ impl<'a> Binder<'a> {
             let outputs = binder.returning(&statement.returning_clause)?;
             let assignments = binder.assignments(&statement.target_list, &layout.table, first)?;
             binder.require_select_if_read(&layout.table)?;
-            let mut update = Update { assignments, ..Update::default() };
+            let update = Update { assignments, ..Update::default() };
             let reach = binder.reach(&layout.table, first, PolicyCommand::Update)?;
             let checks = binder.row_checks(&layout.table, first, &[PolicyCommand::Update])?;
-            let (mut rows, mut filter) = (rows, Vec::from_iter(reach.filter.into_iter().chain(filter)));
+            let filter = Vec::from_iter(reach.filter.into_iter().chain(filter));
             if rows.read().range(layout.slots(first)).next().is_none() {
-                let observers = observers(&outputs, &reach.hidden_unless, &checks);
-                binder.try_deltas(&mut update, &mut filter, &layout, first, &observers);
+                binder.possible_deltas.push(Candidate { first, policy: reach.hidden_unless.clone() });
             }
             hide_unless(&mut rows, first, reach.hidden_unless);
             let write = Write { checks, ..Write::new(layout, first, Action::Update(update)) };
             binder.note_triggers(&write)?;
             Ok(Query { plan: rows.filter(filter).then(Node::Write(Box::new(write))), outputs })
         })
-    }
-
-    fn try_deltas(
-        &mut self,
-        update: &mut Update,
-        filter: &mut Vec<Expr>,
-        layout: &Layout,
-        first: Slot,
-        observers: &[&Expr],
-    ) {
-        if self.allow_deltas {
-            self.made_deltas |= make_deltas(update, filter, layout, first, observers).is_some();
-        }
     }
 
     pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
@@ -589,16 +569,6 @@ impl<'a> Binder<'a> {
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs })
         })
     }
-}
-
-/// All that looks at an updated row, besides the update's own conditions and the table's constraints.
-fn observers<'e>(
-    outputs: &'e [Output],
-    policy: &'e [Expr],
-    checks: &'e Option<Box<RowChecks>>,
-) -> Vec<&'e Expr> {
-    let checks = checks.iter().flat_map(|checks| checks.updated.iter().chain(&checks.in_views));
-    outputs.iter().map(|output| &output.value).chain(policy).chain(checks).collect()
 }
 
 /// Whether a row of VALUES has something like `NEW.*`, which stands for several values.
