@@ -662,6 +662,7 @@ impl Node for Checker {
         let next_expiry = self
             .expire_awaited_locks(context.now)
             .min(self.repeat_transfers(context))
+            .min(self.resume_draws(context))
             .min(self.ask_to_leave(context));
         if self.progressed {
             self.reconsider(context);

@@ -3,6 +3,8 @@
 //! Invariant: a sequence's numbers leave in the order in which they were reserved, and all were reserved since this
 //! checker last gained the key. So they follow every number of an earlier owner.
 //!
+//! When a sequence has run dry, one gateway is asked to reserve more, and the others' draws wait here for that supply.
+//!
 //! Nothing here is durable. To forget a sequence only leaves a gap, because its stored position is past all of it.
 
 use crate::Checker;
@@ -10,17 +12,25 @@ use protocol::message::check::FromChecker;
 use protocol::message::sequence::{Answer, FromOwner, Numbers, Progress, Request, Shortage, ToOwner};
 use protocol::{Context, HashMap, Key, KeyRange, NodeId, Time, Topology, limits, timing};
 use rand::Rng;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// As many as PostgreSQL logs ahead, and so skips after a crash.
 const LEAST_RESERVED: u32 = 32;
 const MOST_RESERVED: u32 = 1 << 20;
 /// With this many sequences, the half that were drawn from longest ago are forgotten.
 const MOST_SEQUENCES: usize = limits::LONG_QUEUE;
+/// So many draws that come too soon for one supply are a crowd's. A lone client makes two at most.
+const CROWD: u32 = 3;
+/// What a crowd has lacked is taken for this small a part of a second's demand.
+const GROWTH: u32 = 16;
+/// A draw that finds so many waiting is told of the shortage, and its gateway reserves too.
+const MOST_HELD: usize = limits::BACKLOG;
 
 #[derive(Default)]
 pub struct Sequences {
     owned: HashMap<Key, Sequence>,
+    /// The sequences that may have draws waiting.
+    dry: BTreeSet<Key>,
     pub draws: u64,
 }
 
@@ -43,6 +53,18 @@ struct Sequence {
     demand: Demand,
     /// While some numbers are left, nobody else is asked for more before this time.
     next_reminder: Time,
+    drought: Drought,
+}
+
+/// What draws have lacked since the last supply.
+#[derive(Default)]
+struct Drought {
+    draws: u32,
+    numbers: u32,
+    /// Who was last sent away empty-handed to reserve, and until when others wait for that.
+    reserver: Option<(NodeId, Time)>,
+    /// Each with its asker, its id and its count.
+    held: Vec<(NodeId, u64, u32)>,
 }
 
 /// How many numbers have been drawn in this second and in the one before.
@@ -58,11 +80,35 @@ impl Checker {
         let id = message.id;
         let answer = match self.ranges.iter().any(|range| range.contains(&message.key)) {
             true => self.sequences.answer(from, message, context),
-            false => Answer::NotOwner,
+            false => Some(Answer::NotOwner),
         };
+        let Some(answer) = answer else { return };
         let reply = FromOwner { id, generation: self.generation, answer };
         let based = self.basis().map(|basis| FromChecker::BasedSequence(reply, basis));
         context.send(from, based.unwrap_or(FromChecker::Sequence(reply)));
+    }
+
+    /// Answers the draws whose wait is over, and returns when to look again.
+    pub(crate) fn resume_draws(&mut self, context: &mut Context) -> Time {
+        let mut next = Time::NEVER;
+        for key in std::mem::take(&mut self.sequences.dry) {
+            // The gateways of a forgotten sequence's draws will ask again.
+            let Some(Sequence { drought, .. }) = self.sequences.owned.get_mut(&key) else { continue };
+            if let Some((_, until)) = drought.reserver.filter(|(_, until)| context.now < *until) {
+                next = next.min(until);
+                self.sequences.dry.insert(key);
+                continue;
+            }
+            for (from, id, count) in std::mem::take(&mut drought.held) {
+                self.answer_as_owner(
+                    from,
+                    ToOwner { id, key: key.clone(), request: Request::Draw(count) },
+                    context,
+                );
+            }
+            next = next.min(context.now + timing::STALL);
+        }
+        next
     }
 }
 
@@ -74,17 +120,22 @@ impl Sequences {
         self.owned.retain(|key, _| is_unbroken && ranges.iter().any(|range| range.contains(key)));
     }
 
-    fn answer(&mut self, from: NodeId, message: ToOwner, context: &mut Context) -> Answer {
+    /// `None` for a draw that has to wait.
+    fn answer(&mut self, from: NodeId, message: ToOwner, context: &mut Context) -> Option<Answer> {
         let ToOwner { id, key, request } = message;
         if self.owned.len() >= MOST_SEQUENCES {
             self.forget_idle_half();
         }
         let new = || Sequence { ticket: context.random.random(), ..Sequence::default() };
-        let sequence = self.owned.entry(key).or_insert_with(new);
-        match request {
+        let sequence = self.owned.entry(key.clone()).or_insert_with(new);
+        Some(match request {
             Request::Draw(count) => {
-                self.draws += 1;
                 let numbers = sequence.draw(from, id, count, context.now);
+                if sequence.drought.holds_back((from, id, count), numbers.count, context.now) {
+                    self.dry.insert(key);
+                    return None;
+                }
+                self.draws += 1;
                 Answer::Drawn(numbers, sequence.shortage(count.saturating_sub(numbers.count), context.now))
             }
             Request::GiveBack { draw, unused } => {
@@ -93,11 +144,12 @@ impl Sequences {
             }
             Request::Supply { ticket, turn, before, numbers } => {
                 sequence.add(ticket, turn, before, numbers);
+                sequence.end_drought(context.now);
                 Answer::Done
             }
             Request::Recall { turn } => Answer::Progress(sequence.recall(turn)),
             Request::Peek { turn } => Answer::Progress(sequence.peek(turn)),
-        }
+        })
     }
 
     fn forget_idle_half(&mut self) {
@@ -125,12 +177,19 @@ impl Sequence {
 
     /// Asks for about a second's worth: from everybody who `lacks` some, and from one asker once half of that is left.
     fn shortage(&mut self, lacks: u32, now: Time) -> Option<Shortage> {
-        let wanted = self.demand.per_second().saturating_add(lacks).clamp(LEAST_RESERVED, MOST_RESERVED);
+        let lacked = lacks.max(self.drought.demand());
+        let wanted = self.demand.per_second().saturating_add(lacked).clamp(LEAST_RESERVED, MOST_RESERVED);
         let left: u64 = self.stock.iter().map(|numbers| u64::from(numbers.count)).sum();
         (lacks > 0 || left < u64::from(wanted / 2) && now >= self.next_reminder).then(|| {
             self.next_reminder = now + timing::STALL;
             Shortage { ticket: self.ticket, turn: self.turn, wanted }
         })
+    }
+
+    /// Follows any supply. If that was refused, its sender has done what it can, and another must be asked.
+    fn end_drought(&mut self, now: Time) {
+        self.demand.add(self.drought.demand(), now);
+        self.drought = Drought { held: std::mem::take(&mut self.drought.held), ..Drought::default() };
     }
 
     fn take_back(&mut self, from: NodeId, draw: u64, unused: Numbers) {
@@ -191,6 +250,35 @@ impl Sequence {
 
     fn progress_at(&self, turn: u64) -> Option<Progress> {
         self.progress.filter(|_| !self.is_recalled || turn == self.turn)
+    }
+}
+
+impl Drought {
+    /// Counts a `draw` that has got so many numbers. True if it is to wait for another gateway's supply.
+    fn holds_back(&mut self, draw @ (from, _, count): (NodeId, u64, u32), got: u32, now: Time) -> bool {
+        let is_held = self.held.contains(&draw);
+        if got < count && !is_held {
+            self.draws = self.draws.saturating_add(1);
+            self.numbers = self.numbers.saturating_add(count - got);
+        }
+        let is_dry = got == 0 && count > 0;
+        let reserver = self.reserver.filter(|(_, until)| now < *until).map(|(reserver, _)| reserver);
+        if is_dry && reserver.is_none() {
+            self.reserver = Some((from, now + timing::STALL));
+        }
+        let waits =
+            is_dry && reserver.is_some_and(|it| it != from) && (is_held || self.held.len() < MOST_HELD);
+        match (waits, is_held) {
+            (true, false) => self.held.push(draw),
+            (false, true) => self.held.retain(|other| *other != draw),
+            _ => {}
+        }
+        waits
+    }
+
+    /// A guess at a second's demand. What was drawn tells nothing of it while there is nothing to draw.
+    fn demand(&self) -> u32 {
+        if self.draws < CROWD { 0 } else { self.numbers.saturating_mul(GROWTH).min(MOST_RESERVED) }
     }
 }
 

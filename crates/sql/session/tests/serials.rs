@@ -171,6 +171,46 @@ fn calls_that_wait_together_share_one_request() {
 }
 
 #[test]
+fn a_crowd_at_an_idle_sequence_waits_for_few_reservations() {
+    let mut world = World::new();
+    world.set_up(TABLES);
+    let mut gateways = Vec::from_iter((0..12).map(|_| world.connect()));
+    let (clock, commit) = (
+        world.cluster.clock(),
+        time(&mut world, &mut gateways[0], "SELECT", "INSERT INTO wallets VALUES (# + 2)") / 200.0,
+    );
+    let client = async |number: usize| {
+        let (mut connection, mut longest) = (gateways[number % gateways.len()].neighbour(), Duration::ZERO);
+        for _ in 0..20 {
+            let began = clock.now();
+            assert!(!connection.ask("SELECT nextval('s')").await.contains("ERROR"));
+            longest = longest.max(clock.now() - began);
+        }
+        longest
+    };
+    let longest = world.cluster.block_on(join_all((0..240).map(client))).into_iter().max().unwrap();
+    let commits = longest.as_secs_f64() / commit;
+    assert!(commits < 8.0, "a number took as long as {commits:.1} commits");
+}
+
+#[test]
+fn draws_do_not_wait_long_for_a_gateway_that_never_supplies() {
+    let mut world = World::new();
+    world.set_up(TABLES);
+    let [mut first, mut second] = [(); 2].map(|()| world.connect());
+    let (watcher, mut stuck) = (first.neighbour(), Box::pin(first.ask("SELECT nextval('s')")));
+    world.cluster.block_on(async {
+        while requests(&watcher) == 0 {
+            select(stuck.as_mut(), pin!(watcher.wait(0))).await;
+        }
+        watcher.wait(10).await;
+    });
+    let began = world.cluster.clock().now();
+    assert_eq!(world.ask(&mut second, "SELECT nextval('s')"), "1");
+    assert!(world.cluster.clock().now() - began < 2 * protocol::timing::STALL);
+}
+
+#[test]
 fn a_number_costs_one_round_trip_and_none_beside_the_snapshot_of_a_lone_insert() {
     let (mut world, mut gateway) = well_supplied();
     // It has no key, so that an insert waits for no lookup.
