@@ -40,7 +40,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 - [What the fixes of 0.5 cost a checkout](the-cost-of-the-fixes-of-0.5.md): about a tenth more processor time, on a noisy host
 - [Failed runs of 0.5](failed-runs-of-0.5.md): each run of the suite or the drill that failed, and why
-- [Built, and not yet merged](built-and-not-merged.md): deltas in any statement
+- [Built, and not yet merged](built-and-not-merged.md): the patches that wait, if any do
 - [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 
 ## The fixes since 0.3

@@ -7,7 +7,6 @@
 mod absence;
 pub(crate) mod buffer;
 pub(crate) mod change_list;
-mod currency;
 mod departures;
 mod few_rows;
 mod following;

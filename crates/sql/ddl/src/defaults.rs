@@ -46,10 +46,13 @@ impl Editor<'_> {
     }
 
     /// Once a database locks keys, `LOCK TABLE` is believed there. Those who have written a table without its lock must not commit.
+    /// Once it has ceased to, nor must those who rely on their rivals' marks.
     pub(super) async fn fail_unlocked_writers(&self, before: &Catalog) -> Outcome<()> {
-        let has_begun = |oid: &Oid| locks_keys(&self.catalog, *oid) && !locks_keys(before, *oid);
+        let has_switched = |oid: &Oid| {
+            self.catalog.exists(*oid) && locks_keys(&self.catalog, *oid) != locks_keys(before, *oid)
+        };
         let databases = before.objects().filter(|it| matches!(it, Object::Database(_))).map(Object::oid);
-        for database in Vec::from_iter(databases.filter(has_begun)) {
+        for database in Vec::from_iter(databases.filter(has_switched)) {
             let contents = catalog_store::load(self.transaction, database).await?;
             contents.tables().for_each(|table| self.transaction.change_schema(TableId(table.oid)));
         }

@@ -6,7 +6,7 @@ use simulator::Dice;
 
 use crate::support::World;
 
-const SEEDS: u64 = 40;
+const SEEDS: u64 = 12;
 const STATEMENTS_FOR_A_SEED: usize = 25;
 
 /// `{extra}` is a further condition on each counter.

@@ -135,13 +135,78 @@ fn where_keys_are_locked_a_rival_waits_and_no_commit_fails() {
         a BEGIN; INSERT INTO bookings VALUES (1, '[1,5)')
         b BEGIN
         b INSERT INTO bookings VALUES (2, '[1,5)')
-        b INSERT INTO bookings VALUES (1, '[5,9)') => …
-        a COMMIT
+        b INSERT INTO bookings VALUES (1, '[4,9)') => …
+        a DELETE FROM bookings WHERE nights = '[1,5)'; COMMIT
         b …                                        => INSERT 0 1
         a BEGIN
         a INSERT INTO bookings VALUES (1, '[8,9)') => …
         b COMMIT
         a …                                        => ERROR 23P01",
+    );
+}
+
+const LOCKS_KEYS: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'";
+
+#[test]
+fn where_keys_are_locked_bookings_that_do_not_overlap_wait_for_nobody() {
+    for (ty, [first, second]) in [
+        ("int4range", ["[1,5)", "[5,9)"]),
+        ("daterange", ["[2030-05-01,2030-05-04)", "[2030-05-04,2030-05-06]"]),
+        ("tstzrange", ["[2030-05-01 9:00,2030-05-01 9:45)", "[2030-05-01 9:45,2030-05-03)"]),
+    ] {
+        tell(
+            &format!(
+                "{LOCKS_KEYS}; {SETUP}; CREATE TABLE stays (room int, at {ty}, EXCLUDE USING gist (room WITH =, at WITH &&))"
+            ),
+            &format!(
+                "
+                a BEGIN; INSERT INTO stays VALUES (1, '{first}')
+                b BEGIN; INSERT INTO stays VALUES (2, '{second}')
+                a INSERT INTO stays VALUES (2, '{first}')
+                b INSERT INTO stays VALUES (1, '{second}')
+                a COMMIT                        => COMMIT
+                b COMMIT                        => COMMIT
+                a SELECT count(*) FROM stays    => 4"
+            ),
+        );
+    }
+}
+
+#[test]
+fn where_keys_are_locked_a_booking_waits_for_any_that_overlaps() {
+    let ranges = [
+        "[2030-05-01 9:00,2030-05-01 10:00]",
+        "[2030-05-01 10:00,2030-05-01 10:01)",
+        "[2030-05-01,)",
+        "[2020-01-01,2040-01-01)",
+    ];
+    for (first, second) in ranges.iter().flat_map(|first| ranges.map(|second| (first, second))) {
+        tell_at(
+            "READ COMMITTED",
+            &format!(
+                "{LOCKS_KEYS}; {SETUP}; CREATE TABLE stays (room int, at tsrange, EXCLUDE USING gist (room WITH =, at WITH &&))"
+            ),
+            &format!(
+                "
+                a BEGIN; INSERT INTO stays VALUES (1, '{first}')
+                b BEGIN; INSERT INTO stays VALUES (1, '{second}')   => …
+                a COMMIT                                            => COMMIT
+                b …                                                 => ERROR 23P01"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_booking_that_relies_on_marks_fails_once_its_database_locks_no_keys() {
+    tell_at(
+        "READ COMMITTED",
+        &format!("{LOCKS_KEYS}; {SETUP}"),
+        "
+        a BEGIN; INSERT INTO bookings VALUES (1, '[1,5)')
+        b ALTER DATABASE ledgerline RESET ledgerline.read_committed
+        c INSERT INTO bookings VALUES (1, '[4,9)')
+        a COMMIT => ERROR 40001",
     );
 }
 

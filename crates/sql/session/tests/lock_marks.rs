@@ -345,3 +345,43 @@ fn parent_locks_cost_a_checkout_no_round_trip() {
         with.iter().zip(without).all(|(with, without)| *with < without + Duration::from_millis(10));
     assert!(is_as_fast, "{with:?} with foreign keys, and {without:?} without");
 }
+
+/// Its foreign key has no index.
+fn carts(ty: &str, [first, second]: [&str; 2]) -> String {
+    format!(
+        "CREATE TABLE carts (id {ty} PRIMARY KEY); CREATE TABLE notes (n int);
+        CREATE TABLE lines (id int PRIMARY KEY, cart {ty} REFERENCES carts ON DELETE CASCADE);
+        INSERT INTO carts VALUES ('{first}'), ('{second}'); INSERT INTO lines VALUES (1, '{first}'), (2, '{second}')"
+    )
+}
+
+#[test]
+fn checkouts_that_each_delete_their_own_cart_both_commit() {
+    let uuids = ["00000000-0000-0000-0000-000000000001", "00000000-0000-0000-0000-000000000002"];
+    for (ty, ids @ [first, second]) in [("int", ["1", "2"]), ("text", ["a", "b"]), ("uuid", uuids)] {
+        tell(
+            &carts(ty, ids),
+            &format!(
+                "
+                a BEGIN; DELETE FROM carts WHERE id = '{first}'
+                b BEGIN; INSERT INTO lines VALUES (3, '{second}'); DELETE FROM carts WHERE id = '{second}'
+                b COMMIT                        => COMMIT
+                a COMMIT                        => COMMIT
+                a SELECT count(*) FROM lines    => 0"
+            ),
+        );
+    }
+}
+
+#[test]
+fn whoever_deletes_a_cart_sees_the_commit_of_a_line_that_has_come_and_gone() {
+    tell(
+        &carts("int", ["1", "2"]),
+        "
+        a BEGIN; SELECT FROM carts WHERE id = 2
+        b INSERT INTO lines VALUES (3, 1); INSERT INTO notes VALUES (1)
+        b DELETE FROM lines WHERE id = 3
+        a DELETE FROM carts WHERE id = 1    => DELETE 1
+        a SELECT count(*) FROM notes        => 1",
+    );
+}

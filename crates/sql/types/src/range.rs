@@ -93,6 +93,18 @@ fn subtype(ty: Type) -> Type {
     ty.subtype().expect("a range's type")
 }
 
+/// The least and the greatest member of a range or a multirange, or a little beyond. `None` unless it is bounded, has
+/// members, and those are integers, dates or times.
+pub fn extent_of_range(value: &Value) -> Option<std::ops::RangeInclusive<i64>> {
+    let spans = spans(value);
+    match (spans.first()?.start.value(), &spans.last()?.end) {
+        (&Value::Int(first), &Edge::At { value: Value::Int(end), is_after }) => {
+            Some(first..=if is_after { end } else { end.saturating_sub(1).max(first) })
+        }
+        _ => None,
+    }
+}
+
 /// The spans of a range or a multirange.
 pub(crate) fn spans(value: &Value) -> Vec<Span> {
     match value.record() {

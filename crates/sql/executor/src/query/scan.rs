@@ -486,6 +486,9 @@ pub(crate) fn storage_test(comparison: Comparison, value: &Value) -> Option<Test
         (Comparison::Equal, Value::Text(text)) if text.len() <= LONGEST_CONSTANT_BYTES => {
             return Some(Test::Equals(Bytes::copy_from_slice(text.as_bytes())));
         }
+        (Comparison::Equal, Value::Bytes(bytes)) if bytes.len() <= LONGEST_CONSTANT_BYTES => {
+            return Some(Test::Equals(Bytes::copy_from_slice(bytes)));
+        }
         (_, Value::Int(number)) => i128::from(*number),
         _ => return None,
     };

@@ -4,11 +4,13 @@
 //! compared with others of its group, and the part of the index that was read for that is required to be unchanged
 //! at commit. So the constraint holds at any isolation level, and writers of different groups never meet.
 //! A rival's entry that has come there meanwhile is compared with the transaction's own: see [`Clashes`].
+//! Where keys are locked, writers take [turns] instead.
 //!
 //! Invariant: once a check has passed, no two entries clash. If some of a sorted list of ranges overlap, two neighbours do.
 //! So where the only other operator is `&&` of ranges, it is enough to read a new entry's two neighbours.
 
 mod entries;
+mod turns;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -25,12 +27,11 @@ use planner::plan::Layout;
 use protocol::message::read::Scan;
 use protocol::row::Columns;
 use protocol::{HashMap, HashSet, Key, KeyRange};
-use transaction::{Clashes, LockMode, Reading, Transaction, Wait};
+use transaction::{Clashes, Isolation, Reading, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
 use self::entries::{Claim, Entries};
 use super::apply::{Change, duplicate_in_new_index, duplicate_key, key_names};
-use crate::locking::lock_rows;
 
 /// The searches for so many rows share a round trip.
 const ROWS_AT_ONCE: usize = 256;
@@ -121,8 +122,7 @@ impl<'a> Excluder<'a> {
         if self.context.locks_keys() {
             let given_up = old.iter().filter_map(|row| self.known_claim_of(row)).map(Ok);
             let claims = given_up.chain(new.iter().filter_map(|row| self.claim_of(row).transpose()));
-            let groups = claims.map(|claim| Ok(claim?.group)).collect::<Result<BTreeSet<_>>>()?;
-            self.take_turn(&Vec::from_iter(groups), wait).await?;
+            self.take_turn(&claims.collect::<Result<Vec<_>>>()?, wait).await?;
         }
         if !new.is_empty() && self.is_deferred() {
             self.put_off(new);
@@ -146,17 +146,12 @@ impl<'a> Excluder<'a> {
         Ok(())
     }
 
-    /// Where keys are locked, no conflict may fail a commit. So the writers of a group take turns, and each sees the last.
-    async fn take_turn(self, groups: &[Key], wait: Option<Wait>) -> Outcome<()> {
-        if let Some(wait) = wait {
-            lock_rows(self.transaction, groups, LockMode::Write, wait).await?;
-        }
-        groups.iter().for_each(|group| self.transaction.touch(group));
-        Ok(())
-    }
-
     async fn check(self, rows: &[&[Value]]) -> Outcome<()> {
-        match self.first_clash(rows, Reading::Required(Columns::NONE)).await? {
+        // The marks of its turn tell of any rival that matters, and this level passes no neighbour in a gap.
+        let has_marks =
+            self.transaction.isolation() == Isolation::ReadCommitted && self.slotted_key().is_some();
+        let reading = if has_marks { Reading::Untracked } else { Reading::Required(Columns::NONE) };
+        match self.first_clash(rows, reading).await? {
             Some(pair) => Err(self.violation(&pair, false).into()),
             None => Ok(()),
         }
@@ -192,8 +187,8 @@ impl<'a> Excluder<'a> {
             let claims = rows.iter().rev().filter_map(|row| self.claim_of(row).transpose());
             let claims = claims.collect::<Result<Vec<_>>>()?;
             let search = pin!(self.search(&claims, None, reading));
-            // Where keys are locked, no rival's entry comes between.
-            let found = if matches!(reading, Reading::Required(_)) && !self.context.locks_keys() {
+            let may_get_neighbours = !self.context.locks_keys() || self.slotted_key().is_some();
+            let found = if matches!(reading, Reading::Required(_)) && may_get_neighbours {
                 let rule = || Rc::new(self.entries().into_owned()) as Rc<dyn Clashes>;
                 let keys = claims.iter().map(|claim| claim.key.clone());
                 self.transaction.read_gaps(self.entries().index.storage, keys, rule, search).await?
@@ -285,7 +280,7 @@ impl<'a> Excluder<'a> {
     pub(super) async fn excludes(self, row: &[Value], unwritten: &Claims) -> Outcome<bool> {
         let Some(claim) = self.claim_of(row)? else { return Ok(false) };
         if self.context.locks_keys() {
-            self.take_turn(std::slice::from_ref(&claim.group), Some(self.context.lock_wait())).await?;
+            self.take_turn(std::slice::from_ref(&claim), Some(self.context.lock_wait())).await?;
         }
         Ok(self.search(&[claim], Some(unwritten), Columns::NONE.into()).await?.is_some())
     }

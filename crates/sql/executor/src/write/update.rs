@@ -3,10 +3,10 @@
 use catalog::Column;
 use context::failure::{Failure, Outcome};
 use planner::expression::Op;
-use planner::plan::{Action, Counter, Layout, Update, Write};
+use planner::plan::{Action, Counter, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Key, rarely};
-use transaction::{Addition, Transaction};
+use transaction::{Addition, Reading, Transaction};
 use types::{Type, Value, code};
 
 use super::apply::complete_update;
@@ -85,7 +85,7 @@ pub(crate) trait Updating: Bounding {
             Err(Failure::Sql(error))
                 if error.code == code::CHECK_VIOLATION
                     && matches!(write.action, Action::Update(_))
-                    && rarely(|| self.is_current(&write.layout, key)).await? =>
+                    && rarely(|| self.is_current(key)).await? =>
             {
                 return Err(error.into());
             }
@@ -118,9 +118,21 @@ pub(crate) trait Updating: Bounding {
         Ok(Delta { additions, stamps: stamps.into() })
     }
 
-    async fn is_current(&self, named: &Layout, key: &Key) -> Outcome<bool> {
-        let layout = named.family.as_ref().map_or(named, |family| &family.leaf_at(key).layout);
-        Ok(self.transaction().read_is_current(key, &layout.definitions).await?)
+    /// Reads all of a row, and says whether it is the same at an epoch that follows every commit which has been
+    /// acknowledged by now. False if in doubt. It takes no place in the row's queue.
+    async fn is_current(&self, key: &Key) -> Outcome<bool> {
+        let (transaction, keys) = (self.transaction(), std::slice::from_ref(key));
+        if transaction.has_written(key) || transaction.has_changed_schema() {
+            return Ok(false);
+        }
+        let (snapshot, seen) = (transaction.snapshot().await?, transaction.get(keys, Columns::ALL).await?);
+        let present = transaction.present().await?;
+        if present <= snapshot {
+            return Ok(true);
+        }
+        let now = self.context().services.database.begin_reading_at(present);
+        now.expect_writes();
+        Ok(now.get(keys, Reading::Untracked).await? == seen)
     }
 
     /// A row that was written before a column was added has no cell to add to.
