@@ -115,6 +115,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Reads beside copies](reads-beside-copies.md): a round trip for each bucket, and the price of saving a snapshot
 - [Outlines](outlines.md): a row of 40 MB travels beside the stream, and holds up nobody
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
+- [Checkouts come first](checkouts-come-first.md): one share for a thread's long work, set by how the whole cluster's clients fare
 - [Resting beside traffic](resting-beside-traffic.md): long work takes small steps and rests, for the sake of a sale's p99
 - [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 

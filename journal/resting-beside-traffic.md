@@ -1,5 +1,7 @@
 # Long work rests beside traffic
 
+[One share for all long work](checkouts-come-first.md) has replaced this rule.
+
 **The problem.** On six cores, a report or an index build beside a sale raised the sale's p99 by up to nine times.
 **The decision.** Beside traffic, long work goes in small steps, and rests after each for up to five times as long as the step took.
 **The number.** On six cores a report's effect on the p99 of reads fell from 4.2 times to 1.7. On 32 cores all four kinds of bulk work stay within 1.2 times, but nearly did before, and the work takes over five times as long.

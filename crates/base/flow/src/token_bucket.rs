@@ -31,6 +31,12 @@ impl TokenBucket {
         self.ready_at = self.ready_at.max(full_since) + self.price(tokens);
     }
 
+    /// From `now` on, any debt is paid off at the new rate.
+    pub fn set_rate(&mut self, per_second: u64, now: Time) {
+        let debt = (self.ready_at.max(now) - now).mul_f64(self.per_second as f64 / per_second as f64);
+        *self = TokenBucket { ready_at: self.ready_at.min(now) + debt, ..TokenBucket::new(per_second) };
+    }
+
     /// Adds tokens besides those that come with time, for work that has to keep pace with something else.
     pub fn earn(&mut self, tokens: u64) {
         self.ready_at.micros = self.ready_at.micros.saturating_sub(self.price(tokens).as_micros() as u64);

@@ -2,19 +2,16 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::time::Duration;
 
 use crate::fiber::{self, Running};
-use crate::{Governor, Stop, helper, memory};
+use crate::{Stop, helper, memory};
 
 /// Some tens of microseconds, so that reading the clock at each checkpoint costs next to nothing.
 const UNITS_BETWEEN_CHECKPOINTS: usize = 1024;
 /// Reading or writing this many bytes is one unit of work.
 const BYTES_PER_UNIT: usize = 32;
 /// How long a statement keeps the thread, counted from its first checkpoint.
-const SLICE_MICROS: i64 = 250;
-/// A statement is long once it has had the thread for as long as anybody should have to wait for it.
-const SLICES_OF_A_SHORT_STATEMENT: u32 = 10_000 / SLICE_MICROS as u32;
+pub(crate) const SLICE_MICROS: i64 = 250;
 /// A simulated clock stands still during work. There, a slice is this many checkpoints.
 const CHECKPOINTS_PER_SIMULATED_SLICE: u32 = 64;
 
@@ -142,31 +139,10 @@ fn checkpoint(more_bytes: usize) {
     fiber::with_running(|running| {
         let now_micros = running.governor.host.now_micros();
         if running.slice.has_ended(now_micros) {
-            running.suspend(running.governor.end_slice());
+            running.end_slice();
         }
         running.enforce_limits(more_bytes);
     });
-}
-
-/// Whether other sessions are keeping this thread busy, so that long work should go in small steps.
-pub fn is_beside_traffic() -> bool {
-    fiber::with_running(|running| !running.governor.rest_after_slice().is_zero()).unwrap_or(false)
-}
-
-impl Governor {
-    /// Returns how long the statement is to leave the thread to others.
-    fn end_slice(&self) -> Duration {
-        self.slices.update(|slices| slices.saturating_add(1));
-        if self.slices.get() > SLICES_OF_A_SHORT_STATEMENT { self.rest_after_slice() } else { Duration::ZERO }
-    }
-
-    fn rest_after_slice(&self) -> Duration {
-        // One transaction may be the statement's own. With no more than that, any recent traffic was this session's.
-        if self.host.transactions_begun() <= self.transactions_before.get() + 1 {
-            return Duration::ZERO;
-        }
-        self.host.rest_after(Duration::from_micros(SLICE_MICROS.unsigned_abs()))
-    }
 }
 
 impl Running<'_> {

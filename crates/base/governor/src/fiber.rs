@@ -34,13 +34,21 @@ thread_local! {
     static SPARES: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
 }
 
+/// How long a poll is set aside.
+#[derive(Clone, Copy)]
+pub(crate) enum Break {
+    For(Duration),
+    /// For as long as the host wants a long statement to rest after this slice.
+    After(Duration),
+}
+
 /// A poll in progress, as its checkpoints see it. It lies at the base of the fiber's stack.
 pub(crate) struct Running<'a> {
     pub governor: &'a Governor,
     pub slice: Slice,
     pub waker: &'a std::task::Waker,
     /// `None` if the system had no stack to give. The poll can then be stopped, but not preempted.
-    yielder: Option<&'a Yielder<(), Duration>>,
+    yielder: Option<&'a Yielder<(), Break>>,
     /// How much of the stack has been counted as memory.
     charged_bytes: Cell<usize>,
 }
@@ -65,8 +73,8 @@ impl Running<'_> {
         RUNNING.set(ptr::null());
     }
 
-    /// Gives the thread to others for `duration`, or until the session's task is woken.
-    pub fn suspend(&self, duration: Duration) {
+    /// Gives the thread to others for that break, or until the session's task is woken.
+    pub fn suspend(&self, length: Break) {
         /// A fiber that is dropped while suspended unwinds, and its destructors are part of the poll too.
         struct Reenter<'a>(&'a Running<'a>);
         impl Drop for Reenter<'_> {
@@ -75,10 +83,14 @@ impl Running<'_> {
                 self.0.slice.restart();
             }
         }
-        let Some(yielder) = self.yielder else { return std::thread::sleep(duration) };
+        let yielder = match (self.yielder, length) {
+            (Some(yielder), _) => yielder,
+            (None, Break::For(duration)) => return std::thread::sleep(duration),
+            (None, Break::After(_)) => return,
+        };
         self.leave();
         let _reenter = Reenter(self);
-        yielder.suspend(duration);
+        yielder.suspend(length);
     }
 
     pub fn check_stack(&self) -> Result<(), Stop> {
@@ -105,7 +117,7 @@ struct Polled<T> {
     went_deep: bool,
 }
 
-type Fiber<T> = Coroutine<(), Duration, Polled<T>, DefaultStack>;
+type Fiber<T> = Coroutine<(), Break, Polled<T>, DefaultStack>;
 
 /// A poll that has been set aside.
 struct Preempted<T> {
@@ -139,7 +151,7 @@ impl<'a, F: Future> Governed<'a, F> {
             Some(preempted) => preempted.fiber,
             None => {
                 let (governor, mut future, waker) = (self.governor, self.future, task.waker().clone());
-                let poll_once = move |yielder: Option<&Yielder<(), Duration>>| {
+                let poll_once = move |yielder: Option<&Yielder<(), Break>>| {
                     let (slice, charged_bytes) = Default::default();
                     let running = Running { governor, slice, waker: &waker, yielder, charged_bytes };
                     running.enter();
@@ -164,8 +176,11 @@ impl<'a, F: Future> Governed<'a, F> {
             running_micros.update(|sum| sum + u64::try_from(host.now_micros() - began).unwrap_or(0));
         }
         match result {
-            CoroutineResult::Yield(duration) => {
-                let mut pause = self.governor.host.pause(duration);
+            CoroutineResult::Yield(length) => {
+                let mut pause = match length {
+                    Break::For(duration) => host.pause(duration),
+                    Break::After(slice) => host.rest_after(slice),
+                };
                 if pause.as_mut().poll(task).is_ready() {
                     task.waker().wake_by_ref();
                 }

@@ -85,7 +85,7 @@ fn run_on_helper<T: Send + 'static>(
             governor.last_job.borrow().upgrade().is_none_or(|job| job.has_ended.load(Ordering::Relaxed));
         match has_none.then(|| Vacancy::take(unseen_bytes)).flatten() {
             Some(vacancy) => break vacancy,
-            None => running.suspend(WAIT),
+            None => running.suspend(fiber::Break::For(WAIT)),
         }
     };
     let job = Arc::new(Job {
@@ -113,7 +113,7 @@ fn run_on_helper<T: Send + 'static>(
         checkpoint::unwind(Stop::ProcessMemory);
     }
     loop {
-        running.suspend(WAIT);
+        running.suspend(fiber::Break::For(WAIT));
         if let Ok((ended, bytes)) = receiver.try_recv() {
             memory::adopt(bytes);
             return ended.unwrap_or_else(|payload| resume_unwind(payload));

@@ -6,8 +6,8 @@
 //! a subtraction. After enough work, or enough allocation, the call becomes a *checkpoint*:
 //!
 //! - If the statement has had the thread for a time slice, it is **preempted**. [`Governor::run`] polls
-//!   it on a fiber, which is a stack of its own, so it can be set aside in the middle of any call. A long one then
-//!   rests for a while, if other sessions are busy.
+//!   it on a fiber, which is a stack of its own, so it can be set aside in the middle of any call. A [long](is_long) one then
+//!   rests for a while, if there are other clients.
 //! - If it is cancelled, late, too large or too deep, it is **stopped**: the stack unwinds to the nearest
 //!   [`stoppable`], which returns the reason. Outside a `stoppable`, as in a commit, nothing is ever stopped.
 //!
@@ -31,6 +31,7 @@ mod checkpoint;
 mod fiber;
 mod helper;
 mod memory;
+mod priority;
 mod turns;
 mod working_set;
 
@@ -40,8 +41,8 @@ use std::sync::Weak;
 use std::time::Duration;
 
 pub use checkpoint::{
-    contained, crowd_has_room, is_beside_traffic, is_governed, measured, memory_left, paced, reserve,
-    stoppable, uncharged, work, work_on_bytes,
+    contained, crowd_has_room, is_governed, measured, memory_left, paced, reserve, stoppable, uncharged,
+    work, work_on_bytes,
 };
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, discard, offload};
@@ -49,6 +50,7 @@ pub use memory::{
     Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
     release_free_memory, set_process_limit,
 };
+pub use priority::{Priority, count_time_elsewhere, is_beside_traffic, is_long, is_urgent, without_rests};
 pub use turns::{Pace, STEPS_PER_TURN, in_turns};
 pub use working_set::{WorkingSet, boxed, pinned, prefetch};
 
@@ -63,14 +65,19 @@ pub trait Host {
     /// Waits for `duration`, and in any case until the thread's other work has had a turn.
     fn pause(&self, duration: Duration) -> Pause;
 
-    /// How many transactions the thread's sessions have begun so far.
-    fn transactions_begun(&self) -> u64 {
-        0
+    /// Whether other clients are at work, so that a long statement should go in small steps.
+    fn has_clients(&self) -> bool {
+        false
     }
 
-    /// How long a long statement should leave the thread to other sessions, after having had it for `slice`.
-    fn rest_after(&self, _slice: Duration) -> Duration {
-        Duration::ZERO
+    /// Waits until a long statement, which has had the thread for `slice`, may have it again.
+    fn rest_after(&self, _slice: Duration) -> Pause {
+        self.pause(Duration::ZERO)
+    }
+
+    /// Whether another transaction is waiting for this session.
+    fn is_awaited(&self) -> bool {
+        false
     }
 
     /// Whether somebody has asked for the running statement to end.
@@ -116,10 +123,11 @@ pub struct Governor {
     running_micros: Cell<u64>,
     /// While that is being counted: when the latest poll began, or the counting if that was later.
     counted_from: Cell<Option<i64>>,
-    /// How often the present statement has been preempted.
-    slices: Cell<u32>,
-    /// [`Host::transactions_begun`], when the present statement began.
-    transactions_before: Cell<u64>,
+    /// What the present statement has cost, but for any last part of a slice.
+    work_micros: Cell<u64>,
+    priority: Cell<Priority>,
+    /// The session is within [`without_rests`].
+    takes_no_rests: Cell<bool>,
     /// What the session last gave to a helper.
     last_job: RefCell<Weak<helper::Job>>,
 }
@@ -134,8 +142,9 @@ impl Governor {
             is_stoppable: Cell::new(false),
             running_micros: Cell::new(0),
             counted_from: Cell::new(None),
-            slices: Cell::new(0),
-            transactions_before: Cell::new(0),
+            work_micros: Cell::new(0),
+            priority: Cell::default(),
+            takes_no_rests: Cell::new(false),
             last_job: RefCell::default(),
         }
     }
@@ -159,8 +168,7 @@ impl Governor {
     #[inline]
     pub fn begin_statement(&self, limits: Limits) {
         self.limits.set(limits);
-        self.slices.set(0);
-        self.transactions_before.set(self.host.transactions_begun());
+        self.work_micros.set(0);
         self.account.begin_statement();
     }
 

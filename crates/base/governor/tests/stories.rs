@@ -17,7 +17,8 @@ static ALLOCATOR: governor::Allocator = governor::Allocator;
 struct World {
     now_micros: Rc<Cell<i64>>,
     is_cancelled: Rc<Cell<bool>>,
-    transactions_begun: Rc<Cell<u64>>,
+    has_clients: Rc<Cell<bool>>,
+    is_awaited: Rc<Cell<bool>>,
     rested: Rc<Cell<Duration>>,
 }
 
@@ -31,12 +32,16 @@ impl Host for World {
         Box::pin(async {})
     }
 
-    fn transactions_begun(&self) -> u64 {
-        self.transactions_begun.get()
+    fn has_clients(&self) -> bool {
+        self.has_clients.get()
     }
 
-    fn rest_after(&self, slice: Duration) -> Duration {
-        slice
+    fn is_awaited(&self) -> bool {
+        self.is_awaited.get()
+    }
+
+    fn rest_after(&self, slice: Duration) -> Pause {
+        self.pause(slice)
     }
 
     fn is_cancelled(&self) -> bool {
@@ -66,18 +71,20 @@ fn spin() {
 }
 
 #[test]
-fn only_a_long_statement_rests_and_only_while_others_begin_transactions() {
-    let rests = |slices: u32, others: u64| {
+fn only_a_long_statement_rests_and_only_beside_clients_who_do_not_wait_for_it() {
+    let rests = |slices: u32, has_clients: bool, is_awaited: bool| {
         let (mut preemptions, mut rested) = (0, Duration::ZERO);
         let meanwhile = |world: &World| {
             (preemptions, rested) = (preemptions + 1, world.rested.get());
-            world.transactions_begun.update(|begun| begun + others);
+            world.has_clients.set(has_clients);
+            world.is_awaited.set(is_awaited);
             world.is_cancelled.set(preemptions >= slices);
         };
         assert_eq!(run(Limits::NONE, || stoppable(spin), meanwhile), Err(Stop::Cancelled));
         !rested.is_zero()
     };
-    assert_eq!([rests(10, 1), rests(100, 0), rests(100, 1)], [false, false, true]);
+    assert_eq!([rests(10, true, false), rests(100, false, false), rests(100, true, true)], [false; 3]);
+    assert!(rests(100, true, false));
 }
 
 #[test]

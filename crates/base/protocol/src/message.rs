@@ -16,6 +16,7 @@ pub mod sequence;
 pub mod stream;
 pub mod survey;
 pub mod tail;
+pub mod traffic;
 
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +88,8 @@ messages! {
     KeepCut(append::KeepCut),
 
     BasedAppend(append::BasedAppend),
+
+    Traffic(traffic::Traffic),
 }
 
 impl Message {
@@ -143,6 +146,7 @@ impl Message {
                 | ReadReply(_)
                 | ProbeReply(_)
                 | Survey(_)
+                | Traffic(traffic::Traffic::Tell(_))
                 | Partitioning(load::Partitioning::Load { .. } | load::Partitioning::Prepared { .. })
         );
         !(is_for_members_only && sender.is_visitor())

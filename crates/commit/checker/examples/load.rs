@@ -262,6 +262,7 @@ impl World {
             | FromChecker::Transferred { .. }
             | FromChecker::Sequence(_)
             | FromChecker::BasedSequence(..)
+            | FromChecker::Awaited(_)
             | FromChecker::Recall(_) => {
                 return;
             }

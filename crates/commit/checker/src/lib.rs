@@ -670,6 +670,9 @@ impl Node for Checker {
         }
         let next_huge = self.attend_to_huge(context);
         let next_lapse = self.lock_table.tick(&self.history, &self.intents, context);
+        if self.subscriber.topology().cluster_version >= protocol::ClusterVersion::V10 {
+            self.lock_table.tell_awaited_holders(&self.history, context);
+        }
         self.take_due_checks(context);
         self.waits.left_waiting = [self.lock_table.waiting(), self.undecided.len()];
         self.detours.reroute(context);

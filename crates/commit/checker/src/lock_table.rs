@@ -5,6 +5,7 @@
 //! [`Queue::put_hints_last`], [`Queue::advance_sharer`] and [`slow_gateways`]. A queue entry goes when its gateway gives it back, or else as
 //! [`lease_id`] says.
 
+mod awaited;
 mod doubts;
 mod lease_id;
 mod slow_gateways;
@@ -65,6 +66,8 @@ pub struct LockTable {
     /// Checks whose lock requests have just been granted, for the owner to take at once.
     pub due_checks: Vec<Check>,
     next_sweep: Time,
+    /// When holders are next told that they are [`awaited`].
+    next_telling: Time,
     /// No lock is [doubted](doubts) after this.
     doubts_until: Time,
     /// The [weight](Requester::weight) at the last sweep of those who have many queue entries, if it calls for grace.
@@ -512,6 +515,7 @@ impl LockTable {
             stirred,
             due_checks: Vec::new(),
             next_sweep: Time::ZERO,
+            next_telling: Time::ZERO,
             doubts_until: Time::ZERO,
             entries_in_bulk: 0,
             waits: 0,

@@ -1244,6 +1244,7 @@ fn describe(message: FromChecker) -> String {
         FromChecker::Granted { .. } | FromChecker::BasedSequence(..) => {
             unreachable!("these stories are at the oldest cluster version")
         }
+        FromChecker::Awaited(holder) => (holder.number, "awaited".into()),
         FromChecker::Checked { attempt, result, .. } => (
             attempt.number,
             match result {

@@ -1,14 +1,17 @@
 //! Compares the order digests and the contents of every range's replicas at one epoch.
 //!
 //! It reads like any other client, so it can run during a sale. Each storage node has one question
-//! outstanding at a time.
+//! outstanding at a time, and rests after each while the cluster has clients.
 
 use protocol::message::probe::{Contents, Finding, Probe, ProbeReply, Question};
 use protocol::message::read::Hold;
+use protocol::message::traffic::{Clients, Traffic};
 use protocol::{
-    Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Time, Topology, timing,
+    ClusterVersion, Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Role, Time,
+    Topology, timing,
 };
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::sync::Arc;
@@ -23,6 +26,8 @@ const ROUND_TIMEOUT: Duration = timing::LEASE;
 /// A large store may take longer than the retention. So a round that has lasted this long holds its epoch, and renews that as often.
 const HOLD_INTERVAL: Duration = timing::IDLE_TIMEOUT;
 const MOST_ROUNDS: u32 = 10;
+/// Beside clients, a node rests this many times as long as its answer took, up to the [`timing::FAILURE_TIMEOUT`].
+const REST_BESIDE_CLIENTS: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
@@ -98,6 +103,7 @@ struct Interview {
     /// A question keeps its id when it is repeated, so that a slow answer still counts.
     id: Option<u64>,
     ask_at: Time,
+    asked_at: Time,
 }
 
 struct Round {
@@ -121,7 +127,7 @@ impl Round {
     }
 
     /// Returns whether the reply told anything.
-    fn receive(&mut self, from: NodeId, reply: ProbeReply, now: Time) -> bool {
+    fn receive(&mut self, from: NodeId, reply: ProbeReply, has_clients: bool, now: Time) -> bool {
         let Some(interview) = self.interviews.get_mut(&from).filter(|it| it.id == Some(reply.id)) else {
             return false;
         };
@@ -154,7 +160,8 @@ impl Round {
                 return false;
             }
         }
-        (interview.id, interview.ask_at) = (None, now);
+        let rest = (now - interview.asked_at) * if has_clients { REST_BESIDE_CLIENTS } else { 0 };
+        (interview.id, interview.ask_at) = (None, now + rest.min(timing::FAILURE_TIMEOUT));
         true
     }
 
@@ -171,7 +178,7 @@ impl Round {
         }
         for (node, interview) in self.interviews.iter_mut().filter(|(_, it)| now >= it.ask_at) {
             let id = *interview.id.get_or_insert_with(|| context.random.random());
-            interview.ask_at = now + ASK_AGAIN_AFTER_SILENCE;
+            (interview.asked_at, interview.ask_at) = (now, now + ASK_AGAIN_AFTER_SILENCE);
             let question = interview.questions[0].1.clone();
             context.send(*node, Probe { id, era, timeline, snapshot: self.verdict.epoch, question });
         }
@@ -185,6 +192,9 @@ pub struct Verifier {
     round: Option<Round>,
     rounds: u32,
     last_progress: Option<Time>,
+    has_clients_until: Time,
+    /// When a gateway is next asked about those.
+    next_survey: Time,
     /// `None` once it has been called.
     on_verdict: Option<Box<dyn FnOnce(Verdict) + Send>>,
 }
@@ -198,6 +208,8 @@ impl Verifier {
             round: None,
             rounds: 0,
             last_progress: None,
+            has_clients_until: Time::ZERO,
+            next_survey: Time::ZERO,
             on_verdict: Some(Box::new(on_verdict)),
         }
     }
@@ -219,8 +231,12 @@ impl Node for Verifier {
         match (message, &mut self.round) {
             (Message::FromRouter(message), _) => self.subscriber.receive(from, message, context),
             (Message::ProbeReply(reply), Some(round)) => {
-                let progress = round.receive(from, reply, context.now).then_some(context.now);
+                let has_clients = context.now < self.has_clients_until;
+                let progress = round.receive(from, reply, has_clients, context.now).then_some(context.now);
                 self.last_progress = progress.or(self.last_progress);
+            }
+            (Message::Traffic(Traffic::Tell(Clients::Prompt | Clients::Late)), _) => {
+                self.has_clients_until = context.now + timing::MAX_DELAY;
             }
             _ => {}
         }
@@ -239,6 +255,13 @@ impl Node for Verifier {
                 }
                 Event::Trimmed { .. } => _ = self.subscriber.subscribe(Vec::new(), None),
                 _ => {}
+            }
+        }
+        let topology = self.subscriber.topology();
+        if context.now >= self.next_survey && topology.cluster_version >= ClusterVersion::V10 {
+            self.next_survey = context.now + timing::REVIEW_INTERVAL;
+            if let Some(gateway) = topology.nodes_in(Role::Gateway).choose(&mut context.random) {
+                context.send(gateway, Traffic::Ask { takes_more: false });
             }
         }
         let deadline = *self.last_progress.get_or_insert(context.now) + ROUND_TIMEOUT;

@@ -1,15 +1,19 @@
 //! Admission control: new work starts only as fast as earlier work finishes.
 //!
-//! Invariant: work in progress never waits here and is never refused. So however much is offered, the queues
+//! Invariant: a short transaction in progress never waits here and is never refused. So however much is offered, the queues
 //! further on stay short, locks are held briefly, and attempts meet their deadlines. The excess waits in the
 //! gateway, where it holds nothing and sends nothing.
 //!
 //! One kind of [`Limiter`] does this in two places. A transaction needs a permit of its thread before its first
-//! snapshot, and keeps it to its end. And it needs a permit of a checker before its first row lock, and keeps that until
+//! snapshot, and keeps it to its end, or until its client pauses. And it needs a permit of a checker before its first row lock, and keeps that until
 //! the checker has read the request. So a crowd for one checker's rows holds up nobody else.
+//!
+//! Long work is the exception: it waits before each of its steps, in the [`background`].
 
+pub(crate) mod background;
 pub(crate) mod backlog;
 pub(crate) mod limiter;
+pub(crate) mod traffic;
 
 use crate::admission::limiter::Limiter;
 use protocol::{Time, timing};

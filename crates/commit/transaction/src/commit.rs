@@ -128,6 +128,7 @@ impl Transaction {
     ) -> Result<Option<Epoch>> {
         self.state().check_may_go_on()?;
         self.state().forget_searches();
+        self.unpark_permit(&mut self.state());
         if self.should_renew_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }
@@ -164,6 +165,9 @@ impl Transaction {
             machine.comparisons = MOST_COMPARISONS;
         }
         let (lanes, mut give_up, mut hurry_until) = (self.lanes(), None, None);
+        if !lanes.is_empty() || governor::is_long() {
+            rarely(|| unless_stopped(stop, self.pay_for_commit().map(Ok))).await?;
+        }
         loop {
             self.database.ensure_unsealed()?;
             if !self.state().loaded_parents.is_empty() {

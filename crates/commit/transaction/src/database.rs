@@ -3,8 +3,9 @@
 //! Transactions leave requests between turns, when the time is not known. A request's clock starts
 //! in the next turn, which it asks for.
 
+use crate::admission::background::Background;
 use crate::admission::backlog::Backlog;
-use crate::admission::limiter::Permit;
+use crate::admission::limiter::{Limiter, Permit, Waiter};
 use crate::admission::{self, Admission, Class};
 use crate::cadence::{Cadence, Crowd, Patience};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
@@ -26,7 +27,7 @@ use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
 use crate::stream::notifications::Listeners;
 use crate::stream::{SchemaLog, Stream};
-use crate::{Error, Isolation, Result, Shapes, Transaction};
+use crate::{Error, Isolation, Result, Shapes, Traffic, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::append::AppendReply;
 use protocol::message::check::{FromChecker, ToChecker};
@@ -62,6 +63,8 @@ pub struct Config {
     pub cuts_seen: protocol::SharedCutsSeen,
     /// What has been learned of the application's transactions. Clones of a `Config` share it.
     pub shapes: Shapes,
+    /// How promptly its clients are answered. Clones share that too.
+    pub traffic: Traffic,
     /// The rows that this process keeps at hand, if something feeds them.
     pub cache: Option<cache::Cache>,
     pub subscriber: subscriber::Config,
@@ -121,6 +124,7 @@ impl Default for Config {
             proxy: None,
             cuts_seen: Default::default(),
             shapes: Shapes::default(),
+            traffic: Traffic::default(),
             cache: None,
             subscriber: subscriber::Config::default(),
             stream_stride: Stride(32),
@@ -160,6 +164,7 @@ struct Shared {
 
 struct Parts {
     admission: Admission,
+    background: Background,
     stream: Stream,
     snapshot_patience: Patience,
     crowd: Crowd,
@@ -250,6 +255,7 @@ impl Database {
     pub fn new(me: NodeId, seed: Arc<Topology>, config: Config) -> Database {
         let parts = Parts {
             admission: Admission::new(&config.admission),
+            background: Background::new(&config),
             stream: Stream::new(me, seed, &config),
             snapshot_patience: Patience::default(),
             crowd: Crowd::default(),
@@ -387,8 +393,26 @@ impl Database {
         }
     }
 
-    pub(crate) fn note_further_statement(&self, class: Class) {
-        self.parts().admission.limiter(class).note_step();
+    #[inline]
+    pub(crate) fn background<T>(&self, with: impl FnOnce(&mut Background, &Topology, Time) -> T) -> T {
+        let Parts { background, stream, now, .. } = &mut *self.parts();
+        with(background, stream.topology(), *now)
+    }
+
+    pub(crate) fn ask_background<Ask: FnOnce(&mut Background, Waiter)>(
+        &self,
+        ask: Ask,
+    ) -> Receiver<Option<(Permit, Duration)>> {
+        self.request(|parts, sender| ask(&mut parts.background, sender))
+    }
+
+    /// Whether a checker has said that somebody waits for a lock of `transaction`.
+    pub fn is_awaited(&self, transaction: &Transaction) -> bool {
+        transaction.try_id().is_some_and(|id| self.parts().checkers.is_awaited(id))
+    }
+
+    pub(crate) fn limiter<T>(&self, class: Class, with: impl FnOnce(&mut Limiter) -> T) -> T {
+        with(self.parts().admission.limiter(class))
     }
 
     /// An epoch that covers every commit acknowledged before now, and the wait so far.
@@ -673,6 +697,7 @@ impl Node for Database {
         match message {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
+            Message::Traffic(message) => parts.background.receive(from, message, context.now),
             Message::ProbeReply(reply) => parts.questions.receive(reply),
             Message::FromSequencer(FromSequencer::Cut(cut)) if cut.era == parts.stream.topology().era() => {
                 parts.stream.hear_cut(cut, &mut parts.attempts, &mut parts.checkers, context.now)
@@ -714,6 +739,7 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
                 parts.checkers.note_waiter(from, holder, waiter)
             }
+            Message::FromChecker(FromChecker::Awaited(holder)) => parts.checkers.note_awaited(holder),
             Message::FromChecker(FromChecker::Preview { id, lock_grant, preview }) => {
                 parts.checkers.note_preview((from, id), *preview, lock_grant)
             }
@@ -759,6 +785,7 @@ impl Node for Database {
         }
         let next = [
             parts.admission.tick(&config.admission, context.now),
+            parts.background.tick(parts.stream.topology(), context),
             parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &parts.checkers, &mut parts.journals, config, context),
             parts.tick_cache_and_single_reads(config, context),
@@ -813,7 +840,8 @@ impl Node for Database {
             .chain(parts.reads.metrics())
             .chain(parts.cached.iter().flat_map(Cached::metrics))
             .chain(parts.attempts.metrics())
-            .chain(parts.admission.metrics());
+            .chain(parts.admission.metrics())
+            .chain(parts.background.metrics());
         let stages = [
             ("snapshot", &parts.stream.stopwatch),
             ("lookup", &parts.reads.stopwatch),

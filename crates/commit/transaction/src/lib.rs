@@ -23,7 +23,9 @@ mod stream;
 mod temporary;
 mod trace;
 
+pub use admission::background::Cost;
 pub use admission::limiter::{Limiter, Permit};
+pub use admission::traffic::Traffic;
 pub use cadence::Cadence;
 pub use commit::Stop;
 pub use commit::outcome::Outcome;

@@ -38,7 +38,7 @@ pub(crate) mod versions;
 mod vouching;
 
 use crate::admission::Class;
-use crate::admission::limiter::Permit;
+use crate::admission::limiter::{Limiter, Parked, Permit};
 use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
 use crate::locks::loaded_parents::LoadedParents;
@@ -62,7 +62,7 @@ use crate::state::short_read::ShortRead;
 use crate::state::snapshot::{Grounds, Snapshot};
 use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
-use crate::{Database, Error, Reading, Result, Trace};
+use crate::{Cost, Database, Error, Reading, Result, Trace};
 use bytes::Bytes;
 use cache::{Budget, Found};
 use protocol::codec::{MAX_ROW_BYTES, MAX_WRITE_SET_BYTES};
@@ -75,6 +75,9 @@ use std::time::Duration;
 
 /// The most lookups that one transaction has in flight.
 const LOOKUPS_AT_ONCE: usize = limits::KEYS_PER_TURN;
+
+/// So many at once count towards making a statement long.
+const WIDE_LOOKUPS: usize = 64;
 
 /// What fits in an entry, with room for the receipt, the marks and the outcome.
 pub(crate) const MOST_WRITTEN_BYTES: usize = MAX_WRITE_SET_BYTES - (1 << 20);
@@ -115,6 +118,8 @@ pub struct Transaction {
 pub(crate) struct State {
     pub isolation: Isolation,
     pub permit: Option<Permit>,
+    /// Present between statements, while that still counts.
+    parked: Option<Parked>,
     /// Where it waits for that.
     class: Class,
     /// It is the gateway's own, and a client's transaction may be waiting for it.
@@ -363,6 +368,11 @@ impl Transaction {
         self.observed_state().id
     }
 
+    /// `None` in the middle of a change of its state.
+    pub(crate) fn try_id(&self) -> Option<TransactionId> {
+        self.state.try_borrow().ok().map(|state| state.id)
+    }
+
     /// Whether it is the gateway's own, so that a client's transaction may be waiting for it.
     pub fn is_internal(&self) -> bool {
         self.state().is_internal
@@ -405,9 +415,23 @@ impl Transaction {
     /// says where it is to wait.
     pub fn announce_statement(&self, class: Class) {
         let mut state = self.state();
+        self.unpark_permit(&mut state);
         match state.permit {
-            Some(_) => self.database.note_further_statement(state.class),
+            Some(_) => self.database.limiter(state.class, Limiter::note_step),
             None => state.class = class,
+        }
+    }
+
+    /// The transaction may now be waiting for its client, and must then take nobody's place.
+    fn park_permit(&self, state: &mut State) {
+        if let Some(permit) = state.permit.as_mut().filter(|_| state.parked.is_none()) {
+            state.parked = self.database.limiter(state.class, |limiter| limiter.park(permit));
+        }
+    }
+
+    pub(crate) fn unpark_permit(&self, state: &mut State) {
+        if let Some((parked, permit)) = state.parked.take().zip(state.permit.as_mut()) {
+            self.database.limiter(state.class, |limiter| limiter.unpark(permit, parked));
         }
     }
 
@@ -419,7 +443,13 @@ impl Transaction {
         };
         let (permit, waited) = match own {
             Some(permit) => (permit, Duration::ZERO),
-            None => self.database.admit(class, self.count_wait(Duration::ZERO)).await?,
+            None => {
+                if governor::is_long() {
+                    drop(rarely(|| self.database.await_step()).await);
+                    self.database.charge_step(Cost::of_reading(0, 0));
+                }
+                self.database.admit(class, self.count_wait(Duration::ZERO)).await?
+            }
         };
         let mut state = self.state();
         state.permit = Some(permit);
@@ -454,6 +484,7 @@ impl Transaction {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.is_between_statements = false;
+        self.unpark_permit(&mut state);
         state.searches.begin_statement();
         state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
@@ -518,6 +549,7 @@ impl Transaction {
         state.waited = Duration::ZERO;
         state.short_read = None;
         state.is_between_statements = true;
+        self.park_permit(&mut state);
         state.take_retraction_back();
         state.statement_is_writing = false;
         state.earlier_bytes = state.writes.bytes();
@@ -683,7 +715,10 @@ impl Transaction {
             let lookup = |writes: &Writes, key: &Key| {
                 (!writes.visible(past, key).overwrites(key)).then(|| Lookup::Key(key.clone()))
             };
-            let answers = self.look_up(keys, lookup, earlier).await?;
+            let answers = match keys.len() >= WIDE_LOOKUPS {
+                true => rarely(|| self.look_up_as_step(keys, lookup, earlier)).await?,
+                false => self.look_up(keys, lookup, earlier).await?,
+            };
             let mut state = self.state();
             for (key, answer) in keys.iter().zip(answers) {
                 let stored = match answer {
@@ -760,7 +795,11 @@ impl Transaction {
                     Scan { range: scan.range.clone(), limit: scan.limit.max(1), filters, reduction, ..*scan };
                 (!scan.range.is_empty()).then_some(Lookup::Scan(scan))
             };
-            let answers = self.look_up(scans, lookup, earlier_snapshot(reading)).await?;
+            let earlier = earlier_snapshot(reading);
+            let answers = match scans[0].bulk || scans.len() >= WIDE_LOOKUPS {
+                true => rarely(|| self.look_up_as_step(scans, lookup, earlier)).await?,
+                false => self.look_up(scans, lookup, earlier).await?,
+            };
             let mut state = self.state();
             for (scan, answer) in scans.iter().zip(answers) {
                 let Some(Answer::Page(mut page)) = answer else {
@@ -806,6 +845,25 @@ impl Transaction {
             }
         }
         Ok(total)
+    }
+
+    /// As [`Self::look_up`], for much at once. Once that has made its statement long, it goes in the background.
+    async fn look_up_as_step<T>(
+        &self,
+        items: &[T],
+        lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+        earlier: Option<Epoch>,
+    ) -> Result<Answers> {
+        // The gateway's own transaction is either awaited, or part of a step that has had its turn.
+        let is_step = governor::is_long() && !self.is_internal();
+        let _permit = if is_step { Some(self.database.await_step().await) } else { None };
+        let answers = self.look_up(items, lookup, earlier).await?;
+        let cost = Cost::of_answers(answers.iter().flatten());
+        if governor::is_long() {
+            self.database.charge_step(cost);
+        }
+        governor::count_time_elsewhere(cost.time());
+        Ok(answers)
     }
 
     /// Asks the cache, and then storage, about all the items at once, but for those that need no lookup. Only storage

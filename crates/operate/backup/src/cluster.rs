@@ -9,7 +9,7 @@ use runtime::{Access, Endpoint};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use transaction::{Database, Error, Isolation, Reading, Transaction};
+use transaction::{Cost, Database, Error, Isolation, Reading, Transaction};
 
 use crate::archive::{Archive, FailedRequest, Store};
 use crate::format::Rows;
@@ -17,6 +17,7 @@ use crate::format::Rows;
 /// Jobs that one thread has under way, so that it computes while others wait.
 const JOBS_PER_THREAD: usize = 4;
 const PAGE_ROWS: u32 = 4096;
+const PAGE_ROWS_BESIDE_CLIENTS: u32 = 1024;
 /// How long one step is retried while the cluster is unwell.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -25,7 +26,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Cluster {
     pub topology: Arc<Topology>,
     pub access: Access,
-    /// More finish sooner, and take more from the cluster's other work.
+    /// More finish sooner. Each has a share of its own beside the cluster's clients.
     pub threads: usize,
 }
 
@@ -142,7 +143,9 @@ impl<'a> TableScan<'a> {
     /// The next rows, which may be none although more follow.
     pub async fn next_page(&mut self) -> Result<Option<Rows>> {
         let Some(range) = self.rest.take() else { return Ok(None) };
-        let scan = [Scan { limit: PAGE_ROWS, ..Scan::whole(range) }];
+        let _permit = self.database.await_step().await;
+        let limit = if self.database.is_beside_clients() { PAGE_ROWS_BESIDE_CLIENTS } else { PAGE_ROWS };
+        let scan = [Scan { limit, ..Scan::whole(range) }];
         let read = async || {
             self.transaction.end_statement();
             match self.transaction.scan(&scan, Reading::Untracked).await {
@@ -152,6 +155,9 @@ impl<'a> TableScan<'a> {
             }
         };
         let page = persist(self.database, read).await??.remove(0);
+        // Each byte is also compressed and stored.
+        let bytes: usize = page.rows.iter().map(|(key, row)| key.len() + row.len()).sum();
+        self.database.charge_step(Cost::of_reading(page.rows.len(), 3 * bytes));
         self.rest = page.rest;
         Ok(Some(page.rows))
     }

@@ -74,7 +74,7 @@ pub trait Host {
 #[derive(Clone, Copy, Debug)]
 pub struct BulkSizes {
     pub stride: Stride,
-    /// While other sessions are busy.
+    /// While the cluster has other clients.
     pub gentle_stride: Stride,
     /// How much a load gathers, in order to make each batch of keys that lie close together.
     pub buffer_bytes: usize,
@@ -103,7 +103,7 @@ impl Default for BulkSizes {
     fn default() -> BulkSizes {
         BulkSizes {
             stride: Stride { batch_bytes: 512 << 10, batches_in_flight: 12 },
-            gentle_stride: Stride { batch_bytes: 32 << 10, batches_in_flight: 2 },
+            gentle_stride: Stride { batch_bytes: 64 << 10, batches_in_flight: 8 },
             buffer_bytes: 32 << 20,
             shared_table_bytes: 200 << 20,
             changed_bytes: 255 << 20,

@@ -13,7 +13,6 @@ pub mod retries;
 pub mod sequence_block;
 pub mod serials;
 pub mod statistics;
-mod traffic;
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -24,7 +23,6 @@ use std::time::Duration;
 
 use catalog::{Catalog, Oid};
 use futures_util::future::{Either, select};
-use futures_util::lock::Mutex;
 use protocol::{Epoch, timing};
 use transaction::{Database, Transaction};
 use types::Value;
@@ -52,7 +50,6 @@ pub struct Services {
     pub bulk: BulkSizes,
     pub leases: Leases,
     pub passes: passes::Passes,
-    pub traffic: traffic::Traffic,
     pub samples: statistics::Samples,
     /// The size of the statements and plans that the newer generation of their cache has taken in.
     pub cached_bytes: Cell<usize>,
@@ -89,7 +86,6 @@ impl Services {
             bulk: host.bulk_sizes(),
             leases: Leases::default(),
             passes: Default::default(),
-            traffic: Default::default(),
             host,
             sequences: SequenceBlocks::default(),
             sequels: RefCell::default(),
@@ -114,39 +110,7 @@ impl Services {
 
     /// Whether bulk work should go in small steps, for the sake of other sessions.
     pub fn must_be_gentle(&self) -> bool {
-        self.traffic.distance.set(self.database.distance());
-        self.traffic.is_busy(self.database.now())
-    }
-
-    /// How long bulk work should rest after a step that took `step`.
-    pub fn rest_after(&self, step: Duration) -> Duration {
-        self.traffic.distance.set(self.database.distance());
-        self.traffic.rest_after(step, self.database.now())
-    }
-
-    /// Does one step of bulk work, and then rests for as long as the [`Traffic`] calls for.
-    pub async fn step_and_rest<T>(&self, step: impl Future<Output = T>) -> T {
-        let began = self.database.now();
-        let outcome = step.await;
-        let rest = self.rest_after(self.database.now() - began);
-        if !rest.is_zero() {
-            self.database.sleep(rest).await;
-        }
-        outcome
-    }
-
-    /// The same for work in several parts, which take turns while they must be gentle. A step that takes very long is
-    /// waiting and not working, so it passes the turn on before it ends.
-    pub async fn step_in_turn<T>(&self, turn: &Mutex<()>, step: impl Future<Output = T>) -> T {
-        let mut step = Box::pin(self.step_and_rest(step));
-        if self.must_be_gentle() {
-            let _turn = turn.lock().await;
-            let end_of_turn = pin!(self.database.sleep(timing::STALL));
-            if let Either::Left((outcome, _)) = select(&mut step, end_of_turn).await {
-                return outcome;
-            }
-        }
-        step.await
+        self.database.is_beside_clients() && !governor::is_urgent()
     }
 
     /// The size of a load's next commit, and how many may be under way.
@@ -220,17 +184,21 @@ impl Services {
             Either::Left(catalog) => return Ok(catalog),
             Either::Right(load) => load,
         };
+        let catalog = governor::without_rests(self.read_catalog(transaction, database)).await?;
+        let counted = time_left.saturating_sub(transaction.count_wait(Duration::ZERO));
+        transaction.count_wait((self.database.now() - turn_came).saturating_sub(counted));
+        self.has_new_catalog.set(true);
+        Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes()))
+    }
+
+    async fn read_catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
         let rows = catalog_store::scan_for_statement(transaction).await?;
         let bytes: usize =
             rows.values().map(|row| size_of::<(protocol::Key, bytes::Bytes)>() + row.len()).sum();
         self.loading
             .most_besides
             .set((self.catalog_share_bytes() / bytes.max(1)).min(protocol::limits::SHORT_LIST));
-        let catalog = catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?;
-        let counted = time_left.saturating_sub(transaction.count_wait(Duration::ZERO));
-        transaction.count_wait((self.database.now() - turn_came).saturating_sub(counted));
-        self.has_new_catalog.set(true);
-        Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes()))
+        Ok(catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?)
     }
 
     /// How much of the catalog one role may have. A thread needs several times that while it loads a new version.

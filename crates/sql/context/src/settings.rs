@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use catalog::{EVERYONE, FOUNDER, FOUNDER_NAME, Oid};
+use governor::Priority;
 use parser::{Syntax, ast, literal_text, parse_boolean, refuse, required, split_identifiers};
 use types::{DateOrder, Error, Result, Styles, TimeZone, calendar, code};
 
@@ -144,6 +145,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("session_replication_role", "origin", Kind::Only(&[])),
     ("standard_conforming_strings", "on", Kind::Only(&["true"])),
     ("statement_memory_limit", "1GB", Kind::Text),
+    ("statement_priority", "auto", Kind::Text),
     ("statement_time_limit", "0", Kind::Text),
     ("statement_timeout", "0", Kind::Text),
     ("synchronize_seqscans", "on", Kind::Boolean),
@@ -226,6 +228,7 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     /// As `statement_timeout`, but only a superuser may change it.
     pub statement_time_limit: Option<Duration>,
+    pub priority: Priority,
     /// Each statement is followed by a notice of what it waited for.
     pub traces: bool,
     /// Short statements run as [lowered](planner::plan::lowered) plans. It changes no answer.
@@ -269,6 +272,7 @@ impl Settings {
             is_only_for_literals: false,
             statement_timeout: None,
             statement_time_limit: None,
+            priority: Priority::Auto,
             traces: false,
             lowers: true,
             verifies_rechecks: false,
@@ -500,6 +504,15 @@ impl Settings {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
+            "statement_priority" => {
+                value.make_ascii_lowercase();
+                self.priority = match value.as_str() {
+                    "auto" => Priority::Auto,
+                    "foreground" => Priority::Foreground,
+                    "background" => Priority::Background,
+                    _ => return Err(invalid(&name, &value)),
+                }
+            }
             "ledgerline.verify_rechecks" => self.verifies_rechecks = value == "on",
             "ledgerline.patient_reads" => self.has_patient_reads = value == "on",
             "ledgerline.lowering" => self.lowers = value == "on" && self.logged < Logged::Writes,
@@ -597,6 +610,7 @@ pub fn is_limit(name: &str) -> bool {
         "log_min_duration_statement",
         "log_statement",
         "statement_memory_limit",
+        "statement_priority",
         "statement_time_limit",
         "temp_file_limit",
     ]

@@ -19,7 +19,6 @@ use executor::{
     copy_old_rows, duplicate_in_new_index, unique_violation, verify,
 };
 use futures_util::future::try_join_all;
-use futures_util::lock::Mutex;
 use parser::ast;
 use planner::bind::Binder;
 use planner::expression::Expr;
@@ -262,8 +261,7 @@ impl Task {
                 .unscanned
                 .chunks(buckets_each)
                 .map(|part| Progress { unscanned: part.to_vec(), ..first });
-            let turn = Mutex::default();
-            let scans = parts.map(|part| self.scan_part(context, part, &turn));
+            let scans = parts.map(|part| self.scan_part(context, part));
             if !try_join_all(scans).await?.contains(&false) {
                 return Ok(first.premise);
             }
@@ -271,11 +269,11 @@ impl Task {
     }
 
     /// Returns false if the whole scan has to start over.
-    async fn scan_part(&self, context: &Context, mut progress: Progress, turn: &Mutex<()>) -> Outcome<bool> {
+    async fn scan_part(&self, context: &Context, mut progress: Progress) -> Outcome<bool> {
         let (premise, mut wariness) = (progress.premise, 0);
         while !progress.unscanned.is_empty() {
-            let batch = self.commit_batch(context, Some(&progress), &mut wariness);
-            progress = context.services.step_in_turn(turn, batch).await?;
+            let _permit = context.services.database.await_step().await;
+            progress = self.commit_batch(context, Some(&progress), &mut wariness).await?;
             if progress.premise != premise && !progress.unscanned.is_empty() {
                 return Ok(false);
             }
@@ -358,12 +356,16 @@ impl Task {
         };
         let takes_few = is_contested || inverted.is_some();
         let batches = match requires_rows {
-            _ if takes_few || context.services.must_be_gentle() => Batches::Gentle { losses },
-            _ if matches!(self, Task::Fill { .. }) && context.services.traffic.has_clients() => {
-                // Between regions, clients wait longer anyway, and so does each batch.
-                let distance = context.services.database.topology().distance;
-                let multiple = 1 + distance.div_duration_f64(timing::ROUND_TRIP / 2) as usize;
-                Batches::Small { rows: ROWS_BESIDE_CLIENTS.saturating_mul(multiple) }
+            _ if takes_few => Batches::Gentle { losses },
+            _ if context.services.must_be_gentle() => {
+                if losses > 0 || !matches!(self, Task::Fill { .. }) {
+                    Batches::Gentle { losses }
+                } else {
+                    // Between regions, clients wait longer anyway, and so does each batch.
+                    let distance = context.services.database.topology().distance;
+                    let multiple = 1 + distance.div_duration_f64(timing::ROUND_TRIP / 2) as usize;
+                    Batches::Small { rows: ROWS_BESIDE_CLIENTS.saturating_mul(multiple) }
+                }
             }
             true => Batches::Large,
             false => Batches::Usual,

@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::message::admin::Admin;
+use protocol::message::traffic::Traffic;
 use protocol::{Context, Fatal, Message, Node, NodeId, Report, Time, Topology, timing};
 use router::Proxy;
 use runtime::{Certificates, Endpoint};
@@ -109,6 +110,7 @@ pub fn run(mut config: Config) -> Fatal {
                 router::Config::default(),
                 config.transactions.cuts_seen.clone(),
             ),
+            traffic: config.transactions.traffic.clone(),
             cache_report,
             review_at: Time::ZERO,
         };
@@ -162,6 +164,7 @@ struct Member {
     proxy: Proxy,
     weight: Rc<RefCell<Weight>>,
     reach: Rc<RefCell<Reach>>,
+    traffic: transaction::Traffic,
     cache_report: caching::Published,
     /// When to look for a newer topology among the workers.
     review_at: Time,
@@ -184,6 +187,9 @@ impl Node for Member {
             Message::Admin(Admin::Pong(ping)) => {
                 self.weight.borrow_mut().hear_pong(ping, context);
                 self.reach.borrow_mut().hear_pong(from);
+            }
+            Message::Traffic(Traffic::Ask { takes_more }) => {
+                context.send(from, Traffic::Tell(self.traffic.clients(takes_more, context.now)))
             }
             Message::Survey(message) => self.surveyor.receive(from, message, context),
             message => self.proxy.receive(from, message, context),

@@ -108,7 +108,10 @@ impl Timings {
         if let Some(rows) = rows {
             shape.costs.borrow_mut().entry(session.runner()).or_default().add(Costs::of_one(micros, rows));
         }
-        session.count_answer(time);
+        // Statements that are refused at once, as by a standby, are no reason to hold anything back.
+        if !matches!(shape.kind, Kind::Other) && (rows.is_some() || time > protocol::timing::STALL) {
+            session.count_answer(time);
+        }
         if session.is_slow(time) {
             self.slow.borrow_mut().log(shape, time, rows, session);
         }

@@ -75,7 +75,8 @@ impl<'a> Sender<'a> {
 
     /// Returns when the consumer ends the stream. It may be cancelled at any point. Call [`Self::finish`] in any case.
     pub async fn run(&mut self) -> Outcome<()> {
-        let Err(stop) = self.stream().await;
+        // The reader of the log keeps the pace, since only it knows whether the consumer is gaining.
+        let Err(stop) = governor::without_rests(self.stream()).await;
         match stop {
             Stop::Asked => {
                 self.link.close();

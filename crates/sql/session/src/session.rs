@@ -244,7 +244,7 @@ impl Session {
         )?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
-            governor: limits::new_governor(&engine.services, &canceller),
+            governor: limits::new_governor(&context, &canceller),
             engine,
             context,
             cadence: Default::default(),

@@ -3,6 +3,7 @@
 mod advisory_locks;
 mod after_waits;
 mod allocations;
+mod background;
 mod contention;
 mod covering_indexes;
 mod crowds;

@@ -654,6 +654,7 @@ fn only_a_superuser_changes_a_limit() {
         root:    ALTER ROLE clerk SET statement_time_limit = '1s'       => ALTER ROLE
         root:    ALTER ROLE clerk SET statement_memory_limit = '1MB'    => ALTER ROLE
         clerk+:  SET statement_time_limit = 0                           => denied
+        clerk+:  SET statement_priority = foreground                    => denied
         clerk+:  SELECT set_config('Statement_Memory_Limit', '1TB', true) => denied
         clerk+:  ALTER ROLE clerk SET statement_memory_limit = '1TB'    => denied
         clerk+:  ALTER ROLE clerk RESET statement_time_limit            => denied

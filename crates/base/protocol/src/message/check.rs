@@ -138,6 +138,8 @@ pub enum FromChecker {
     },
     /// A `Sequence`, whose numbers no later cut than this has reserved. Since version 10.
     BasedSequence(FromOwner, Basis),
+    /// Somebody has waited for a while for a lock of this transaction. From version 10 on.
+    Awaited(TransactionId),
 }
 
 /// A lock request whose reply a checker is holding back.

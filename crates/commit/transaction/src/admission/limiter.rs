@@ -7,11 +7,14 @@
 //!
 //! A limiter also allows only so many *steps* in each turn of its thread. Getting a permit is a step. The further
 //! steps of those who hold one are never held up, and leave that much less room for newcomers.
+//!
+//! A holder that is waiting for its own client [parks](Limiter::park) its permit. If that lasts, as for a call to a
+//! payment provider, the permit counts as returned.
 
 use crate::oneshot::Sender;
 use protocol::{Time, timing};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 pub const PERIOD: Duration = timing::REVIEW_INTERVAL;
@@ -22,9 +25,15 @@ const RECOVERY_PERCENT: usize = 3;
 /// Permits come back unseen, so a queue is looked at this often.
 const POLL_INTERVAL: Duration = timing::RESOLUTION;
 
+/// A parked permit stops counting after between one and two of these.
+const PARKING_INTERVAL: Duration = Duration::from_millis(PERIOD.as_millis() as u64 / 2);
+
 /// Counts against its limiter until it is dropped. The default one counts against none.
 #[derive(Clone, Default)]
 pub struct Permit(Rc<()>);
+
+/// What a [parked](Limiter::park) permit was before.
+pub struct Parked(Weak<()>);
 
 /// A waiter is sent its permit and how long it waited, or `None` if it is turned away.
 pub type Waiter = Sender<Option<(Permit, Duration)>>;
@@ -36,6 +45,9 @@ pub struct Limiter {
     /// The permits of one period are clones of one original. These are the originals, newest first.
     originals: VecDeque<Permit>,
     next_period: Time,
+    /// The same for parked permits, with shorter periods.
+    parking: [Permit; 2],
+    next_parking: Time,
     /// How many were out when this period began, and have been handed out since.
     issued: usize,
     /// How many of this turn's steps are spoken for.
@@ -62,6 +74,8 @@ impl Limiter {
             steps_per_turn,
             originals: (0..periods).map(|_| Permit::default()).collect(),
             next_period: Time::ZERO,
+            parking: Default::default(),
+            next_parking: Time::ZERO,
             issued: 0,
             steps_taken: 0,
             steps_of_holders: 0,
@@ -93,6 +107,19 @@ impl Limiter {
         self.steps_of_holders += 1;
     }
 
+    /// Has `permit` lapse soon, unless it is [taken up again](Self::unpark). `None` if it counts no longer anyway.
+    pub fn park(&self, permit: &mut Permit) -> Option<Parked> {
+        let counts = self.originals.iter().any(|original| Rc::ptr_eq(&original.0, &permit.0));
+        counts.then(|| Parked(Rc::downgrade(&std::mem::replace(permit, self.parking[0].clone()).0)))
+    }
+
+    /// It never waits. A permit that has lapsed stays so.
+    pub fn unpark(&self, permit: &mut Permit, parked: Parked) {
+        if self.parking.iter().any(|original| Rc::ptr_eq(&original.0, &permit.0)) {
+            *permit = parked.0.upgrade().map(Permit).unwrap_or_default();
+        }
+    }
+
     /// The resource is behind with its work.
     pub fn note_congestion(&mut self) {
         self.is_congested = true;
@@ -109,7 +136,7 @@ impl Limiter {
     }
 
     pub fn in_use(&self) -> usize {
-        self.originals.iter().map(|original| Rc::strong_count(&original.0) - 1).sum()
+        self.originals.iter().chain(&self.parking).map(|original| Rc::strong_count(&original.0) - 1).sum()
     }
 
     fn limit(&self) -> usize {
@@ -144,6 +171,10 @@ impl Limiter {
 
     /// Lets in as many waiters as there is room for, and returns when to call again.
     pub fn tick(&mut self, now: Time) -> Time {
+        if now >= self.next_parking {
+            self.next_parking = now + PARKING_INTERVAL;
+            self.parking = [Permit::default(), self.parking[0].clone()];
+        }
         if now >= self.next_period {
             self.begin_period(now);
         }
@@ -153,6 +184,9 @@ impl Limiter {
         // Those under way are taken to need as much of this turn as of the last. They never shut everybody out.
         self.steps_taken = std::mem::take(&mut self.steps_of_holders).min(self.steps_per_turn - 1);
         while self.has_waiters() {
+            if self.queue.pop_front_if(|(_, waiter)| waiter.is_abandoned()).is_some() {
+                continue;
+            }
             let Some(permit) = self.issue() else { return now + POLL_INTERVAL };
             let (since, waiter) = self.queue.pop_front().expect("there is a waiter");
             waiter.send(Some((permit, now - since.unwrap_or(now))));
@@ -186,6 +220,21 @@ mod tests {
         }
         limiter.tick(Time::ZERO + PERIOD);
         std::iter::from_fn(|| limiter.try_acquire()).collect::<Vec<_>>().len()
+    }
+
+    #[test]
+    fn a_permit_counts_through_a_short_wait_for_its_client_but_not_through_a_long_one() {
+        for (intervals, counted) in [(0, 1), (1, 1), (2, 0)] {
+            let mut limiter = Limiter::new(8, usize::MAX, 10 * PERIOD);
+            limiter.tick(Time::ZERO);
+            let mut permit = limiter.try_acquire().unwrap();
+            let parked = limiter.park(&mut permit).unwrap();
+            (0..=intervals).for_each(|it| _ = limiter.tick(Time::ZERO + PARKING_INTERVAL * it));
+            assert_eq!(limiter.in_use(), counted);
+            limiter.unpark(&mut permit, parked);
+            (3..9).for_each(|it| _ = limiter.tick(Time::ZERO + PARKING_INTERVAL * it));
+            assert_eq!(limiter.in_use(), counted);
+        }
     }
 
     #[test]

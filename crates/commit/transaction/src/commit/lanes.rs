@@ -8,7 +8,7 @@
 
 use super::attempts::Fate;
 use super::machine::Machine;
-use crate::{Result, Transaction, Wait};
+use crate::{Cost, Result, Transaction, Wait};
 use protocol::message::check::{QueueMode, Refusal};
 use protocol::{Key, Node, Role, TableId};
 use std::hash::BuildHasher;
@@ -61,6 +61,20 @@ impl Transaction {
             keys.nth(chance as usize % keys.len()).map(|key| topology.checkers.get(key).0.start.bucket());
         let lane = ((chance >> 32) % LANES_OF_A_PARTITION) as u8;
         Vec::from_iter(bucket.map(|bucket| Key::new(bucket, TableId::LANES, &[lane])))
+    }
+
+    /// A large commit, or that of a long statement, is a step of background work. The gateway's own have had their turn.
+    pub(super) async fn pay_for_commit(&self) {
+        let rows = {
+            let state = self.state();
+            state.writes.iter().len() + state.loaded.iter().count()
+        };
+        let cost = Cost::of_writing(rows, self.entry_bytes());
+        governor::count_time_elsewhere(cost.time());
+        if !self.is_internal() {
+            self.database.await_step().await;
+        }
+        self.database.charge_step(cost);
     }
 
     /// Waits for the lanes, and then until storage can take the commit. Returns how long the lanes took.

@@ -161,6 +161,12 @@ impl Checkers {
         }
     }
 
+    pub fn note_awaited(&mut self, holder: TransactionId) {
+        if self.leases.contains_key(&holder) {
+            self.awaited.insert(holder);
+        }
+    }
+
     /// Whether a checker has said that somebody waits for a row of `holder`.
     pub fn is_awaited(&self, holder: TransactionId) -> bool {
         self.awaited.contains(&holder)

@@ -7,7 +7,7 @@
 //! epoch that it is putting together. An epoch may be larger than memory, so its caller may say
 //! [how to gather](Gather) it. A reader that is not called costs nobody anything.
 
-use crate::{Database, Error, Result};
+use crate::{Cost, Database, Error, Result};
 use bytes::Bytes;
 use flow::Backoff;
 use futures_util::future::join_all;
@@ -24,6 +24,11 @@ use std::time::Duration;
 
 /// How long a node is first given for a page. It doubles with each failure, since a page may have a very long row.
 const PAGE_TIMEOUT: Backoff = Backoff { first: Duration::from_millis(600), longest: timing::IDLE_TIMEOUT };
+
+/// A reader that is further behind than this is catching up, which is background work…
+const LAG_OF_A_FOLLOWER: Duration = timing::MAX_DELAY;
+/// …but it is held back only while it reads this many times as fast as the log was written.
+const LEAST_GAIN: u32 = 2;
 
 /// The part of the stream that a reader wants.
 #[derive(Clone, Debug)]
@@ -135,6 +140,8 @@ pub struct LogReader<G = Vec<RowChange>> {
     overrun_through: Option<Epoch>,
     /// The version of the topology under which the nodes said what they lack.
     topology_version: u64,
+    /// When it last began to fetch, and how far it had got by then.
+    last_step: (Time, Epoch),
 }
 
 impl Database {
@@ -151,6 +158,7 @@ impl Database {
             failures: BTreeMap::new(),
             overrun_through: None,
             topology_version: 0,
+            last_step: (Time::ZERO, after),
         }
     }
 }
@@ -179,7 +187,13 @@ impl<G: GatherParts> LogReader<G> {
         // Then the topology names every node that may have logged these epochs.
         self.database.reach(through).await?;
         let mut give_up_at = None;
+        let is_catching_up = through.since(self.yielded.min(through)) > LAG_OF_A_FOLLOWER;
         while self.yielded < through && self.whole_through() == self.yielded {
+            if is_catching_up {
+                let (began, from) = self.last_step;
+                self.database.await_step_until(began + self.yielded.since(from) / LEAST_GAIN).await;
+            }
+            self.last_step = (self.database.now(), self.yielded);
             if self.fetch(through, &begin).await? {
                 give_up_at = None;
                 continue;
@@ -239,6 +253,11 @@ impl<G: GatherParts> LogReader<G> {
             if let Some(Finding::RowLog(page)) = answer {
                 // Keys whose log the node is fetching stay in their cursor, as if it had been silent.
                 has_answered = page.awaited.is_empty();
+                if through.since(self.yielded) > LAG_OF_A_FOLLOWER {
+                    // Its reader decodes and sends each byte too, which costs about as much as writing it did.
+                    let bytes = page.changes.iter().map(|(_, changes)| changes.as_bytes().len()).sum();
+                    self.database.charge_step(Cost::of_writing(0, bytes));
+                }
                 self.take_page(index, node, &keys.without(&page.awaited), page, begin);
             }
             if has_answered {

@@ -33,7 +33,7 @@ pub struct Activity {
     pub(crate) awaits_writers: Cell<bool>,
     /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
     pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
-    pub transaction: RefCell<Weak<Transaction>>,
+    pub transaction: Rc<RefCell<Weak<Transaction>>>,
     pub relations: super::relations::UsedRelations,
     /// When the open transaction began, in microseconds.
     pub transaction_began: Cell<Option<i64>>,

@@ -80,9 +80,11 @@ impl<'a> Pipeline<'a> {
         let (services, lease, batch, number) = (self.services, self.lease.clone(), Rc::new(batch), self.sent);
         self.in_flight.insert(number, batch.clone());
         let frees_room = self.frees_room;
-        let step =
-            async move { commit(services, &lease, &batch, suspects, frees_room).await.map(|()| number) };
-        self.commits.push(Box::pin(services.step_and_rest(step)));
+        let step = async move {
+            let _permit = services.database.await_step().await;
+            commit(services, &lease, &batch, suspects, frees_room).await.map(|()| number)
+        };
+        self.commits.push(Box::pin(step));
         Ok(())
     }
 

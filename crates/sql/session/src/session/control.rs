@@ -78,7 +78,6 @@ impl Session {
             state.read_only = state.settings.read_only;
             context.isolation.set(state.settings.isolation);
         }
-        context.services.traffic.count_transaction();
         context.services.database.note_begin(&self.cadence);
         context.transaction_time.set(context.services.host.now_micros());
         context.activity.transaction_began.set(Some(context.transaction_time.get()));

@@ -1,11 +1,13 @@
 //! Holds a session's statements to their limits, by way of the `governor` crate.
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use context::Context;
 use context::failure::{Failure, Outcome};
 use context::services::Services;
 use futures_util::future::{Either, select};
@@ -23,6 +25,8 @@ const MOST_RIVAL_ENTRIES: u32 = 256;
 /// A session's thread, as its governor sees it.
 struct Thread {
     services: Rc<Services>,
+    /// The session's present one.
+    transaction: Rc<RefCell<Weak<Transaction>>>,
     canceller: Canceller,
 }
 
@@ -36,12 +40,16 @@ impl governor::Host for Thread {
         turn.unwrap_or_else(|| rarely(|| self.services.database.sleep(duration)))
     }
 
-    fn transactions_begun(&self) -> u64 {
-        self.services.traffic.transactions_begun()
+    fn has_clients(&self) -> bool {
+        self.services.database.is_beside_clients()
     }
 
-    fn rest_after(&self, slice: Duration) -> Duration {
-        self.services.rest_after(slice)
+    fn rest_after(&self, slice: Duration) -> Pause {
+        Box::pin(self.services.database.await_slice(slice))
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.transaction.borrow().upgrade().is_some_and(|it| self.services.database.is_awaited(&it))
     }
 
     fn is_cancelled(&self) -> bool {
@@ -49,8 +57,9 @@ impl governor::Host for Thread {
     }
 }
 
-pub(super) fn new_governor(services: &Rc<Services>, canceller: &Canceller) -> Rc<Governor> {
-    Rc::new(Governor::new(Thread { services: services.clone(), canceller: canceller.clone() }))
+pub(super) fn new_governor(context: &Context, canceller: &Canceller) -> Rc<Governor> {
+    let (services, transaction) = (context.services.clone(), context.activity.transaction.clone());
+    Rc::new(Governor::new(Thread { services, transaction, canceller: canceller.clone() }))
 }
 
 /// About what it takes to listen on one.
@@ -64,10 +73,12 @@ impl Session {
         self.governor.clone()
     }
 
-    /// Tells the thread's long work that a statement was answered after `time`.
+    /// Tells background work that a statement was answered after `time`.
     #[inline]
     pub fn count_answer(&self, time: Duration) {
-        self.context.services.traffic.count_answer(time);
+        if !self.governor.is_long() {
+            self.context.services.database.count_answer(time);
+        }
     }
 
     /// Adds what nearly every statement touches, apart from this struct itself.
@@ -96,6 +107,7 @@ impl Session {
     pub(super) fn begin_limits(&self) {
         let settings = self.context.settings();
         let timeout = settings.statement_timeout.into_iter().chain(settings.statement_time_limit).min();
+        self.governor.set_priority(settings.priority);
         self.resume_limits(timeout.map(|time| time.as_micros() as i64));
     }
 

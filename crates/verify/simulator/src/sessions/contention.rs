@@ -594,6 +594,7 @@ impl Tally {
                     | FromChecker::BasedSequence(..) => "other replies",
                     FromChecker::Wanted { .. } => "requests for previews",
                     FromChecker::Preview { .. } => "previews",
+                    FromChecker::Awaited(_) => "awaited",
                 };
                 *self.checkers.entry(from).or_default()[1].entry(kind).or_default() += 1;
                 "messages from checkers"

@@ -1,0 +1,63 @@
+# Checkouts come first
+
+**The problem.** `restore --table` took a sale's p99 from 48 ms to 11 s, and twenty scanning sessions took that of its reads to a second.
+**The decision.** All of a thread's long work has one share of processor time. Gateways say whether their clients are slower than usual, and the share follows that.
+
+## What the earlier rule missed
+
+[It](resting-beside-traffic.md) had each long statement rest for up to five times as long as it had worked, while its own thread's answers took over 10 ms.
+
+| gap | what replaces it |
+|---|---|
+| A restore or a backup runs in a process without clients, so it saw an idle cluster. So did a gateway that only the analysts use | The thread asks up to four gateways every 100 ms, and only while it has long work |
+| Each session rested by itself, so six of them filled a thread | One queue and one share for the thread |
+| A scan that storage reduces takes nothing of the gateway, and so never rested | Steps are charged for the rows that storage has looked at |
+| It tried full speed again and again. One such window of 250 ms spoils the p99 of 25 s | Beside clients the steps are always small, and only their rate changes |
+| A commit on one machine takes about 10 ms anyway | Answers are judged against the gateway's usual mean |
+| Long statements counted as late clients, and so slowed each other on an idle cluster | Only short statements are counted |
+
+## Choices
+
+- **Steps are charged by their work, and not by their time.** A step's time is mostly round trips, so rests in proportion would have left a load about 0.4 MB a second, and far less between regions.
+- **The usual mean rises only while nobody takes more than twice the least share.** Otherwise it creeps up with the work that it is meant to limit.
+- **Gateways are asked, and do not announce.** A cluster without long work then sends nothing more.
+- **The checker tells a holder after 25 ms that it is awaited.** The request for a preview does that only for exclusive waiters near the head of a queue. A message for every wait would have cost a sale's hot rows.
+- **A reader of the row log has a deadline for each step:** half of the time that the last step's changes took to make. No fixed share could promise that it gains.
+
+## Measured
+
+`benchmarks/neighbours/sale.py`, on eight cores of a machine whose other 24 were overloaded by builds. Each cell is the p99 of commits and of reads in milliseconds, in a single run of 6 or 8 s.
+The columns differ in build, rate and disk, so compare each cell only with the top of its column.
+
+| beside | before: optimised, 1,100 commits/s, 500,000 rows, on disk | first tuning: unoptimised, 800 commits/s, 200,000 rows, in memory | the same, at a load of over 100 |
+|---|--:|--:|--:|
+| Nothing | 166, 63 | 35, 6 | 77, 19 |
+| 20 scans | 507, 998 | 83, 24 | 87, 25 |
+| 20 totals | 330, 993 | 40, 8 | 84, 21 |
+| A load | 257, 568 | 79, 16 | 227, 29 |
+| A restore | 1,321, 4,854 | 47, 12 | 72, 19 |
+| An index build | 399, 1,126 | 49, 11 | 121, 31 |
+| A backup | 146, 45 | | 97, 26 |
+| Audits | 165, 128 | | 139, 37 |
+| A consumer | 202, 52 | | 65, 16 |
+| Changes of schema | 440, 1,434 | 40, 7 | 82, 21 |
+| A large `DELETE` | 262, 238 | 97, 61 | 134, 54 |
+
+Nothing here was meant to help changes of schema, so their row shows how much of the difference is the first column's fuller machine.
+
+The first tuning let the share grow by a tenth in each period, up to four cores, and shrink by 30% when the mean was a quarter too high. Scans then took whole threads before the share came down.
+It now grows by a twentieth, up to two cores, and halves at a fifth. A slice of the thread itself is charged three times over.
+
+## A pause at a payment provider
+
+A transaction kept its permit for up to a second while its client was away. A thread allows 256 permits, and as many more as come back in 100 ms, so pauses of a second held it to about 280 transactions a second.
+A permit is now parked between statements, and lapses after 50 to 100 ms there. To give it back at once would have let any number of transactions be under way in an overload.
+With 1,000 such clients on one thread, the median wait to begin fell from 999 ms, with a third refused, to 155 and 68 ms with none, on an unoptimised build and three shared cores.
+
+## Not done
+
+- **One large commit.** Checkers and stores take an epoch whole, so a large `DELETE` still stalls the stream at its commit. Pacing cannot help. It needs to be staged beside the table's writers.
+- **The first 10 ms of a statement are free.** Twenty reports that begin together take 200 ms of their threads before any rests. An order by least work done would end that.
+- **Flushes and compactions** that a load causes are held back only by the load's own pace.
+- **`CREATE INDEX CONCURRENTLY` still fails the writers that are in flight at its first commit,** at the default level. For a plain index there is a way with no state in which writers only delete.
+  Add the index without touching the guards, wait until every gateway has no older writer and no attempt in doubt, empty the index's storage in one commit, and only then fill it. If a gateway is silent, touch the guards as now.
