@@ -1,8 +1,11 @@
 //! `ledgerline plan`: spreads processes over hosts, and prints the cluster file.
 
+mod demand;
+
 use crate::cluster_file::{ClusterFile, Machine, Ports};
 use anyhow::{Context, Result, bail};
 use console::single_points;
+use demand::Demand;
 use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +13,14 @@ use std::str::FromStr;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// HOST[,cores=N][,zone=NAME][,roles=ROLE+ROLE…]. A role that some host names runs only on the
+    /// HOST[,cores=N][,disk=GB][,zone=NAME][,roles=ROLE+ROLE…]. A role that some host names runs only on the
     /// hosts that name it, and those run nothing else, except that each journal has its leader beside a
     /// gateway. Hosts are loaded in proportion to their cores. If more than three name the sequencer, the others keep a
     /// spare replica, which relieves one on a starved host
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
+    #[command(flatten)]
+    demand: Demand,
     #[command(flatten)]
     counts: Counts,
     #[command(flatten)]
@@ -83,6 +88,7 @@ impl Counts {
 struct Host {
     machine: Machine,
     cores: usize,
+    disk_gb: Option<f64>,
     roles: Vec<Role>,
 }
 
@@ -93,16 +99,17 @@ impl FromStr for Host {
         let mut parts = text.split(',');
         let name = parts.next().unwrap_or_default().to_owned();
         let machine = Machine { host: name, zone: None, run: BTreeMap::new() };
-        let mut host = Host { machine, cores: 4, roles: Vec::new() };
+        let mut host = Host { machine, cores: 4, disk_gb: None, roles: Vec::new() };
         for part in parts {
             match part.split_once('=') {
                 Some(("cores", cores)) => host.cores = cores.parse::<std::num::NonZeroU16>()?.get().into(),
+                Some(("disk", size)) => host.disk_gb = Some(size.parse::<u32>()?.into()),
                 Some(("zone", zone)) => host.machine.zone = Some(zone.to_owned()),
                 Some(("roles", roles)) => {
                     let role = |name| Role::deserialize(toml::Value::from(name));
                     host.roles = roles.split('+').map(role).collect::<Result<_, _>>()?;
                 }
-                _ => bail!("{part:?} is not cores=N, zone=NAME or roles=ROLE+ROLE"),
+                _ => bail!("{part:?} is not cores=N, disk=GB, zone=NAME or roles=ROLE+ROLE"),
             }
         }
         Ok(host)
@@ -136,7 +143,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     crate::say(file.to_text().trim_end())
 }
 
-fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {
+fn plan(Arguments { mut hosts, demand, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {
+    demand.lay_out(&mut hosts, &mut counts)?.iter().for_each(|remark| eprintln!("{remark}"));
     let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
     let for_gateways = naming(&hosts, Role::Gateway);
     let for_anything = hosts.iter().filter(|host| host.roles.is_empty());
@@ -206,7 +214,48 @@ mod tests {
     ) -> Result<ClusterFile> {
         let hosts = hosts.into_iter().map(|host| host.parse().unwrap()).collect();
         let counts = Counts { journals: Some(journals), subscribers: Some(subscribers), ..Counts::default() };
-        plan(Arguments { hosts, counts, ports: Ports::DEFAULT, cluster: None })
+        plan(Arguments { hosts, demand: Demand::default(), counts, ports: Ports::DEFAULT, cluster: None })
+    }
+
+    /// How many machines run each role before all others, in the order gateway, checker, journal, sequencer, router, storage.
+    fn machines_for(
+        hosts: usize,
+        host: &str,
+        rate: u32,
+        size: Option<u32>,
+        counts: Counts,
+    ) -> Result<Vec<usize>> {
+        let hosts =
+            (0..hosts).map(|index| format!("h{index},zone=z{},{host}", index % 3).parse().unwrap()).collect();
+        let demand = Demand { rate: Some(rate), reads: None, size };
+        let file = plan(Arguments { hosts, demand, counts, ports: Ports::DEFAULT, cluster: None })?;
+        let mut machines = BTreeMap::new();
+        file.machines.iter().for_each(|it| *machines.entry(it.roles().min()).or_insert(0) += 1);
+        Ok(machines.into_values().collect())
+    }
+
+    #[test]
+    fn a_stated_rate_gives_each_role_its_machines_and_the_gateways_the_rest() {
+        let wide = Counts { journals: Some(48), subscribers: Some(300), ..Counts::default() };
+        assert_eq!(machines_for(99, "cores=8", 150_000, None, wide).unwrap(), [58, 5, 6, 6, 6, 18]);
+        assert_eq!(machines_for(150, "cores=8", 150_000, None, wide).unwrap(), [109, 5, 6, 6, 6, 18]);
+        for hosts in (3..40).chain([60, 1000]) {
+            for rate in [100, 30_000, 1_500_000] {
+                let counts = Counts { journals: Some(hosts / 2), checkers: Some(2), ..Counts::default() };
+                let machines = machines_for(hosts, "cores=4", rate, None, counts);
+                assert!(
+                    machines.as_ref().is_ok_and(|it| hosts < 15 || it.len() == 6),
+                    "{hosts}, {rate}: {machines:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_stated_size_gets_disks_enough_or_is_refused() {
+        let storage = |hosts| machines_for(hosts, "cores=8,disk=100", 10_000, Some(1000), Counts::default());
+        assert_eq!(storage(70).unwrap()[5], 45);
+        assert!(storage(50).unwrap_err().to_string().contains("need 4286 GB"));
     }
 
     #[test]
