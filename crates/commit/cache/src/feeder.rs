@@ -14,6 +14,7 @@ use protocol::{
     Attachment, Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation,
     Report, Role, TableId, Time, Topology, timing,
 };
+use rand::Rng;
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -171,7 +172,7 @@ impl Feeder {
         }
     }
 
-    fn review(&mut self, newest: Epoch, now: Time) {
+    fn review(&mut self, newest: Epoch, context: &mut Context) {
         let mut sizes = BTreeMap::new();
         for bucket in every_bucket().filter(|_| !self.tables.is_empty()) {
             for (table, part) in self.cache.bucket(bucket).iter() {
@@ -184,7 +185,8 @@ impl Feeder {
             "the cache has lost count of its size"
         );
         let gateways = self.subscriber.topology().nodes_in(Role::Gateway).count().max(1);
-        self.policy.review(&sizes, gateways as u64, self.cache.config(), now);
+        self.policy.take_turns(gateways, |most| context.random.random_range(0..=most));
+        self.policy.review(&sizes, gateways as u64, self.cache.config(), context.now);
         if !self.policy.followed().eq(self.tables.iter().copied()) {
             self.subscribe(newest);
         }
@@ -341,7 +343,7 @@ impl Node for Feeder {
         usage.into_iter().for_each(|(table, usage)| self.policy.count_usage(table, usage));
         if now >= self.next_review {
             self.next_review = now + self.cache.config().review_interval;
-            self.review(newest, now);
+            self.review(newest, context);
         }
         misses.into_iter().for_each(|miss| self.start_fills(miss, context));
         let next_review = if self.policy.is_idle() { Time::NEVER } else { self.next_review };

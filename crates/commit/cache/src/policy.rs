@@ -4,11 +4,12 @@
 //! It saves a lookup at storage for each hit. No answer depends on this choice.
 //!
 //! Every gateway makes the same choice, and routers and storage pay for each one's copy. So the more gateways there
-//! are, the smaller and quieter a table must be.
+//! are, the smaller and quieter a table must be. A gateway that only reads learns how often a table changes by following
+//! it, so many gateways take turns at that.
 
 use crate::{Config, Usage};
 use flow::Backoff;
-use protocol::{TableId, Time};
+use protocol::{TableId, Time, limits};
 use std::collections::BTreeMap;
 
 /// Applying this many changes costs about as much processor time as one lookup at storage.
@@ -28,11 +29,17 @@ const ASSUMED_SUCCESSES: u64 = 8;
 /// up to the square of it.
 const FIRST_BAN_REVIEWS: u32 = 32;
 
+/// A table that changes too often is given up within so many reviews.
+const REVIEWS_OF_A_TRIAL: u32 = 3;
+
 #[derive(Default)]
 pub struct Policy {
     /// Those that have lately been used, or are banned.
     tables: BTreeMap<TableId, Table>,
+    /// Since tables that are in no hurry were last admitted.
     reviews: u32,
+    /// Until the next at which any may be.
+    reviews_to_wait: u32,
 }
 
 /// Its counts of lookups and changes are of about the last second: each review takes an eighth off them.
@@ -105,6 +112,15 @@ impl Table {
 impl Policy {
     pub fn is_idle(&self) -> bool {
         self.tables.is_empty()
+    }
+
+    /// Has the gateway wait for its turn before it follows any further table. `draw` gives a number up to the one given.
+    pub fn take_turns(&mut self, gateways: usize, draw: impl FnOnce(u32) -> u32) {
+        let others = gateways.saturating_sub(limits::FEW_GATEWAYS) as u32;
+        self.reviews_to_wait = match self.reviews_to_wait.checked_sub(1) {
+            None if others > 0 => draw(2 * REVIEWS_OF_A_TRIAL * others),
+            left => left.unwrap_or(0),
+        };
     }
 
     pub fn followed(&self) -> impl Iterator<Item = TableId> {
@@ -214,8 +230,12 @@ impl Policy {
     fn admit(&mut self, room: u64, gateways: u64, config: &Config, now: Time) {
         let mut room = room / 2;
         // Each change of the choice starts the subscription anew, so tables that are in no hurry come in batches.
-        self.reviews = (self.reviews + 1) % FIRST_BAN_REVIEWS;
-        let admits_slow = self.reviews == 0;
+        self.reviews += 1;
+        if self.reviews_to_wait > 0 {
+            return;
+        }
+        let admits_slow = self.reviews >= FIRST_BAN_REVIEWS;
+        self.reviews *= u32::from(!admits_slow);
         let is_candidate = |table: &Table| {
             !table.is_followed
                 && now >= table.banned_until
@@ -268,6 +288,25 @@ mod tests {
     #[test]
     fn a_small_table_that_is_read_often_is_followed() {
         assert_eq!(reviews_followed(Usage { hits: 1000, misses: 10, writes: 500 }, 1 << 20, 1), 100);
+    }
+
+    #[test]
+    fn many_gateways_do_not_try_a_busy_table_all_at_once() {
+        use rand::{Rng, SeedableRng};
+        let (config, mut random) = (Config::default(), rand::rngs::SmallRng::seed_from_u64(0));
+        let (mut policies, mut now) = (Vec::from_iter((0..56).map(|_| Policy::default())), Time::ZERO);
+        let mut most = 0;
+        for _ in 0..1000 {
+            now = now + config.review_interval;
+            for policy in &mut policies {
+                policy.count_usage(TABLE, Usage { hits: 0, misses: 1000, writes: 0 });
+                (0..5_000 * policy.followed().count()).for_each(|_| policy.count_change(TABLE));
+                policy.take_turns(56, |most| random.random_range(0..=most));
+                policy.review(&BTreeMap::new(), 56, &config, now);
+            }
+            most = most.max(policies.iter().flat_map(Policy::followed).count());
+        }
+        assert!((1..=4).contains(&most), "{most} at once");
     }
 
     #[test]
