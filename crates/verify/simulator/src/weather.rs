@@ -4,8 +4,10 @@
 
 use crate::dice::Dice;
 use crate::world::World;
-use protocol::{NodeId, Time};
+use protocol::{NodeId, Report, Time};
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 const STARVED_PERCENT: u32 = 20;
@@ -90,10 +92,14 @@ impl Weather {
 pub struct BadDay {
     dice: Dice,
     hosts: Vec<Host>,
+    /// A host that withholds this much counts as just [starved](Report::STARVED).
+    pub starving_percent: u32,
 }
 
 struct Host {
     processes: Vec<NodeId>,
+    /// What it tells placement.
+    lateness: Rc<Cell<Duration>>,
     /// It is always among the calmest this many per cent of the hosts.
     worst_rank: f64,
     state: Machine,
@@ -103,24 +109,29 @@ struct Host {
 const STOLEN_BY_RANK: [(f64, f64); 5] = [(0.0, 1.0), (25.0, 7.0), (50.0, 15.0), (89.0, 40.0), (100.0, 65.0)];
 
 impl BadDay {
-    /// Takes the processes of each machine. Those of `steered` machines meet only the calmer half of the hosts, as
+    /// Takes the processes and the lateness of each machine. Those of `steered` machines meet only the calmer half of the hosts, as
     /// gateways with writers do.
-    pub fn new(dice: Dice, machines: impl IntoIterator<Item = (Vec<NodeId>, bool)>) -> BadDay {
-        let host = |(processes, steered)| Host {
+    pub fn new(
+        dice: Dice,
+        machines: impl IntoIterator<Item = (Vec<NodeId>, Rc<Cell<Duration>>, bool)>,
+    ) -> BadDay {
+        let host = |(processes, lateness, steered)| Host {
             processes,
+            lateness,
             worst_rank: if steered { 50.0 } else { 100.0 },
             state: Machine::default(),
         };
-        BadDay { dice, hosts: machines.into_iter().map(host).collect() }
+        BadDay { dice, starving_percent: 25, hosts: machines.into_iter().map(host).collect() }
     }
 
     /// To be called every millisecond. It leaves alone a process that `is_frozen` for another reason.
     pub fn act(&mut self, world: &mut World, is_frozen: impl Fn(NodeId) -> bool) {
         let (now, dice) = (world.now(), &mut self.dice);
-        for Host { processes, worst_rank, state } in &mut self.hosts {
+        for Host { processes, lateness, worst_rank, state } in &mut self.hosts {
             if now >= state.mood_ends {
                 state.mood_ends = now + dice.millis(MOOD_MILLIS);
                 state.stolen_percent = stolen_percent(dice.between(0.0..=*worst_rank));
+                lateness.set(Report::STARVED * state.stolen_percent as u32 / self.starving_percent);
                 // Or else all hosts would stall together at the start.
                 state.is_stalled |= state.changes_at == Time::ZERO;
             }

@@ -100,6 +100,9 @@ pub struct Contention {
     /// 40 ms that stop a whole machine
     #[arg(long, conflicts_with = "bad_weather")]
     bad_day: bool,
+    /// On a bad day with --placement, a host that withholds this much counts as starved
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
+    starving_percent: u32,
     /// In bad weather, no gateway is starved, as if a balancer had emptied those that are. On a bad day, gateways have the
     /// calmer half of the hosts
     #[arg(long)]
@@ -393,7 +396,16 @@ impl Contention {
                 machines.entry(cluster.machine_of(id)).or_default().push(id);
             }
             let is_steered = |ids: &[NodeId]| self.steered && ids.iter().any(|id| role(id) == Role::Gateway);
-            BadDay::new(dice.fork(), machines.into_values().map(|ids| (ids.clone(), is_steered(&ids))))
+            let host = |(name, ids): (Option<String>, Vec<_>)| {
+                (
+                    ids.clone(),
+                    cluster.lateness.entry(name.unwrap_or_default()).or_default().clone(),
+                    is_steered(&ids),
+                )
+            };
+            let mut day = BadDay::new(dice.fork(), machines.into_iter().map(host));
+            day.starving_percent = self.starving_percent;
+            day
         });
         let mut weather =
             self.bad_weather.then(|| Weather::new(dice.fork(), self.steered, self.stall_millis, only));

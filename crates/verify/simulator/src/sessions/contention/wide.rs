@@ -6,7 +6,7 @@
 use super::{Contention, REAL_PAIRS, Size};
 use crate::Cluster;
 use crate::plan::{Fleet, Plan};
-use protocol::{HashMap, HashSet, Message, NodeId, RangeSpec, Role, Topology};
+use protocol::{HashMap, HashSet, Message, NodeId, NodeSpec, RangeSpec, Role, Topology};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -34,6 +34,9 @@ pub struct Wide {
     /// With --gateways, how many real requests each one stands for
     #[arg(long, default_value_t = 10)]
     scale: u32,
+    /// With --gateways, their --beat
+    #[arg(long, default_value_t = 3)]
+    beat_millis: u64,
 }
 
 /// What the machines of one kind have each second: the most that any of them has.
@@ -57,11 +60,21 @@ struct Packets {
 impl Contention {
     /// Runs the sale on the target's layout. Returns its report, and the traffic of each kind of machine.
     pub fn run_wide(&self) -> Option<(String, BTreeMap<String, Traffic>)> {
-        let Wide { gateways, buyers, threads, scale } = self.wide;
+        let Wide { gateways, buyers, threads, scale, beat_millis } = self.wide;
         let (gateways, measured) = (gateways?, Duration::from_secs(self.seconds));
         let buyers = buyers.unwrap_or(gateways).min(gateways);
         let mut plan = layout(gateways, buyers, self.round_trip_micros / 3);
-        plan.settings.gateway.most_patience = Duration::from_millis(3);
+        plan.settings.gateway.most_patience = Duration::from_millis(beat_millis);
+        if self.placement {
+            let topology = Arc::make_mut(&mut plan.topology);
+            for spare in 3..6 {
+                plan.machines.push(format!("sequencer{spare}"));
+                topology.add_node(NodeSpec::new(Role::Sequencer, "", format!("sequencer{spare}")));
+            }
+            let shipped = placement::Config::default();
+            let least_checker_requests = shipped.least_checker_requests / u64::from(scale);
+            plan.settings.placement = Some(placement::Config { least_checker_requests, ..shipped });
+        }
         let machines = plan.machines[..gateways].iter().flat_map(|it| vec![it.clone(); threads]);
         let size = Size {
             scale: scale.into(),
