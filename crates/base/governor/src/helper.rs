@@ -61,7 +61,7 @@ pub fn discard<T: Send + 'static>(bytes: usize, value: T) {
         && let Some(vacancy) = Vacancy::take(0)
     {
         // If no thread starts, the closure is dropped here, and the value with it.
-        drop(helper_thread().spawn(move || {
+        drop(spawn_helper(move || {
             drop(value);
             memory::stop_batching();
             drop(vacancy);
@@ -69,8 +69,17 @@ pub fn discard<T: Send + 'static>(bytes: usize, value: T) {
     }
 }
 
-fn helper_thread() -> std::thread::Builder {
-    std::thread::Builder::new().name("helper".into()).stack_size(STACK_BYTES)
+fn spawn_helper(work: impl FnOnce() + Send + 'static) -> std::io::Result<std::thread::JoinHandle<()>> {
+    std::thread::Builder::new().name("helper".into()).stack_size(STACK_BYTES).spawn(|| {
+        leave_parents_core();
+        work()
+    })
+}
+
+/// A thread that keeps to one core passes that on to those that it starts. This one may use all the process's.
+fn leave_parents_core() {
+    let cores = rustix::thread::sched_getaffinity(Some(rustix::process::getpid()));
+    _ = cores.and_then(|cores| rustix::thread::sched_setaffinity(None, &cores));
 }
 
 fn run_on_helper<T: Send + 'static>(
@@ -108,7 +117,7 @@ fn run_on_helper<T: Send + 'static>(
         drop((sender, vacancy));
         waker.wake();
     };
-    if helper_thread().spawn(help).is_err() {
+    if spawn_helper(help).is_err() {
         assert!(governor.is_stoppable.get(), "the system cannot start a thread");
         checkpoint::unwind(Stop::ProcessMemory);
     }

@@ -26,6 +26,7 @@ mod nap;
 mod nearby;
 pub mod notes;
 mod pace;
+mod pin;
 mod protocols;
 mod resolver;
 mod ring;
@@ -46,6 +47,7 @@ pub use lateness::mean as machine_lateness;
 pub use listener::{listen, register};
 pub use metrics::{note_crashes, resident_bytes, watch_disk};
 pub use nearby::Nearby;
+pub use pin::{has_own_cores, keep_to_core, thread_times};
 pub use protocols::NoCommonProtocol;
 pub use security::{Certificates, Pem, Revocations, Security, Tls};
 pub use switch::{Switch, SwitchAddress};
@@ -89,13 +91,4 @@ fn complain(error: &std::io::Error, what: std::fmt::Arguments) {
     } else {
         tracing::debug!(%error, "{what}");
     }
-}
-
-/// Keeps this thread to the `nth` of the cores that it may use, counting round.
-pub fn keep_to_core(nth: usize) -> std::io::Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    let (allowed, mut only) = (sched_getaffinity(None)?, CpuSet::new());
-    let core = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).cycle().nth(nth);
-    only.set(core.expect("it is running on one"));
-    Ok(sched_setaffinity(None, &only)?)
 }

@@ -63,9 +63,13 @@ pub struct Tuning {
     /// How many packets a second, in and out together, this machine can take before they queue
     #[arg(long, value_name = "N", default_value_t = Tuning::default().packets, value_parser = clap::value_parser!(u32).range(1..))]
     pub packets: u32,
-    /// Keep the switch and each of a gateway's threads to a core. Only for a machine that runs little else
+    /// Keep the switch and each of a gateway's threads to a core, even in a container or beside storage [default: on a
+    /// machine of a cluster that has four cores or more]
     #[arg(long)]
     pub pin: bool,
+    /// Keep no thread to a core, for a machine that runs much else
+    #[arg(long, conflicts_with = "pin")]
+    pub no_pin: bool,
     // It sends under half of a load's bytes, for about 1.5 ms a MB of the sender's thread. It is off because on a fast network
     // that costs more than it saves. Turn it on where a machine carries less than about 5 Gbit/s: journal/three-terabytes.md.
     /// Compress large messages to other machines, which makes loads quicker on a slow network
@@ -124,6 +128,7 @@ impl Default for Tuning {
             packets: 21_000,
             router_memory: (router::Config::default().memory_bytes >> 20) as u32,
             pin: false,
+            no_pin: false,
             compress: false,
             gateway_threads: None,
             gateway_memory: None,
@@ -159,6 +164,12 @@ pub struct Running {
 }
 
 impl Site {
+    /// Whether busy threads keep to their cores.
+    pub fn pins(&self) -> bool {
+        let is_apart = matches!(&self.place, Place::Machine { host, .. } if !crate::ports::is_loopback(host));
+        self.tuning.pin || !self.tuning.no_pin && is_apart && runtime::has_own_cores()
+    }
+
     pub fn runs(&self, machine: &str) -> bool {
         match &self.place {
             Place::Loopback(_) => true,

@@ -83,6 +83,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 ..Default::default()
             };
             transactions.subscriber.host = Some(me);
+            let pins = site.tuning.pin || share.is_gateways && site.pins();
             gateway::run(gateway::Config {
                 seat: match site.place {
                     // A copy of this directory is a cluster of its own.
@@ -103,7 +104,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 cache_bytes: site.tuning.gateway_cache.map(|megabytes| (megabytes as usize) << 20),
                 max_sessions: within_file_limit(site.tuning.max_connections),
                 // The switch has the first.
-                first_core: site.tuning.pin.then_some(1),
+                first_core: pins.then_some(1),
                 transactions,
             })
         }
@@ -188,6 +189,8 @@ pub fn cores() -> usize {
 
 /// What one process may use of a host that it shares with others.
 struct Share {
+    /// The host runs nothing that needs a whole core but its gateway.
+    is_gateways: bool,
     gateway_workers: usize,
     gateway_memory_bytes: usize,
     storage_memory_bytes: usize,
@@ -202,6 +205,7 @@ impl Share {
         // Even on a machine of their own, the rest goes to the network and to clients beside them.
         let gateway_cores = if roles.contains(&Role::Storage) { cores() / 2 } else { cores() * 3 / 4 };
         Share {
+            is_gateways: roles.iter().all(|role| matches!(role, Role::Gateway | Role::Journal)),
             gateway_workers: (gateway_cores / count(Role::Gateway)).max(1),
             gateway_memory_bytes: (memory_bytes() / 2 / count(Role::Gateway)).max(512 << 20),
             storage_memory_bytes: (memory_bytes() / 3 / count(Role::Storage)).max(32 << 20),

@@ -28,14 +28,15 @@ pub fn run(Arguments { supervisor, directory }: Arguments) -> Result<()> {
     supervisor::depend_on(supervisor)?;
     let (cluster, site) = (directory.topology()?.cluster, directory.running()?.site);
     let (address, access) = (site.switch().context("this site has no switch")?, site.access()?);
-    if site.tuning.pin {
-        runtime::keep_to_core(0)?;
-    }
     let switch = after_handover(|| {
         let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
         Switch::new(cluster, address.clone(), listener, access.clone(), site.tuning.packets)
     });
-    let Err(error) = runtime::block_on(switch.context("the switch cannot start")?.run());
+    let switch = switch.context("the switch cannot start")?;
+    let Err(error) = runtime::block_on(async {
+        site.pins().then(|| tokio::task::spawn_local(runtime::keep_to_core(0)));
+        switch.run().await
+    });
     Err(error).context("the switch has failed")
 }
 

@@ -17,6 +17,7 @@
 //!
 //! Invariant: a caller can close only connections that come from its own address, and none in a transaction.
 
+mod fullness;
 mod load;
 mod pools;
 mod probe;

@@ -211,7 +211,11 @@ impl Node for Member {
         }
         let rest = Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
         let next_survey = self.surveyor.tick(&self.topology(), context);
-        let next_probe = self.weight.borrow_mut().tick(&self.topology(), || self.workers_reports(), context);
+        let next_probe = self.weight.borrow_mut().tick(
+            &self.topology(),
+            || (self.workers_reports(), self.crew.clients()),
+            context,
+        );
         let next_round = self.reach.borrow_mut().tick(&self.topology(), context);
         Ok(self.proxy.tick(context)?.min(next_survey).min(next_probe).min(next_round).min(context.now + rest))
     }

@@ -142,12 +142,12 @@ impl Crew {
             thread.spawn(move || {
                 let _span = span.entered();
                 governor::recycle_small_blocks();
-                if let Some(Err(error)) = core.map(runtime::keep_to_core) {
-                    tracing::warn!(%error, "a worker cannot keep to its core");
-                }
                 let database = Database::new(endpoint.id(), seed, transactions);
                 let worker = Worker::new(crew, index, database, Handshakes::new(signer));
-                let _ = failed.try_send(runtime::block_on(worker.run(inbox, endpoint, serve)));
+                let _ = failed.try_send(runtime::block_on(async {
+                    core.map(|core| tokio::task::spawn_local(runtime::keep_to_core(core)));
+                    worker.run(inbox, endpoint, serve).await
+                }));
             })?;
         }
         Ok((crew, failures))
@@ -386,6 +386,8 @@ impl Worker {
         report.metrics.extend(counters.map(|(name, count)| (format!("gateway_{name}_total"), count.get())));
         report.metrics.extend(self.timings.metrics().chain([("gateway_workers".to_owned(), 1)]));
         report.metrics.push(("gateway_transactions_under_way".into(), self.busy_sessions.get() as u64));
+        let busy: Duration = runtime::thread_times().into_iter().flatten().sum();
+        report.metrics.push(("gateway_workers_busy_microseconds_total".into(), busy.as_micros() as u64));
         report.metrics.extend(self.watch.borrow().metrics.iter().cloned());
         report.metrics.extend(self.engine.metrics());
         *self.crew.members[self.index].status() = Status {

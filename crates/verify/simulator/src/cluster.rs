@@ -259,7 +259,7 @@ impl Cluster {
     pub(crate) fn format(&mut self, id: NodeId, topology: &Topology) {
         let mut disk = Disk::empty_log();
         let formatted = match topology.nodes[&id].role {
-            Role::Sequencer => sequencer::format(&mut disk, topology, id),
+            Role::Sequencer if topology.sequencer.contains(&id) => sequencer::format(&mut disk, topology, id),
             Role::Journal => journal::format(&mut disk, topology, id),
             _ => return,
         };

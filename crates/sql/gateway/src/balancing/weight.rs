@@ -1,14 +1,16 @@
-//! A gateway's two weights, for clients that read and for clients that write. Each falls for two reasons:
+//! A gateway's two weights, for clients that read and for clients that write. Each falls for three reasons:
 //!
 //! - **Starvation.** Its [probes](super::probe) are delayed far more than other gateways'. That may take all the weight.
 //!   Writers leave sooner, because others wait for their locks.
 //! - **Load.** Its [own requests](super::load) wait longer than other gateways'. Weight then ebbs until they no longer do.
+//! - **[Fullness](super::fullness).** It has no room left, and others have. That takes weight from readers only.
 //!
 //! Invariant: a gateway that is no slower than the median of those it hears heads for full weight. So where
 //! all are starved alike nobody moves, and about half of the gateways always keep their clients.
 //!
 //! Invariant: the gateways that one hears give up a quarter of their weight at most, or one gateway's if that is more.
-//! So nobody gets much over a third more than an equal share, and steering does not topple the calm ones.
+//! So nobody gets much over a third more than an equal share, and steering does not topple the calm ones. From readers they
+//! withhold even less if the others have no room for that. Only what a full gateway sheds comes on top.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,11 +18,14 @@ use std::time::Duration;
 use protocol::message::admin::Admin;
 use protocol::{Context, NodeId, Report, Role, Time, Topology, timing};
 
+use super::fullness::{self, Fullness};
 use super::load::RecentWaits;
 use super::pools::{Candidate, Machine, Membership};
 use super::probe::Prober;
 
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
+const FULLNESS_METRIC: &str = "gateway_fullness_percent";
+const WEIGHT_METRIC: &str = "gateway_weight_percent";
 const SCORE_METRIC: &str = "gateway_pool_score_microseconds";
 /// Gateways compare themselves within teams. Unless there are fewer in all, each has this many or more, and under twice as many.
 /// In smaller teams the calm machines fall unevenly, and more gateways serve both pools.
@@ -81,11 +86,15 @@ struct Figures {
     penalties: [f64; 2],
     /// See [`Membership::score`].
     score: Option<Duration>,
+    /// See [`Fullness::sample`].
+    fullness: f64,
+    /// The part of the full weight for readers that it does withhold.
+    withheld: f64,
 }
 
 impl Figures {
     fn as_candidate(&self, id: NodeId) -> Option<Candidate> {
-        Some(Candidate { id, score: self.score?, capacity: 1.0 - self.penalties[Clients::Readers as usize] })
+        Some(Candidate { id, score: self.score?, capacity: 1.0 - self.withheld })
     }
 
     fn is_clearly_worse(&self, other: &Figures) -> bool {
@@ -142,6 +151,9 @@ impl Penalty {
 pub struct Weight {
     prober: Prober,
     recent_waits: [RecentWaits; 2],
+    fullness: Fullness,
+    /// The part of the weight for readers that it sheds for being full.
+    shed: f64,
     /// As of when the peers were last asked.
     own: Figures,
     /// What each peer that was ready said, and when.
@@ -175,11 +187,11 @@ impl Weight {
         self.membership.for_writers().map_or(1.0, |part| [1.0 - part, part][clients as usize])
     }
 
-    /// `workers` gives their reports. Returns when it wants its next turn.
+    /// `workers` gives their reports, and the number of their connections. Returns when it wants its next turn.
     pub fn tick(
         &mut self,
         topology: &Topology,
-        workers: impl Fn() -> Vec<Report>,
+        workers: impl Fn() -> (Vec<Report>, usize),
         context: &mut Context,
     ) -> Time {
         if std::mem::take(&mut self.is_wanted) {
@@ -192,7 +204,9 @@ impl Weight {
         if context.now >= self.review_at {
             self.review_at = context.now + REVIEW_EVERY;
             self.review(context.now);
-            let workers = workers();
+            let (workers, connections) = workers();
+            let in_two_pools = self.membership.writers_share.map(|_| connections);
+            self.own.fullness = self.fullness.sample(&workers, in_two_pools, context.now);
             let waits = Clients::BOTH.map(|it| self.recent_waits[it as usize].sample(it, &workers));
             self.measure(context.me, self.prober.delay(), waits, machine_of(topology, context.me));
             peers(topology, context.me).for_each(|peer| context.send(peer, Admin::Inspect));
@@ -209,6 +223,7 @@ impl Weight {
         machine: Machine,
     ) {
         (self.me, self.own.delay) = (me, delay);
+        self.own.withheld = 1.0 - f64::from(self.percent(Clients::Readers)) / 100.0;
         // Waits compare only within a pool.
         self.own.waits = Clients::BOTH.map(|it| waits[it as usize].filter(|_| self.part_for(it) > 0.0));
         self.own.score =
@@ -227,6 +242,8 @@ impl Weight {
         let figures = Figures {
             delay: report.metric(DELAY_METRIC).map(Duration::from_micros),
             score: report.metric(SCORE_METRIC).map(Duration::from_micros),
+            fullness: report.metric(FULLNESS_METRIC).unwrap_or(0) as f64 / 100.0,
+            withheld: 1.0 - report.metric(WEIGHT_METRIC).unwrap_or(100) as f64 / 100.0,
             waits: of_both("recent_wait_microseconds").map(|micros| micros.map(Duration::from_micros)),
             penalties: of_both("penalty_percent").map(|percent| percent.unwrap_or(0) as f64 / 100.0),
         };
@@ -244,7 +261,8 @@ impl Weight {
                 "gateway_writers_pool_percent".to_owned(),
                 self.membership.for_writers().map(|it| (it * 100.0).round() as u64),
             ),
-            ("gateway_weight_percent".to_owned(), Some(self.percent(Clients::Readers).into())),
+            (FULLNESS_METRIC.to_owned(), Some((self.own.fullness * 100.0).round() as u64)),
+            (WEIGHT_METRIC.to_owned(), Some(self.percent(Clients::Readers).into())),
             ("gateway_writers_weight_percent".to_owned(), Some(self.percent(Clients::Writers).into())),
         ];
         for clients in Clients::BOTH {
@@ -278,28 +296,36 @@ impl Weight {
             let peers = self.peers.iter().filter_map(|(id, (figures, _))| figures.as_candidate(*id));
             self.membership.take_place(me, &Vec::from_iter(peers));
         }
+        let room = fullness::room(all.iter().map(|it| it.fullness));
+        let usual_fullness =
+            median(all.iter().map(|it| Some((it.fullness * 100.0).round() as u64))).unwrap_or(0);
+        self.shed = fullness::shed(self.shed, self.own.fullness, usual_fullness as f64 / 100.0);
         let was_starved = self.penalties[Clients::Readers as usize].starvation > 0.0;
         for clients in Clients::BOTH {
             let (index, penalty) = (clients as usize, &mut self.penalties[clients as usize]);
-            let deserved = delays.map_or(0.0, |(delay, median)| {
-                let tolerated = median.mul_f64(clients.tolerated_delay()).max(HARMLESS_DELAY);
-                (2.0 * (delay.div_duration_f64(tolerated) - 1.0)).clamp(0.0, 1.0)
-            });
+            let deserved = |it: &Figures| {
+                it.delay.zip(delays).map_or(0.0, |(delay, (_, median))| {
+                    let tolerated = median.mul_f64(clients.tolerated_delay()).max(HARMLESS_DELAY);
+                    (2.0 * (delay.div_duration_f64(tolerated) - 1.0)).clamp(0.0, 1.0)
+                })
+            };
             let waits = self.own.waits[index].zip(median(all.iter().map(|it| it.waits[index])));
             let excess = waits.map_or(-MAX_EXCESS, |(wait, median)| {
                 wait.div_duration_f64(median.mul_f64(TOLERATED_WAIT).max(median + HARMLESS_DELAY)) - 1.0
             });
-            penalty.follow_probes(deserved, excess, REVIEW_EVERY);
+            penalty.follow_probes(deserved(&self.own), excess, REVIEW_EVERY);
             penalty.follow_waits(excess, REVIEW_EVERY);
 
             let wanted = penalty.starvation.max(penalty.load);
-            let allowed = (MAX_WITHHELD * all.len() as f64).max(1.0);
+            let allowed = (MAX_WITHHELD * all.len() as f64).max(1.0).min([room, f64::MAX][index]);
             // The allowance goes first to those that are clearly worse, since a few clients on the worst gateway set the p99.
             let (mut by_worse, mut by_equals) = (0.0, wanted);
             for (peer, _) in self.peers.values() {
+                // One that is starved at the same moment has yet to say what it wants.
+                let by_peer = peer.penalties[index].max(deserved(peer));
                 match (peer.is_clearly_worse(&self.own), self.own.is_clearly_worse(peer)) {
-                    (true, _) => by_worse += peer.penalties[index],
-                    (_, false) => by_equals += peer.penalties[index],
+                    (true, _) => by_worse += by_peer,
+                    (_, false) => by_equals += by_peer,
                     (_, true) => {}
                 }
             }
@@ -307,6 +333,8 @@ impl Weight {
             self.withheld[index] =
                 wanted * ((allowed - by_worse) / by_equals.max(f64::EPSILON)).clamp(0.0, 1.0);
         }
+        let withheld = &mut self.withheld[Clients::Readers as usize];
+        *withheld += (1.0 - *withheld) * self.shed;
         match (was_starved, self.penalties[Clients::Readers as usize].starvation > 0.0, delays) {
             (false, true, Some((delay, median))) => {
                 tracing::info!(
@@ -321,7 +349,7 @@ impl Weight {
     }
 }
 
-fn median(times: impl Iterator<Item = Option<Duration>>) -> Option<Duration> {
+fn median<T: Ord + Copy>(times: impl Iterator<Item = Option<T>>) -> Option<T> {
     let mut times: Vec<_> = times.flatten().collect();
     times.sort_unstable();
     times.get(times.len().checked_sub(1)? / 2).copied()
@@ -354,6 +382,9 @@ mod tests {
         gateways: Vec<Weight>,
         /// At each review, each gateway's weight for writers.
         history: Vec<Vec<u8>>,
+        /// The same for readers, and how full each gateway would be with an equal share of them.
+        for_readers: Vec<Vec<u8>>,
+        fullness_at_equal_share: Vec<f64>,
     }
 
     impl Fleet {
@@ -361,7 +392,16 @@ mod tests {
             Fleet {
                 gateways: (0..count).map(|_| Weight::default()).collect(),
                 history: vec![vec![100; count]; 3],
+                for_readers: vec![vec![100; count]; 3],
+                fullness_at_equal_share: vec![0.0; count],
             }
+        }
+
+        /// What each gateway is offered after so many reviews, as a part of what it can serve.
+        fn offered(&self, reviews: usize) -> Vec<f64> {
+            let weights = Vec::from_iter(self.for_readers[reviews].iter().copied().map(f64::from));
+            let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+            weights.iter().zip(&self.fullness_at_equal_share).map(|(weight, it)| it * weight / mean).collect()
         }
 
         /// `figures` turns a gateway's index and share into its probes' delay and its requests' wait, in ms.
@@ -370,10 +410,11 @@ mod tests {
                 let now = Time::ZERO + REVIEW_EVERY * self.history.len() as u32;
                 let followed = &self.history[self.history.len() - 3];
                 let mean = followed.iter().copied().map(f64::from).sum::<f64>() / followed.len() as f64;
-                let mut reports = Vec::new();
+                let (mut reports, offered) = (Vec::new(), self.offered(self.history.len() - 3));
                 for (index, gateway) in self.gateways.iter_mut().enumerate() {
                     let (delay, wait) = figures(index, f64::from(followed[index]) / mean);
                     let [delay, wait] = [delay, wait].map(|ms| Some(Duration::from_secs_f64(ms / 1e3)));
+                    gateway.own.fullness = offered[index].min(1.0);
                     gateway.measure(
                         NodeId(index as u64),
                         delay,
@@ -391,6 +432,7 @@ mod tests {
                     others.for_each(|(other, report)| gateway.hear_peer(NodeId(other as u64), report, now));
                     gateway.review(now);
                 }
+                self.for_readers.push(self.gateways.iter().map(|it| it.percent(Clients::Readers)).collect());
                 self.history.push(self.gateways.iter().map(|it| it.percent(Clients::Writers)).collect());
             }
             self.history.last().unwrap()
@@ -524,6 +566,28 @@ mod tests {
                 assert!(peers(&topology, gateway).all(|peer| peers(&topology, peer).any(|it| it == gateway)));
             }
         }
+    }
+
+    #[test]
+    fn starved_gateways_keep_the_readers_for_whom_the_others_have_no_room() {
+        for (fullness, weights) in [(0.5, 0..=0), (0.7, 25..=40), (0.8, 70..=80), (0.9, 100..=100)] {
+            let mut fleet = Fleet { fullness_at_equal_share: vec![fullness; 12], ..Fleet::of(12) };
+            fleet.run(3, |_, _| (1.0, 5.0));
+            fleet.run(60, |index, _| (if index < 3 { 9.0 } else { 1.0 }, 5.0));
+            let most = (0..63).flat_map(|review| fleet.offered(review)).fold(0.0, f64::max);
+            assert!(most <= fullness.max(fullness::FULL + 0.02), "{most} is offered, from {fullness}");
+            let last = fleet.for_readers.last().unwrap();
+            assert!(weights.contains(&last[0]) && last[3..] == [100; 9], "{last:?} at {fullness}");
+        }
+    }
+
+    #[test]
+    fn a_full_gateway_sheds_readers_until_it_has_room() {
+        let mut fleet = Fleet { fullness_at_equal_share: vec![0.75; 12], ..Fleet::of(12) };
+        fleet.fullness_at_equal_share[0] = 1.3;
+        fleet.run(120, |_, _| (1.0, 5.0));
+        let offered = Vec::from_iter((6..120).map(|review| fleet.offered(review)[0]));
+        assert!(offered.iter().all(|it| (0.6..1.0).contains(it)), "{offered:.2?}");
     }
 
     #[test]
