@@ -6,6 +6,8 @@ One machine can answer none of these, since it has no wire, and no limit on pack
 
 1. **Do a checkout's waits fall when its gateway has fewer peers?** 3 TB needs the disks of 150 machines, and with so many no rate has held 100 ms. If the same 300 subscribers on 24 of those machines are much quicker, then placement by heat is worth building.
    The smallest cluster that can tell has those 150 machines, empty, and eight gateways at the target's load for each.
+2. **What do the pass and the readers' own replica gain across a real network?** The smallest cluster on record with the target's load for each gateway has 36 machines. Release 0.4.1 runs on the same ones.
+3. **Does every step of the trial over 3 TB work on full disks?** Those are generating a history, a sale, healing, the audit and `verify`. Six storage machines are the fewest that can lose one and heal.
 
 ## Fewer peers make every wait shorter
 

@@ -7,7 +7,7 @@ import sys
 import time
 from pathlib import Path
 
-from here import NAME, OUT, Metrics, hosts, nodes
+from here import NAME, OUT, Metrics, hosts, nodes, started
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "resilience"))
 from cluster import frozen, pause_one_percent, signal_all
@@ -57,7 +57,14 @@ def sequencer(_):
             note("sequencer's leader killed")
 
 
-KINDS = {kind.__name__: kind for kind in (journals, subscriber, sequencer)}
+def storage(_):
+    """Kills the last host with storage: all of its nodes, and the supervisor that would restart them."""
+    if hosts("storage")[-1] == NAME:
+        signal_all([*started("supervisor"), *nodes()], signal.SIGKILL)
+        note("a storage machine is lost")
+
+
+KINDS = {kind.__name__: kind for kind in (journals, subscriber, sequencer, storage)}
 
 
 def parse(arguments):

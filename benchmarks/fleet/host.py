@@ -6,8 +6,10 @@
   init PLAN_ARGUMENT...     Prepare the disk. Do this apart from start if hosts may begin seconds apart
   scale PLAN_ARGUMENT...    Change the running cluster to another plan
   bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`. A bare --steer names them all
+  restore ARGUMENT...       On each host with storage, run one part of `ledgerline restore`
+  sql STATEMENT             On the leading host, run it with psql
   interrupt                 End this host's part of the benchmark. A load can go on with --resume
-  disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, or kill the sequencer's leader
+  disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, kill the sequencer's leader, or lose a store's host
   calm                      End every disturbance
   record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
   ledgerline ARGUMENT...    On the leading host, run status, verify or the like
@@ -107,6 +109,15 @@ def bench(command, *arguments):
     return status
 
 
+def restore(*arguments):
+    stores = hosts("storage")
+    return run("restore", "--dir", DATA, f"--part={stores.index(NAME)}/{len(stores)}", *arguments) if NAME in stores else 0
+
+
+def sql(statement):
+    return run("-Xc", statement, url(NAME), binary="psql") if is_leading() else 0
+
+
 def interrupt():
     end(lambda: started("bench"), signal.SIGTERM)
 
@@ -186,7 +197,8 @@ def end(survivors, number):
 
 
 def main(command="", *arguments):
-    commands = {it.__name__: it for it in (start, init, scale, bench, interrupt, disturb, calm, record, ledgerline, watch, logs, stop)}
+    functions = start, init, scale, bench, restore, sql, interrupt, disturb, calm, record, ledgerline, watch, logs, stop
+    commands = {it.__name__: it for it in functions}
     if command not in commands:
         return __doc__
     OUT.mkdir(parents=True, exist_ok=True)

@@ -9,6 +9,7 @@ A line of STEPS is one of these, and may use the environment's variables:
   NAME=VALUE                 Sets a variable for the later steps, such as one of host.py's
   SECONDS COMMAND ARGUMENT…  Runs a command of host.py, for at most that long. If it fails anywhere, the trial ends
   SECONDS? COMMAND …         The same, but the trial goes on after a failure, as after a rate that did not hold
+  STEP & STEP…               Runs several side by side
 
 A host that falls silent is left behind, so a trial outlasts the loss of any machine but the first.
 However a trial ends, each host then runs `host.py stop`.
@@ -23,6 +24,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from string import Template
@@ -48,14 +50,15 @@ class Step:
     def run(self) -> bool:
         with subprocess.Popen([sys.executable, HOST_PY, *self.arguments], env=self.environment, process_group=0) as process:
             try:
-                return process.wait(self.seconds) == 0
+                return process.wait(self.seconds) == 0 or self.may_fail
             except subprocess.TimeoutExpired:
                 print(f"`{shlex.join(self.arguments[:2])}` has passed its {self.seconds:.0f} s", flush=True)
                 os.killpg(process.pid, signal.SIGKILL)
-                return False
+                return self.may_fail
 
 
-def parse(text: str) -> Iterator[Step]:
+def parse(text: str) -> Iterator[list[Step]]:
+    """Yields the steps of each line."""
     environment = dict(os.environ)
     for line in text.splitlines():
         if not line.strip() or line.startswith("#"):
@@ -65,8 +68,8 @@ def parse(text: str) -> Iterator[Step]:
         if is_setting and name.isidentifier():
             environment = environment | {name: value}
         else:
-            seconds, *arguments = shlex.split(line)
-            yield Step(float(seconds.removesuffix("?")), seconds.endswith("?"), arguments, environment)
+            commands = map(shlex.split, line.split(" & "))
+            yield [Step(float(limit.removesuffix("?")), limit.endswith("?"), words, environment) for limit, *words in commands]
 
 
 def hear(connection: socket.socket, deadline: float) -> bytes:
@@ -115,18 +118,21 @@ class Meeting:
 
 
 def main(path: str, hosts: list[str]) -> str | None:
-    steps = list(parse(Path(path).read_text()))
+    lines = list(parse(Path(path).read_text()))
     meeting = Meeting(hosts)
     began = time.monotonic()
     try:
         if not meeting.all_held(True, began + GATHERING_S):
             return "the hosts did not meet"
-        for step in steps:
+        for steps in lines:
+            title = " & ".join(shlex.join(step.arguments)[:80] for step in steps)
             if meeting.leads:
-                print(f"== {time.monotonic() - began:.0f} s: {shlex.join(step.arguments)[:120]}", flush=True)
-            deadline = time.monotonic() + step.seconds
-            if not meeting.all_held(step.run() or step.may_fail, deadline):
-                return f"the trial ends, since `{shlex.join(step.arguments[:2])}` failed on some host"
+                print(f"== {time.monotonic() - began:.0f} s: {title}", flush=True)
+            deadline = time.monotonic() + max(step.seconds for step in steps)
+            with ThreadPoolExecutor(len(steps)) as pool:
+                held = all(pool.map(Step.run, steps))
+            if not meeting.all_held(held, deadline):
+                return f"the trial ends, since this failed on some host: {title}"
     finally:
         subprocess.run([sys.executable, HOST_PY, "stop"], check=False)
     return None
