@@ -39,7 +39,7 @@ Deltas are no exception, since escrow holds for any subset in any order. For the
 
 **No entry of R has read a lost commit.** Its basis is no older than its snapshot, or than the commit that reserved the serial ids which it drew.
 
-**No client of R was told of a failure.** Before it acts on a void, a gateway has a journal sync the cut that made it so. That journal raises the alarm.
+**No client of R was told of a failure.** Before it reports an error after a void, a gateway has a journal sync the cut that made it so. That journal raises the alarm.
 
 **The alarm is never false.** Only committed cuts are named. The leader proves that it has not been deposed [as before](a-second-history.md#why-the-alarm-is-never-false), but by an empty entry of its log in place of a cut.
 So the log stays at L, and another start finds the same proof.
@@ -55,7 +55,7 @@ Then all but the journals go back. Half of its seeds recover a commit, and one i
 | It names its checkers' cuts | The same | A lost update | 30 |
 | A grant names its checker's own cut | `Checker::basis` | A lost update, once a void intent has expired | 505 |
 | A void's `Abandon` names its cut, and later grants inherit it | `ToChecker::AbandonVoid` | A lost update, at a checker that lags | 30 |
-| A void waits until a journal has its cut | `Attempts::end` | A transaction that was reported failed appears | 30 |
+| An error after a void waits until a journal has its cut | `Transaction::makes_void_final` | A transaction that was reported failed appears | 30 |
 | The cut waits for every open journal | `Leader::recover` | A commit is dropped in silence | 3 |
 | No cut comes before it, and it has the very next epoch | The same, and `Leader::cut` | A commit is dropped in silence | 3 |
 | A later basis raises the alarm | `journal::uncovered` | A lost update | 303 |
@@ -67,7 +67,7 @@ The oracle checks in every scenario that no entry names less than its snapshot, 
 
 | question | decision | the other way |
 |---|---|---|
-| What waits after a void? | The void itself, so a retry waits too. That is a round trip after a wait of 250 ms or a checker's failover | Only an error waits. But a statement can be cancelled or stopped in many places, and each would have to remember |
+| What waits after a void? | Only an error, for up to 750 ms. Every error leaves a commit by one function | The void itself, as first built. But 0.2% of attempts go void when journals pause, each near the limit of the p99, and a cancel went unheeded for seconds |
 | What does a basis consist of? | An era and an epoch. The append also has the newest cut that the gateway can name in full | A whole `CutId`. A snapshot has no digest, so a lone client would wait for its stream |
 | How does it travel? | In the append | In a `KeepCut` ahead of it, as before. That one may be lost while the entry is not |
 | Who speaks for a journal? | Its leader, once an empty entry that follows the question has committed | Every replica. `ledgerline up` would then wait for a damaged one, and a change of members would need an argument of its own |
@@ -83,7 +83,8 @@ The journal shows that cut to any sequencer.
 
 ## The price
 
-- **A void whose cut no journal can keep ends in 40003,** where it ended in 40001. That takes a gateway which hears the cuts, and reaches no journal for the whole of a commit's timeout.
+- **A commit that fails after a void ends in 40003 if no journal can keep the cut,** where it ended in 40001 or 57014. That takes a gateway which hears the cuts, and reaches no journal for 750 ms.
+  Nothing else can stand in for a journal, since the case is that all else goes back.
 - **A cold start waits until each open journal has a leader,** under `ledgerline up` too. Before, it went on with the other journals. `status` names the journal. `force-rejoin` helps its replicas, or gives it up if most of them are gone.
 - **An append is about 20 bytes longer,** a grant 5 and a batch 7.
 

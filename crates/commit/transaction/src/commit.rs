@@ -16,7 +16,7 @@ pub(crate) mod read_write_set;
 mod room;
 mod unacknowledged;
 
-use crate::commit::attempts::{Attempt, Fate};
+use crate::commit::attempts::{Attempt, Fate, Void};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
 use crate::state::buffer::Write;
@@ -25,7 +25,7 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use governor::Pace;
 use protocol::message::check::QueueMode;
-use protocol::{Epoch, Key, NodeId, Operation, TableId, rarely, timing};
+use protocol::{Epoch, Key, Node, NodeId, Operation, TableId, rarely, timing};
 use std::future::poll_fn;
 use std::task::{self, Poll};
 
@@ -33,6 +33,9 @@ use std::task::{self, Poll};
 const MOST_COMPARISONS: u32 = 4;
 /// Storage may take seconds over a larger write set, so its commit returns only once that is done.
 const SLOW_TO_APPLY_BYTES: usize = 16 << 20;
+
+/// It outlasts a journal's election, and holds up a commit that has been cancelled for less than a second.
+const VOID_KEPT_WITHIN: std::time::Duration = timing::FAILURE_TIMEOUT.saturating_mul(3);
 
 /// Is ready once the client no longer wants a commit to go on.
 pub type Stop<'a> = &'a dyn Fn(&mut task::Context) -> Poll<()>;
@@ -69,7 +72,15 @@ impl Transaction {
         stop: Stop<'_>,
         wait: Wait,
     ) -> Result<Option<Epoch>> {
-        let epoch = self.make_attempts(lock_holder, stop, wait).await.inspect_err(|error| {
+        let mut voided_by = None;
+        let mut result = self.make_attempts(lock_holder, stop, wait, &mut voided_by).await;
+        if let (Err(error), Some(epoch)) = (&mut result, voided_by)
+            && *error != Error::OutcomeUnknown
+            && !rarely(|| self.makes_void_final(epoch)).await
+        {
+            *error = Error::OutcomeUnknown;
+        }
+        let epoch = result.inspect_err(|error| {
             // Its caller may go on to stage the rows, in commits that need lanes of their own.
             self.leave_lanes(&self.lanes());
             match error {
@@ -85,6 +96,13 @@ impl Transaction {
             _ = unless_stopped(stop, rarely(|| self.await_long_row(epoch, key))).await;
         }
         Ok(epoch)
+    }
+
+    /// A start of the whole cluster could recover an entry that the cut of `epoch` has made void, unless a journal has that
+    /// cut. So no client is told of a failure before then. A retry need not wait, since its own entry names the cut.
+    async fn makes_void_final(&self, epoch: Epoch) -> bool {
+        let distance = self.database.topology().distance.min(timing::STEP_TIMEOUT);
+        self.database.keep_cut_within(epoch, VOID_KEPT_WITHIN + 4 * distance).await.is_ok()
     }
 
     fn key_of_long_row(&self) -> Option<Key> {
@@ -125,6 +143,7 @@ impl Transaction {
         lock_holder: &mut Option<Transaction>,
         stop: Stop<'_>,
         wait: Wait,
+        voided_by: &mut Option<Epoch>,
     ) -> Result<Option<Epoch>> {
         self.state().check_may_go_on()?;
         self.state().forget_searches();
@@ -184,7 +203,9 @@ impl Transaction {
             }
             let may_hurry = hurry_until.is_none_or(|time| self.database.now() < time);
             let fate = self.attempt_in_lanes(&lanes, &machine, may_hurry).await?;
-            let was_cut_short = matches!(fate, Fate::CutShort);
+            let Void { was_cut_short, rests_on } =
+                if let Fate::Void(void) = fate { void } else { Void::default() };
+            *voided_by = rests_on.max(*voided_by);
             let step = machine.step(fate, &self.state().writes);
             let has_dropped_holder =
                 lock_holder.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();

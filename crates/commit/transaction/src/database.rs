@@ -632,10 +632,13 @@ impl Database {
 
     /// Waits until a journal has kept the cut of `epoch`, or a later one.
     pub(crate) async fn keep_cut(&self, epoch: Epoch) -> Result<()> {
+        self.keep_cut_within(epoch, self.config().read_timeout).await
+    }
+
+    pub(crate) async fn keep_cut_within(&self, epoch: Epoch, timeout: Duration) -> Result<()> {
         if self.parts().stream.newest_cut().epoch < epoch {
             self.reach(epoch).await?;
         }
-        let timeout = self.config().read_timeout;
         match self.request(|parts, sender| parts.attempts.acknowledge(epoch, timeout, sender)).await {
             Fate::Committed(_) => Ok(()),
             _ => Err(Error::Unavailable("a journal")),

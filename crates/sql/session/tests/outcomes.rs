@@ -351,17 +351,24 @@ fn a_replay_does_not_set_a_sequence_back_behind_a_number_that_a_rival_has_drawn_
 
 #[test]
 fn a_commit_whose_attempts_are_void_heeds_its_time_limit() {
-    let mut world = World::new();
-    let (mut client, clock) = (world.set_up(WALLETS), world.cluster.clock());
-    world.ask(&mut client, "SET statement_timeout = '300ms'");
-    let journals = Vec::from_iter(world.cluster.topology().nodes_in(protocol::Role::Journal));
-    journals.iter().for_each(|&node| world.cluster.world.pause(node, true));
-    let began = clock.now();
-    assert_eq!(world.ask(&mut client, "INSERT INTO orders VALUES (1)"), "ERROR 57014");
-    assert!((clock.now() - began).as_millis() <= 1300, "it took {:?}", clock.now() - began);
-    journals.iter().for_each(|&node| world.cluster.world.pause(node, false));
-    world.cluster.block_on(client.wait(5000));
-    assert_eq!(world.ask(&mut client, "SELECT count(*) FROM orders"), "0");
+    // It counts as failed only once some journal has the cut that made its entry void.
+    for (journals_run, error) in [(true, "ERROR 57014"), (false, "ERROR 40003")] {
+        let mut world = World::new();
+        let (mut client, clock) = (world.set_up(WALLETS), world.cluster.clock());
+        world.ask(&mut client, "SET statement_timeout = '300ms'");
+        let journals = Vec::from_iter(world.cluster.topology().nodes_in(protocol::Role::Journal));
+        journals.iter().for_each(|&node| world.cluster.world.pause(node, !journals_run));
+        world.cluster.world.censor =
+            Some(Box::new(|_, _, it| matches!(it, protocol::Message::FromJournal(_))));
+        let began = clock.now();
+        assert_eq!(world.ask(&mut client, "INSERT INTO orders VALUES (1)"), error);
+        assert!((clock.now() - began).as_millis() <= 1300, "it took {:?}", clock.now() - began);
+        journals.iter().for_each(|&node| world.cluster.world.pause(node, false));
+        world.cluster.world.censor = None;
+        let mut other = world.set_up("SELECT 1");
+        world.cluster.block_on(other.wait(5000));
+        assert_eq!(world.ask(&mut other, "SELECT count(*) FROM orders"), "0");
+    }
 }
 
 #[test]

@@ -51,10 +51,16 @@ pub struct Attempt {
 pub enum Fate {
     Committed(Epoch),
     Refused(Refusal),
-    Void,
-    /// Void, at a deadline that [`OrderingTime`] had brought forward.
-    CutShort,
+    Void(Void),
     Unknown,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Void {
+    /// Its deadline was one that [`OrderingTime`] had brought forward.
+    pub was_cut_short: bool,
+    /// A sequencer that forgets the cut of this epoch may recover its entry.
+    pub rests_on: Option<Epoch>,
 }
 
 /// Bounded by the number of transactions, each of which makes one attempt at a time.
@@ -269,14 +275,13 @@ impl Attempts {
                 self.ordering_time.note_commit(epoch.since(sent_at));
             }
             (self.commits, self.doublings) = (self.commits + 1, 0);
-            self.unacknowledged.add(epoch, Fate::Committed(epoch), live.give_up, live.sender, live.trace);
+            self.unacknowledged.add(epoch, live.give_up, live.sender, live.trace);
         }
     }
 
     /// Has `epoch` acknowledged as if an attempt of ours had committed in it.
     pub fn acknowledge(&mut self, epoch: Epoch, timeout: Duration, sender: Sender<Fate>) {
-        let give_up = self.time_awake + timeout;
-        self.unacknowledged.add(epoch, Fate::Committed(epoch), give_up, sender, Trace::default());
+        self.unacknowledged.add(epoch, self.time_awake + timeout, sender, Trace::default());
     }
 
     /// Adds to the trace of an attempt that is still under way.
@@ -345,7 +350,11 @@ impl Attempts {
                 .inspect(|&(at, misses)| self.ordering_time.note_miss(live.deadline.since(at), misses));
         }
         let superseded = |live: &Live| live.generation < generation && generation.first_epoch() <= position;
-        self.end_where(|live| live.deadline <= position || superseded(live), |_| Fate::Void, context);
+        self.end_where(
+            |live| live.deadline <= position || superseded(live),
+            |_| Fate::Void(Void::default()),
+            context,
+        );
     }
 
     /// The stream has a gap, in which any receipt may lie.
@@ -367,7 +376,7 @@ impl Attempts {
     fn end(&mut self, id: AttemptId, fate: Fate, context: &mut Context) {
         let live = self.live.remove(&id).expect("only a live attempt ends");
         assert!(!live.is_sent || !matches!(fate, Fate::Refused(_)), "{id:?} was sent, and then refused");
-        let voided_by = (live.is_based && matches!(fate, Fate::Void)).then_some(self.expired_by);
+        let voided_by = (live.is_based && matches!(fate, Fate::Void(_))).then_some(self.expired_by);
         // An early grant outlasts the entry's deadline, and would be in the way of the next attempt.
         if !matches!(fate, Fate::Unknown) {
             let abandon = voided_by.map_or(ToChecker::Abandon(id), |cut| ToChecker::AbandonVoid(id, cut));
@@ -376,28 +385,26 @@ impl Attempts {
         if live.is_sent && live.commits_before == self.commits {
             self.doublings = self.doublings.max(live.doublings + 1);
         }
-        if !live.is_sent && live.doublings == 0 && matches!(fate, Fate::Void | Fate::Refused(Refusal::Late)) {
+        if !live.is_sent
+            && live.doublings == 0
+            && matches!(fate, Fate::Void(_) | Fate::Refused(Refusal::Late))
+        {
             // Its checks alone took all the time allowed. The attempts that do commit would never show that.
             self.latency.observe(live.deadline.since(live.due));
         }
         let ending = match fate {
             Fate::Unknown => "has an unknown outcome",
-            Fate::Void => "is void",
+            Fate::Void(_) => "is void",
             _ => "is given up",
         };
         live.trace.note(format_args!("the attempt {ending}"));
         match fate {
             Fate::Unknown => self.unknowns += 1,
-            Fate::Void => self.voids += 1,
+            Fate::Void(_) => self.voids += 1,
             _ => self.refusals += 1,
         }
-        let is_cut_short = live.is_cut_short && matches!(fate, Fate::Void);
-        let fate = if is_cut_short { Fate::CutShort } else { fate };
-        match voided_by {
-            // Its client may now be told of an error, after which the entry must never be recovered.
-            Some(cut) => self.unacknowledged.add(cut.epoch, fate, live.give_up, live.sender, live.trace),
-            None => live.sender.send(fate),
-        }
+        let void = Void { was_cut_short: live.is_cut_short, rests_on: voided_by.map(|cut| cut.epoch) };
+        live.sender.send(if matches!(fate, Fate::Void(_)) { Fate::Void(void) } else { fate });
     }
 
     pub fn tick(
@@ -603,7 +610,7 @@ impl Attempts {
 
 impl Live {
     fn without_verdict(&self) -> Fate {
-        if self.is_sent { Fate::Unknown } else { Fate::Void }
+        if self.is_sent { Fate::Unknown } else { Fate::Void(Void::default()) }
     }
 }
 

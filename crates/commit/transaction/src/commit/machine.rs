@@ -102,7 +102,7 @@ impl Machine {
         match fate {
             Fate::Committed(epoch) => Step::Finish(Ok(epoch)),
             Fate::Unknown => Step::Finish(Err(Error::OutcomeUnknown)),
-            Fate::Void | Fate::CutShort => {
+            Fate::Void(_) => {
                 self.voids += 1;
                 Step::Attempt
             }

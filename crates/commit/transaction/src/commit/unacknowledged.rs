@@ -27,7 +27,6 @@ pub struct Unacknowledged {
 
 struct Commit {
     epoch: Epoch,
-    fate: Fate,
     asked_at: Option<Time>,
     /// By the time that the gateway has been awake.
     give_up: Duration,
@@ -36,8 +35,8 @@ struct Commit {
 }
 
 impl Unacknowledged {
-    pub fn add(&mut self, epoch: Epoch, fate: Fate, give_up: Duration, sender: Sender<Fate>, trace: Trace) {
-        self.commits.push(Commit { epoch, fate, asked_at: None, give_up, sender, trace });
+    pub fn add(&mut self, epoch: Epoch, give_up: Duration, sender: Sender<Fate>, trace: Trace) {
+        self.commits.push(Commit { epoch, asked_at: None, give_up, sender, trace });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -50,7 +49,7 @@ impl Unacknowledged {
         for commit in self.commits.extract_if(.., |commit| commit.epoch <= epoch) {
             first_asked_at = first_asked_at.or(commit.asked_at);
             commit.trace.note(format_args!("a journal has its cut"));
-            commit.sender.send(commit.fate);
+            commit.sender.send(Fate::Committed(commit.epoch));
         }
         first_asked_at.inspect(|asked_at| self.latency.observe(now - *asked_at));
     }
@@ -73,10 +72,9 @@ impl Unacknowledged {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        let (now, mut has_news, mut has_void) = (context.now, false, false);
+        let (now, mut has_news) = (context.now, false);
         for commit in self.commits.iter_mut().rev().take_while(|commit| commit.asked_at.is_none()) {
             (commit.asked_at, has_news) = (Some(now), true);
-            has_void |= !matches!(commit.fate, Fate::Committed(_));
         }
         let Some(asked_at) = self.commits.first().and_then(|commit| commit.asked_at) else {
             return Time::NEVER;
@@ -84,14 +82,13 @@ impl Unacknowledged {
         let longest = config.ask_again_after.saturating_add(topology.distance);
         let timeout = self.latency.timeout().max(timing::JITTER).min(longest);
         let is_overdue = now >= asked_at.max(self.hedged_at) + timeout;
-        // As a rule, an entry goes void because its journal has stalled.
-        if is_overdue || has_void {
+        if is_overdue {
             journals.choose(topology, config, context);
         }
         if has_news || is_overdue {
             let leader = journals.keep_cut(newest, context);
             // A journal that is full keeps cuts too, although it is never chosen.
-            if is_overdue || has_void || leader.is_none() {
+            if is_overdue || leader.is_none() {
                 let other = topology.journals.values().filter(|spec| spec.open).choose(&mut context.random);
                 let replicas = other.iter().flat_map(|spec| &spec.replicas).filter(|it| Some(**it) != leader);
                 replicas.for_each(|replica| context.send(*replica, KeepCut(newest)));
