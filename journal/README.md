@@ -38,6 +38,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Fencing an old primary](fencing-an-old-primary.md): `promote` waits for proof that it has stopped, and there is no lease
 - [Marks under locks](marks-under-locks.md): how the next holder sees what was done under `FOR SHARE`, or with a new child
 - [Testing the locks of parents and deltas](testing-parents-and-deltas.md): what held under stress, and the cycles of waits that did not
+- [The least busy journal](the-least-busy-journal.md): journals report their delay, and a thread keeps one alternative in view
 - [Recovering uncovered entries](recovering-uncovered-entries.md): why a commit needs no second sync, with the rule, its argument and a planted bug for each condition
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart
 - [What the fixes of 0.5 cost a checkout](the-cost-of-the-fixes-of-0.5.md): about a tenth more processor time, on a noisy host

@@ -37,8 +37,6 @@ pub struct ReplicaSelector<P> {
     peers: HashMap<P, Peer>,
     /// Over all peers, leaving out probes.
     usual: Latency,
-    /// A real request takes this many times as long as a probe.
-    probe_weight: u32,
     explore_at: Time,
 }
 
@@ -65,17 +63,12 @@ impl Peer {
 
 impl<P> Default for ReplicaSelector<P> {
     fn default() -> Self {
-        ReplicaSelector::with_probe_weight(1)
+        let (peers, usual, explore_at) = Default::default();
+        ReplicaSelector { peers, usual, explore_at }
     }
 }
 
 impl<P> ReplicaSelector<P> {
-    /// For peers whose real requests take `probe_weight` times as long as their probes.
-    pub fn with_probe_weight(probe_weight: u32) -> Self {
-        let (peers, usual, explore_at) = Default::default();
-        ReplicaSelector { peers, usual, probe_weight, explore_at }
-    }
-
     /// How long real requests have lately taken, whoever answered them.
     pub fn usual(&self) -> &Latency {
         &self.usual
@@ -145,9 +138,7 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
         let Some(peer) = self.peers.get_mut(&peer) else { return };
         peer.answered_at = now;
         match peer.timed.take_if(|request| request.number <= number) {
-            Some(Request { sent, is_probe: true, .. }) => {
-                peer.latency.observe((now - sent) * self.probe_weight)
-            }
+            Some(Request { sent, is_probe: true, .. }) => peer.latency.observe(now - sent),
             Some(Request { sent, is_probe: false, .. }) => {
                 peer.latency.observe(now - sent);
                 self.usual.observe(now - sent);
@@ -164,24 +155,9 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
         }
     }
 
-    /// What was measured no longer applies, because another process now stands behind the name.
-    pub fn forget(&mut self, peer: P) {
-        self.peers.remove(&peer);
-    }
-
-    /// Whether the peer owes an answer.
-    pub fn is_awaited(&self, peer: P) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| peer.timed.is_some())
-    }
-
     /// For how long it has owed one.
     pub fn silence(&self, peer: P, now: Time) -> Duration {
         self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.silence(now))
-    }
-
-    /// Whether it has owed one for much longer than it usually takes.
-    pub fn is_overdue(&self, peer: P, now: Time) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| peer.silence(now) > self.latency(peer).timeout())
     }
 
     /// When it last answered anything, if that is remembered.

@@ -4,13 +4,14 @@
 //! comes. A term has one leader, in one process, so memory is enough to keep a repeated append out of
 //! the log.
 
+use crate::delay::Delay;
 use crate::kept_cuts::KeptCuts;
 use crate::pacer::Pacer;
 use crate::{Config, batch};
 use bytes::Bytes;
 use consensus::Group;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{Basis, Context, Epoch, HashMap, NodeId, Time};
+use protocol::{Basis, ClusterVersion, Context, Epoch, HashMap, NodeId, Time, timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -19,6 +20,8 @@ const APPEND_OVERHEAD_BYTES: u64 = 64;
 
 pub struct Intake {
     config: Config,
+    /// It decides which replies every gateway can read.
+    pub cluster_version: ClusterVersion,
     /// The number and deadline of each gateway's appends, by number, until the deadline has passed.
     /// The highest would not do: small appends overtake a huge one by a detour, and it would be lost.
     seen: HashMap<NodeId, Vec<(u64, Epoch)>>,
@@ -34,8 +37,11 @@ pub struct Intake {
     pieces: VecDeque<Entry>,
     /// The newest of any append that this leader has taken. Each batch with entries names it.
     basis: Option<Basis>,
-    /// Proposed, and not yet committed: the index, the gateway and the append's number.
-    proposed: VecDeque<(u64, NodeId, u64)>,
+    /// Proposed, and not yet committed: the index, the gateway, the append's number and when it came.
+    proposed: VecDeque<(u64, NodeId, u64, Time)>,
+    delay: Delay,
+    /// How often in a row questions have been answered while the delay was stale.
+    stale_answers: u32,
     counters: Counters,
 }
 
@@ -44,6 +50,9 @@ struct Waiting {
     number: u64,
     entry: Option<Entry>,
     wants_position: bool,
+    came_at: Time,
+    /// When its patience ends.
+    due: Time,
 }
 
 impl Waiting {
@@ -69,6 +78,7 @@ impl Intake {
     pub fn new(config: &Config) -> Intake {
         Intake {
             config: config.clone(),
+            cluster_version: ClusterVersion::OLDEST,
             seen: HashMap::default(),
             passed: Epoch::default(),
             waiting: VecDeque::new(),
@@ -79,6 +89,8 @@ impl Intake {
             pieces: VecDeque::new(),
             basis: None,
             proposed: VecDeque::new(),
+            delay: Delay::default(),
+            stale_answers: 0,
             counters: Counters::default(),
         }
     }
@@ -98,7 +110,7 @@ impl Intake {
                 group.committed() < group.last().index || self.waiting.iter().any(|it| it.entry.is_some());
             self.pacer.note_append(&append, has_company, context.now);
         }
-        let Append { number, term, entry, wants_position, .. } = append;
+        let Append { number, term, entry, wants_position, patience, .. } = append;
         let is_void = entry.as_ref().is_some_and(|entry| entry.deadline <= self.passed);
         if term != group.term() || is_void {
             return self.refuse(from, number, group, context);
@@ -116,7 +128,8 @@ impl Intake {
         self.counters.appends += u64::from(entry.is_some());
         self.basis = self.basis.max(basis);
         self.waiting_bytes += cost_bytes(entry.as_ref());
-        self.waiting.push_back(Waiting { gateway: from, number, entry, wants_position });
+        let (came_at, due) = (context.now, context.now + patience.min(timing::STALL));
+        self.waiting.push_back(Waiting { gateway: from, number, entry, wants_position, came_at, due });
     }
 
     fn refuse(&mut self, gateway: NodeId, number: u64, group: &Group, context: &mut Context) {
@@ -128,7 +141,7 @@ impl Intake {
     pub fn reset(&mut self, group: &Group, context: &mut Context) {
         self.proposed.clear();
         self.pieces.clear();
-        self.cuts = KeptCuts::default();
+        (self.cuts, self.delay) = Default::default();
         (self.large, self.basis) = (0..0, None);
         self.waiting_bytes = 0;
         for Waiting { gateway, number, .. } in std::mem::take(&mut self.waiting) {
@@ -167,6 +180,7 @@ impl Intake {
                 self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
                 self.propose_batch(batch::piece(&piece, self.basis, self.large.end - 1), group);
                 self.pacer.note_batch(self.large.end - 1, context.now);
+                self.delay.note_batch(group.last().index, context.now);
             } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config))
                 || self.cuts.unwritten().is_some()
             {
@@ -177,12 +191,13 @@ impl Intake {
                 }
                 self.propose_small(group, context);
             } else if group.committed() + 1 >= self.large.end
-                && let Some(Waiting { gateway, number, entry: Some(entry), .. }) = self.waiting.pop_front()
+                && let Some(Waiting { gateway, number, entry: Some(entry), came_at, .. }) =
+                    self.waiting.pop_front()
             {
                 self.pieces = batch::split(&entry, self.config.piece_bytes as usize).into();
                 self.waiting_bytes -= APPEND_OVERHEAD_BYTES;
                 self.large = group.last().index + 1..group.reserve(self.pieces.len() as u64) + 1;
-                self.proposed.push_back((self.large.end - 1, gateway, number));
+                self.proposed.push_back((self.large.end - 1, gateway, number, came_at));
                 self.counters.large_entries += 1;
             } else {
                 break;
@@ -205,22 +220,28 @@ impl Intake {
         let cut = self.cuts.unwritten();
         let mut batch =
             batch::begin(self.basis, cut, self.waiting_bytes.min(self.config.batch_bytes) as usize);
-        let (empty_length, first) = (batch.len(), self.proposed.len());
+        let (empty_length, first, mut due) = (batch.len(), self.proposed.len(), context.now);
         while ((batch.len() - empty_length) as u64) < self.config.batch_bytes
             && let Some(next) = self.waiting.pop_front_if(|next| !next.is_large(&self.config))
         {
             self.waiting_bytes -= cost_bytes(next.entry.as_ref());
             if let Some(entry) = &next.entry {
                 batch::push(entry, &mut batch);
+                due = due.min(next.due);
                 if next.wants_position {
                     placed.entry(next.gateway).or_default().push(next.number);
                 }
             }
-            self.proposed.push_back((0, next.gateway, next.number));
+            self.proposed.push_back((0, next.gateway, next.number, next.came_at));
         }
         let has_entries = batch.len() > empty_length;
-        if has_entries || cut.is_some() {
+        let answered_by = group.last().index + u64::from(has_entries || cut.is_some());
+        // The first question may be a gateway's only one, and its entry would then wait behind the empty batch.
+        let is_stale = self.cluster_version >= ClusterVersion::V10 && self.delay.is_stale(context.now);
+        self.stale_answers = if is_stale { self.stale_answers + 1 } else { 0 };
+        if has_entries || cut.is_some() || self.stale_answers > 2 {
             self.propose_batch(batch.into(), group);
+            self.delay.note_batch(group.last().index, due);
             self.cuts.note_batch(group.last().index);
             // A lone client's next commit is not kept apart from its last one's cut.
             if has_entries || self.pacer.is_on_beat(context.now) {
@@ -230,7 +251,7 @@ impl Intake {
         for (gateway, numbers) in placed {
             context.send(gateway, AppendReply::Placed { numbers, position: group.last() });
         }
-        self.proposed.range_mut(first..).for_each(|(index, ..)| *index = group.last().index);
+        self.proposed.range_mut(first..).for_each(|(index, ..)| *index = answered_by);
     }
 
     fn propose_batch(&mut self, batch: Bytes, group: &mut Group) {
@@ -240,23 +261,35 @@ impl Intake {
 
     /// Sends each gateway one reply for all of its appends that have become durable.
     fn acknowledge(&mut self, group: &Group, context: &mut Context) {
+        self.delay.note_commit(group.committed(), context.now);
         let count = self.proposed.partition_point(|(index, ..)| *index <= group.committed());
         assert!(count == 0 || group.leading().is_some(), "a follower would acknowledge {count} appends");
-        let mut durable: Vec<_> =
-            self.proposed.drain(..count).map(|(_, gateway, number)| (gateway, number)).collect();
+        let mut durable: Vec<_> = self
+            .proposed
+            .drain(..count)
+            .map(|(_, gateway, number, came_at)| (gateway, number, came_at))
+            .collect();
         durable.sort_unstable();
-        for (gateway, number) in durable.chunk_by(|one, next| one.0 == next.0).filter_map(<[_]>::last) {
-            context.send(*gateway, AppendReply::Durable { number: *number, term: group.term() });
+        let (term, delay) = (group.term(), self.delay.get(context.now));
+        for &(gateway, number, came_at) in
+            durable.chunk_by(|one, next| one.0 == next.0).filter_map(<[_]>::last)
+        {
+            let reply = match self.cluster_version >= ClusterVersion::V10 {
+                true => AppendReply::DurableAfter { number, term, held: context.now - came_at, delay },
+                false => AppendReply::Durable { number, term },
+            };
+            context.send(gateway, reply);
         }
     }
 
-    pub fn metrics(&self) -> [(&'static str, u64); 6] {
+    pub fn metrics(&self) -> [(&'static str, u64); 7] {
         [
             ("journal_appends_total", self.counters.appends),
             ("journal_batches_total", self.counters.batches),
             ("journal_large_entries_total", self.counters.large_entries),
             ("journal_appends_refused_total", self.counters.refused),
             ("journal_appends_repeated_total", self.counters.repeated),
+            ("journal_delay_microseconds", self.delay.last().as_micros() as u64),
             ("journal_waiting_bytes", self.waiting_bytes),
         ]
     }

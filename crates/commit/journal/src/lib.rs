@@ -7,6 +7,7 @@
 
 mod batch;
 mod continuity;
+mod delay;
 mod intake;
 mod kept_cuts;
 mod outlet;
@@ -167,6 +168,7 @@ impl Journal {
             self.group.allow_for(topology.distance);
         }
         self.intake.pacer.adopt(&topology, self.config.batch_spacing);
+        self.intake.cluster_version = topology.cluster_version;
         self.outlet.cluster_version = topology.cluster_version;
         self.topology = topology;
     }

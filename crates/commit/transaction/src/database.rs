@@ -706,7 +706,7 @@ impl Node for Database {
                 parts.stream.hear_cut(cut, &mut parts.attempts, &mut parts.checkers, context.now)
             }
             Message::AppendReply(AppendReply::Placed { numbers, position }) => {
-                for (journal, attempt) in parts.journals.appends_numbered(from, &numbers) {
+                for (journal, attempt) in parts.journals.hear_placed(from, &numbers, context.now) {
                     if let Some((holder, entry, changes)) = parts.attempts.placed(attempt, journal, position)
                     {
                         parts.checkers.note_entry(holder, entry, changes);
@@ -719,7 +719,14 @@ impl Node for Database {
             Message::AppendReply(reply) => {
                 let on_durable =
                     |id| parts.attempts.trace(id, format_args!("the journal has made it durable"));
-                parts.journals.receive(from, reply, parts.stream.topology(), on_durable, context)
+                parts.journals.receive(
+                    from,
+                    reply,
+                    parts.stream.topology(),
+                    self.config(),
+                    on_durable,
+                    context,
+                )
             }
             Message::FromChecker(FromChecker::Reply { id, reply }) => {
                 parts.checkers.receive(from, id, reply, context.now)

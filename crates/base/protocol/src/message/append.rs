@@ -100,4 +100,14 @@ pub enum AppendReply {
     Refused { number: u64, leader: Option<NodeId>, term: u64 },
     /// The cut of a [`KeepCut`], or a later one, is on a quorum of the journal's disks. Since version 9.
     Kept(Epoch),
+    /// In place of `Durable`, with how busy the journal is. Since version 10.
+    DurableAfter {
+        number: u64,
+        term: u64,
+        /// For how long the leader had the append of that number.
+        held: Duration,
+        /// How long entries have lately taken to become durable, beyond what their patience allowed. `None` if no
+        /// batch has shown that of late.
+        delay: Option<Duration>,
+    },
 }

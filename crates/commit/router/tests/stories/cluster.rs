@@ -314,7 +314,13 @@ impl Cluster {
                 context.send(from, Detour::Pong)
             }
             (None, message) => {
-                assert!(matches!(message, Message::AppendReply(AppendReply::Durable { .. })), "{message:?}")
+                assert!(
+                    matches!(
+                        message,
+                        Message::AppendReply(AppendReply::Durable { .. } | AppendReply::DurableAfter { .. })
+                    ),
+                    "{message:?}"
+                )
             }
         }
     }

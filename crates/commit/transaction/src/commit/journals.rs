@@ -1,27 +1,31 @@
-//! Steers appends to the least busy of the nearest journals that are known to be awake.
+//! Steers each append to the least busy journal that is known to be awake.
 //!
-//! A gateway's thread stays with one journal while it answers promptly, and keeps an eye on two others. Choosing among
-//! all of them for each append would walk into every pause in the cluster, and would send more, smaller messages.
-//! It prefers a journal whose leader is on the gateway's own machine, unless that is clearly slower than another.
+//! Every answer of a journal has its *delay*: how long entries have lately queued and been replicated there. With the way
+//! to its leader, that is its *cost*. A thread has one journal in use and keeps an eye on an *alternative*, and each append
+//! goes to the alternative if that is clearly cheaper. Choosing among all journals for each append would walk into every
+//! pause in the cluster, and would send more, smaller messages.
 //!
-//! If several leaders are on that machine, they work in *shifts*, which all threads tell by their clocks. A batch costs the
-//! same however few entries it has, so one busy journal is cheaper than three. But each append goes to the next journal
-//! if that has the shorter *backlog*. Appends that are merely on their way do not count, or the two would take turns.
+//! Journals that are about as cheap as each other count as tied, so calm ones do not take turns. A tie goes to a leader on
+//! the gateway's own machine. If there are several, they work in *shifts*, which all threads tell by their clocks: a batch
+//! costs the same however few entries it has, so one busy journal is cheaper than three.
 //!
 //! A machine that loses packets answers promptly most of the time. So a leader elsewhere that has fallen silent, or
 //! whose connection has broken, is *shunned* for a while, however it answers then.
 
+mod link;
+
 use crate::Config;
 use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
-use flow::ReplicaSelector;
+use flow::Latency;
+use link::{Link, Request};
 use protocol::message::append::{Append, AppendReply, BasedAppend, KeepCut};
 use protocol::{
-    AttemptId, Basis, Context, CutId, Epoch, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing,
+    AttemptId, Basis, Context, CutId, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing,
 };
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A journal is given appends only if it has answered one of the last two surveys.
@@ -30,24 +34,29 @@ const KNOWN_AWAKE_FOR: Duration =
 const SURVEY_INTERVAL: Duration = timing::RETRY_INTERVAL;
 /// While no journal is known to be awake.
 const URGENT_SURVEY_INTERVAL: Duration = timing::ROUND_TRIP;
+/// So many on this machine, and so many others while a better alternative is wanted.
 const JOURNALS_SURVEYED: usize = 2;
+/// Otherwise one survey in this many tries another. A probe costs packets, and keeps an idle journal from dozing.
+const SURVEYS_PER_SEARCH: u32 = 100;
+/// An alternative that costs more than this, beyond the distance, may itself be busy.
+const GOOD_COST: Duration = timing::JITTER;
 /// Long beside the differences between the clocks of a gateway's threads, which count from their starts.
 const SHIFT: Duration = timing::MAX_DELAY;
-/// Moving on now and then evens out the load.
-const LONGEST_STAY: Duration = timing::FAILURE_TIMEOUT;
-/// An append makes a second round trip, to the followers, which a probe does not.
-const PROBES_PER_APPEND: u32 = 2;
+/// How often ties are looked at again.
+const REVIEW_INTERVAL: Duration = timing::REVIEW_INTERVAL;
 /// A journal with this many unanswered appends gets no more.
 const MAX_UNANSWERED: usize = limits::BACKLOG;
 const SHUNNING_TIME: Duration = timing::STEP_TIMEOUT;
 
+#[derive(Default)]
 pub struct Journals {
-    journals: BTreeMap<JournalId, Journal>,
-    selector: ReplicaSelector<JournalId>,
-    /// The one in use, and since when.
+    journals: BTreeMap<JournalId, Link>,
+    /// The one in use, and when ties were last looked at.
     current: Option<(JournalId, Time)>,
-    /// Another that is as near and as quick, and takes the appends while it is less busy.
+    /// The cheapest of the others, as of the last survey.
     alternative: Option<JournalId>,
+    /// The delays that our own appends have met.
+    usual: Latency,
     /// Replicas of journals, each with the end of its time.
     shunned: BTreeMap<NodeId, Time>,
     surveyed: Time,
@@ -57,41 +66,9 @@ pub struct Journals {
     pub stopwatch: Stopwatch,
 }
 
-#[derive(Default)]
-struct Journal {
-    /// A guess, until it answers.
-    leader: NodeId,
-    term: u64,
-    /// The appends since its last answer, by rising number.
-    unanswered: VecDeque<Unanswered>,
-    /// A refusal of a request up to this number is old news.
-    settled: u64,
-    /// The newest cut that this leader has been asked to keep.
-    cut: Epoch,
-}
-
-struct Unanswered {
-    number: u64,
-    sent: Time,
-    attempt: AttemptId,
-}
-
-impl Default for Journals {
-    fn default() -> Journals {
-        let (journals, current, shunned, surveyed, last_number, patience, stopwatch) = Default::default();
-        let selector = ReplicaSelector::with_probe_weight(PROBES_PER_APPEND);
-        Journals {
-            alternative: None,
-            journals,
-            selector,
-            current,
-            shunned,
-            surveyed,
-            last_number,
-            patience,
-            stopwatch,
-        }
-    }
+/// A difference of less than this is within the noise of a journal that has this `cost`.
+fn margin(cost: Duration) -> Duration {
+    cost / 2 + timing::RESOLUTION
 }
 
 impl Journals {
@@ -103,52 +80,92 @@ impl Journals {
         context: &mut Context,
     ) -> Option<JournalId> {
         let now = context.now;
-        let is_usable = |id: &JournalId| {
-            self.is_awake(*id, now) && topology.journals.get(id).is_some_and(|spec| spec.open)
+        let is_sound = |id: &JournalId| {
+            self.is_usable(*id, topology, now) && !self.is_shunned(*id, topology, config, now)
         };
-        let is_shunned = |id: &JournalId| {
-            self.shunned.get(&self.journals[id].leader).is_some_and(|until| now < *until)
-                && !is_local(&topology.journals[id], topology, config)
+        let Some((id, reviewed)) =
+            self.current.filter(|(id, at)| is_sound(id) && now - *at < REVIEW_INTERVAL)
+        else {
+            return self.review(topology, config, context);
         };
-        let is_prompt =
-            |id: &JournalId| is_usable(id) && !is_shunned(id) && !self.selector.is_overdue(*id, now);
-        if let Some((id, since)) =
-            self.current.filter(|(id, since)| is_prompt(id) && now - *since < LONGEST_STAY)
-        {
-            let is_less_busy = |other: &JournalId| {
-                let quickest = self.selector.expected(id, now).min(self.selector.expected(*other, now));
-                let due = quickest + quickest / 2 + timing::RESOLUTION + self.patience.get(config);
-                is_prompt(other) && self.backlog(*other, due, now) < self.backlog(id, due, now)
-            };
-            let Some(other) = self.alternative.filter(is_less_busy) else { return Some(id) };
-            (self.current, self.alternative) = (Some((other, since)), Some(id));
-            return Some(other);
-        }
-        let mut candidates: Vec<JournalId> = self.journals.keys().copied().filter(is_usable).collect();
-        if !candidates.iter().all(is_shunned) {
-            candidates.retain(|id| !is_shunned(id));
-        }
+        let is_clearly_cheaper = |other: &JournalId| {
+            is_sound(other) && {
+                let cost = self.cost(*other, now);
+                cost + margin(cost) < self.cost(id, now)
+            }
+        };
+        let Some(other) = self.alternative.filter(is_clearly_cheaper) else { return Some(id) };
+        (self.current, self.alternative) = (Some((other, reviewed)), Some(id));
+        Some(other)
+    }
+
+    /// Takes the most preferred of those that tie for the cheapest.
+    fn review(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Option<JournalId> {
+        let now = context.now;
+        let mut candidates = self.candidates(topology, config, now);
+        let least = candidates.iter().map(|id| self.cost(*id, now)).min()?;
+        // With each shift, a gateway that has no leader beside it may move on. That evens out the load.
+        let stayer = self.current.filter(|(_, at)| shift_at(*at) == shift_at(now)).map(|(id, _)| id);
+        let shifts = Vec::from_iter(by_shift(topology, config, now).map(|(id, _)| *id));
         candidates.shuffle(&mut context.random);
-        candidates.sort_by_key(|id| !is_local(&topology.journals[id], topology, config));
-        let mut chosen = self.selector.choose(&candidates, now)?;
-        // An idle journal answers a probe at once, so it always seems quicker than one that is at work.
-        let usual = self.selector.usual().mean();
-        let is_as_usual =
-            |id: &JournalId| is_prompt(id) && self.selector.expected(*id, now) <= usual + usual / 2;
-        if is_local(&topology.journals[&chosen], topology, config) {
-            chosen = by_shift(topology, config, now)
-                .next()
-                .map(|(id, _)| *id)
-                .filter(is_as_usual)
-                .unwrap_or(chosen);
-        }
-        self.current = Some((chosen, now));
-        self.alternative = candidates.into_iter().find(|&other| {
-            other != chosen
-                && is_local(&topology.journals[&other], topology, config)
-                && self.selector.choose(&[other, chosen], now) == Some(other)
+        candidates.sort_by_key(|id| {
+            (shifts.iter().position(|it| it == id).unwrap_or(usize::MAX), Some(*id) != stayer)
         });
+        // It takes less to keep a thread than to win it, or the noise would move it back and forth.
+        let ties = |id: &JournalId| {
+            self.cost(*id, now) <= least + if Some(*id) == stayer { margin(least) } else { margin(least) / 2 }
+        };
+        let chosen = candidates.iter().copied().find(ties)?;
+        if let Some((last, _)) =
+            self.current.replace((chosen, now)).filter(|_| self.alternative == Some(chosen))
+        {
+            self.alternative = Some(last).filter(|last| *last != chosen);
+        }
+        self.choose_alternative(topology, config, now);
         Some(chosen)
+    }
+
+    /// One that is as good as any is kept, since each further peer costs packets.
+    fn choose_alternative(&mut self, topology: &Topology, config: &Config, now: Time) {
+        let mut others = self.candidates(topology, config, now);
+        others.retain(|id| self.current.is_none_or(|(current, _)| current != *id));
+        let cheapest = others.iter().copied().min_by_key(|id| self.cost(*id, now));
+        let is_as_good = |id: &JournalId| {
+            let least = cheapest.map_or(Duration::ZERO, |cheapest| self.cost(cheapest, now));
+            others.contains(id) && self.cost(*id, now) <= least + margin(least) / 2
+        };
+        let local = by_shift(topology, config, now).map(|(id, _)| *id);
+        self.alternative = local.chain(self.alternative).find(is_as_good).or(cheapest);
+    }
+
+    /// Those that can be used, without the shunned unless all are.
+    fn candidates(&self, topology: &Topology, config: &Config, now: Time) -> Vec<JournalId> {
+        let mut usable =
+            Vec::from_iter(self.journals.keys().copied().filter(|id| self.is_usable(*id, topology, now)));
+        if !usable.iter().all(|id| self.is_shunned(*id, topology, config, now)) {
+            usable.retain(|id| !self.is_shunned(*id, topology, config, now));
+        }
+        usable
+    }
+
+    fn cost(&self, id: JournalId, now: Time) -> Duration {
+        self.journals[&id].cost(self.usual.mean(), now)
+    }
+
+    fn is_awake(&self, id: JournalId, now: Time) -> bool {
+        self.journals.get(&id).is_some_and(|journal| {
+            journal.answered_at.is_some_and(|answered| now - answered < KNOWN_AWAKE_FOR)
+                && journal.unanswered.len() < MAX_UNANSWERED
+        })
+    }
+
+    fn is_usable(&self, id: JournalId, topology: &Topology, now: Time) -> bool {
+        self.is_awake(id, now) && topology.journals.get(&id).is_some_and(|spec| spec.open)
+    }
+
+    fn is_shunned(&self, id: JournalId, topology: &Topology, config: &Config, now: Time) -> bool {
+        self.shunned.get(&self.journals[&id].leader).is_some_and(|until| now < *until)
+            && !is_local(&topology.journals[&id], topology, config)
     }
 
     /// Asks the journal that was chosen last to keep `cut`, and returns its leader.
@@ -161,20 +178,10 @@ impl Journals {
 
     /// The same, unless it has been asked for one that is nearly as new. Under load it has, for an earlier commit's sake.
     pub fn keep_cut_if_newer(&mut self, cut: CutId, context: &mut Context) {
-        let is_behind = |journal: &Journal| cut.epoch.since(journal.cut) > timing::JITTER;
+        let is_behind = |journal: &Link| cut.epoch.since(journal.cut) > timing::JITTER;
         if self.current.and_then(|(id, _)| self.journals.get(&id)).is_some_and(is_behind) {
             self.keep_cut(cut, context);
         }
-    }
-
-    /// How many appends the journal has left unanswered for longer than `due`.
-    fn backlog(&self, id: JournalId, due: Duration, now: Time) -> usize {
-        self.journals[&id].unanswered.partition_point(|append| now - append.sent > due)
-    }
-
-    fn is_awake(&self, id: JournalId, now: Time) -> bool {
-        self.selector.answered_at(id).is_some_and(|answered| now - answered < KNOWN_AWAKE_FOR)
-            && self.journals.get(&id).is_some_and(|journal| journal.unanswered.len() < MAX_UNANSWERED)
     }
 
     /// Fills in the number and the term. Only from version 10 on does an append name its basis and a cut.
@@ -186,16 +193,40 @@ impl Journals {
         named: Option<(Basis, CutId)>,
         context: &mut Context,
     ) {
-        let journal = self.journals.get_mut(&id).expect("a chosen journal is known");
-        self.last_number += 1;
-        journal.unanswered.push_back(Unanswered { number: self.last_number, sent: context.now, attempt });
-        // A journal is not slow for the time that we let it wait.
-        self.selector.sent(id, self.last_number, context.now + append.patience);
-        let append = Append { number: self.last_number, term: journal.term, ..append };
+        let (leader, append) = self.number(id, Some(attempt), append, context.now);
         match named {
-            Some((basis, cut)) => context.send(journal.leader, BasedAppend { append, basis, cut }),
-            None => context.send(journal.leader, append),
+            Some((basis, cut)) => context.send(leader, BasedAppend { append, basis, cut }),
+            None => context.send(leader, append),
         }
+    }
+
+    /// A busy journal answers with its next batch, so that wait is excused as it is for an append.
+    fn probe(&mut self, id: JournalId, config: &Config, context: &mut Context) {
+        let probe = Append { patience: self.patience.get(config), ..Append::default() };
+        let (leader, probe) = self.number(id, None, probe, context.now);
+        context.send(leader, probe);
+    }
+
+    /// Notes a request that is about to be sent, and returns it with its addressee.
+    fn number(
+        &mut self,
+        id: JournalId,
+        attempt: Option<AttemptId>,
+        append: Append,
+        now: Time,
+    ) -> (NodeId, Append) {
+        let journal = self.journals.get_mut(&id).expect("a journal that is asked is known");
+        self.last_number += 1;
+        let (number, patience, awaits_position) = (self.last_number, append.patience, append.wants_position);
+        journal.unanswered.push_back(Request {
+            number,
+            sent: now,
+            patience,
+            attempt,
+            awaits_position,
+            placed_at: None,
+        });
+        (journal.leader, Append { number, term: journal.term, ..append })
     }
 
     /// Called while attempts are under way. The first survey overlaps their checks.
@@ -207,68 +238,61 @@ impl Journals {
             self.surveyed = now;
             self.journals.retain(|id, _| topology.journals.contains_key(id));
             self.shunned.retain(|_, until| now < *until);
-            let open = topology.journals.iter().filter(|(_, spec)| spec.open);
-            let local = by_shift(topology, config, now).take(JOURNALS_SURVEYED);
-            // Each probe of another machine is two packets, which is too much for a third choice.
-            let is_prompt = |id| self.is_awake(id, now) && !self.selector.is_overdue(id, now);
-            let has_two =
-                self.current.is_some_and(|(id, _)| is_prompt(id)) && self.alternative.is_some_and(is_prompt);
-            let others =
-                if has_two { usize::from(context.random.random_ratio(1, 8)) } else { JOURNALS_SURVEYED };
-            for (&id, spec) in open.choose_multiple(&mut context.random, others).into_iter().chain(local) {
-                let leader = self.journals.entry(id).or_default().leader;
+            self.choose_alternative(topology, config, now);
+            for id in self.worth_asking(topology, config, context) {
+                let journal = self.journals.entry(id).or_default();
                 // Between regions an answer takes two trips: to the leader, and from there to a follower.
                 let longest = config.ask_again_after.saturating_add(topology.distance.saturating_mul(2));
-                let is_silent = self.selector.silence(id, now) >= longest;
+                let (leader, is_silent) = (journal.leader, journal.silence(now) >= longest);
                 if is_silent {
                     self.shunned.insert(leader, now + SHUNNING_TIME);
                 }
-                if is_silent || !spec.replicas.contains(&leader) {
-                    self.turn_to(id, successor(topology, id, leader));
+                if is_silent || !topology.journals[&id].replicas.contains(&leader) {
+                    journal.turn_to(successor(topology, id, leader), self.last_number);
                 }
-                if !self.selector.is_awaited(id) {
-                    // A busy journal answers a probe with its next batch. Unless that wait is excused, as it is for an
-                    // append, our own journal seems slow for as long as another gateway uses it, and we never come home.
-                    let excuse = if is_local(spec, topology, config) {
-                        self.patience.get(config)
-                    } else {
-                        Duration::ZERO
-                    };
-                    self.probe(id, excuse, context);
+                if journal.unanswered.is_empty() {
+                    self.probe(id, config, context);
                 }
             }
         }
         self.surveyed + interval
     }
 
-    /// Takes `leader` for the journal's leader. It is given no appends until it has answered.
-    fn turn_to(&mut self, id: JournalId, leader: NodeId) {
-        let journal = self.journals.entry(id).or_default();
-        *journal = Journal { leader, term: journal.term, settled: self.last_number, ..Journal::default() };
-        self.selector.forget(id);
+    /// The two that are in view, those on this machine, and some others if a better one may be needed.
+    fn worth_asking(&self, topology: &Topology, config: &Config, context: &mut Context) -> Vec<JournalId> {
+        let now = context.now;
+        let in_view = [self.current.map(|(id, _)| id), self.alternative];
+        let is_good = |id: JournalId| {
+            self.is_usable(id, topology, now)
+                && !self.is_shunned(id, topology, config, now)
+                && self.cost(id, now) <= GOOD_COST + topology.distance.saturating_mul(2)
+        };
+        let strangers = match in_view.map(|id| id.is_some_and(is_good)) {
+            [true, true] => usize::from(context.random.random_ratio(1, SURVEYS_PER_SEARCH)),
+            _ => JOURNALS_SURVEYED,
+        };
+        let open = topology.journals.iter().filter(|(_, spec)| spec.open).map(|(id, _)| *id);
+        let mut asked = open.choose_multiple(&mut context.random, strangers);
+        asked.extend(by_shift(topology, config, now).take(JOURNALS_SURVEYED).map(|(id, _)| *id));
+        asked.extend(in_view.into_iter().flatten().filter(|id| self.is_usable(*id, topology, now)));
+        asked
     }
 
-    fn probe(&mut self, id: JournalId, excuse: Duration, context: &mut Context) {
-        let journal = self.journals.get_mut(&id).expect("a probed journal is known");
-        self.last_number += 1;
-        self.selector.probed(id, self.last_number, context.now + excuse);
-        context.send(
-            journal.leader,
-            Append { number: self.last_number, term: journal.term, ..Append::default() },
-        );
-    }
-
-    /// The journal and the attempt of each of these appends to `leader`.
-    pub fn appends_numbered(
-        &self,
+    /// `leader` has put these appends in a batch. Returns the journal and the attempt of each.
+    pub fn hear_placed(
+        &mut self,
         leader: NodeId,
         numbers: &[u64],
+        now: Time,
     ) -> impl Iterator<Item = (JournalId, AttemptId)> {
-        let found = self.journals.iter().find(|(_, journal)| journal.leader == leader);
+        let mut found = self.journals.iter_mut().find(|(_, journal)| journal.leader == leader);
+        if let Some(((_, journal), last)) = found.as_mut().zip(numbers.last()) {
+            journal.hear_placed(*last, now);
+        }
         numbers.iter().filter_map(move |number| {
-            let (&id, journal) = found?;
+            let (id, journal) = found.as_ref()?;
             let place = journal.unanswered.binary_search_by_key(number, |append| append.number).ok()?;
-            Some((id, journal.unanswered[place].attempt))
+            Some((**id, journal.unanswered[place].attempt?))
         })
     }
 
@@ -278,6 +302,7 @@ impl Journals {
         from: NodeId,
         reply: AppendReply,
         topology: &Topology,
+        config: &Config,
         on_durable: impl Fn(AttemptId),
         context: &mut Context,
     ) {
@@ -285,41 +310,54 @@ impl Journals {
         else {
             return;
         };
-        match reply {
-            AppendReply::Placed { .. } | AppendReply::Kept(_) => {}
-            AppendReply::Durable { number, term } => {
-                journal.term = term;
-                journal.settled = journal.settled.max(number);
-                self.selector.answered(id, number, context.now);
-                while let Some(append) = journal.unanswered.pop_front_if(|append| append.number <= number) {
-                    self.stopwatch.add(context.now - append.sent);
-                    on_durable(append.attempt);
-                }
-            }
-            AppendReply::Refused { number, .. } if number <= journal.settled => {}
+        let (number, term, held, delay) = match reply {
+            AppendReply::Placed { .. } | AppendReply::Kept(_) => return,
+            AppendReply::Durable { number, term } => (number, term, None, None),
+            AppendReply::DurableAfter { number, term, held, delay } => (number, term, Some(held), delay),
+            AppendReply::Refused { number, .. } if number <= journal.settled => return,
             AppendReply::Refused { leader, term, .. } => {
                 let has_learned = leader.is_some_and(|leader| (leader, term) != (from, journal.term));
                 journal.term = term;
-                self.turn_to(id, leader.unwrap_or_else(|| successor(topology, id, from)));
+                journal.turn_to(leader.unwrap_or_else(|| successor(topology, id, from)), self.last_number);
                 if has_learned {
-                    self.probe(id, Duration::ZERO, context);
+                    self.probe(id, config, context);
                 }
+                return;
             }
+        };
+        journal.term = term;
+        let mut met = None;
+        for request in journal.hear_durable(number, held, delay, context.now) {
+            let Some(attempt) = request.attempt else { continue };
+            self.stopwatch.add(context.now - request.sent);
+            met = met.or(delay).or(Some(request.lateness(context.now)));
+            on_durable(attempt);
+        }
+        met.into_iter().for_each(|delay| self.usual.observe(delay));
+        if is_here(from, topology, config) {
+            journal.forget_way();
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, topology: &Topology, now: Time) {
-        if let Some((&id, _)) = self.journals.iter().find(|(_, journal)| journal.leader == peer) {
+        if let Some((&id, journal)) = self.journals.iter_mut().find(|(_, journal)| journal.leader == peer) {
             self.shunned.insert(peer, now + SHUNNING_TIME);
-            self.turn_to(id, successor(topology, id, peer));
+            journal.turn_to(successor(topology, id, peer), self.last_number);
         }
     }
 }
 
+fn is_here(node: NodeId, topology: &Topology, config: &Config) -> bool {
+    topology.nodes.get(&node).is_some_and(|spec| Some(&spec.machine) == config.machine.as_ref())
+}
+
+fn shift_at(time: Time) -> u64 {
+    time.micros / SHIFT.as_micros() as u64
+}
+
 /// Whether the replica that should lead the journal is on our machine.
 fn is_local(journal: &JournalSpec, topology: &Topology, config: &Config) -> bool {
-    let first = journal.replicas.first().and_then(|replica| topology.nodes.get(replica));
-    first.is_some_and(|spec| Some(&spec.machine) == config.machine.as_ref())
+    journal.replicas.first().is_some_and(|replica| is_here(*replica, topology, config))
 }
 
 /// The open journals that are led on our machine: first the one whose shift it is, and then those that follow it.
@@ -329,7 +367,7 @@ fn by_shift<'a>(
     now: Time,
 ) -> impl Iterator<Item = (&'a JournalId, &'a JournalSpec)> {
     let local = topology.journals.iter().filter(|(_, spec)| spec.open && is_local(spec, topology, config));
-    let (count, shift) = (local.clone().count(), now.micros / SHIFT.as_micros() as u64);
+    let (count, shift) = (local.clone().count(), shift_at(now));
     local.cycle().skip(shift as usize % count.max(1)).take(count)
 }
 
@@ -369,6 +407,7 @@ mod tests {
                     leader,
                     AppendReply::Durable { number, term: 1 },
                     &topology,
+                    &config,
                     |_| {},
                     &mut context,
                 );
