@@ -20,6 +20,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Readers off the buyers' path](readers-off-the-buyers-path.md): a replica, a cycle and relays for readers, why gateways strayed, and no magic widths
 - [The defaults are the fast settings](the-defaults-are-the-fast-settings.md): pinning, caches that take turns, the batching knobs, and `plan --rate`
 - [One corpus of stories](one-corpus-of-stories.md): SQL tests with several sessions, in six configurations, and how the reproductions became stories
+- [A head start](a-head-start.md): a call or a pipeline waits once before its append
 - [The pass](the-pass.md): a busy role's privileges cost no round trip, and a `REVOKE` waits for the holder instead
 - [Waits that have not ended](waits-that-have-not-ended.md): how `status` finds the session that stops a sale
 - [Changes that writers cannot notice](changes-that-writers-cannot-notice.md): comments, validations and concurrent builds beside checkouts

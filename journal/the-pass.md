@@ -33,7 +33,7 @@ The price is one more rule. After a `GRANT`, the catalog has a right that the ro
 So it waits if its change touches the pass, or if one of its statements names the pass's role and objects. A name that is gone, as in `DROP ROLE IF EXISTS`, counts as everybody's.
 
 **What a statement needs is recorded while it is bound,** from the binder's own questions about rights. A list of allowed kinds of plan would have to follow every change of the binder.
-Anything but plain tables, types and schemas rules a pass out. So does whatever looks at rights while it runs: effects, inquiries, casts to `regclass`, triggers and the actions of foreign keys. An error may quote a key of a table that a foreign key leads to, so a write needs those too.
+Row security rules a pass out, and so do inquiries and most effects. An error may quote a key of a table that a foreign key leads to, so a write needs those too.
 
 **The session stays behind.** A pass skips one call, and leaves the flag that says that the client may know more than the gateway. So sequences, routines, deferred checks and the commit of a change of schema ask as they did.
 
@@ -83,6 +83,21 @@ Some guests now keep busy, and begin a new transaction whenever they have had to
 - Every change that takes a right away reads the passes, beside its survey. `pg_xact_status` makes one more lookup for a committed transaction.
 - Others can see a `REVOKE` in the catalog before it has returned, and until then the holder may still use the right.
 - Where no network card has an address from its maker, a pass that was held at a loss of power needs a superuser too.
+
+## Views, routines, triggers and sequences
+
+At first a pass covered only plain tables. But an ordinary checkout draws an id, or sets off a trigger, and then each of its statements still asked. A draw asked twice, one after the other.
+
+| option | why not |
+|---|---|
+| A pass for the whole catalog, which any loss breaks | Simple and plainly sound, but one dead gateway would fail every `REVOKE` and every `DROP VIEW` in its database |
+| Work out at binding all that a routine may come to | Its statements are bound only when they are reached, by names and the search path |
+| **Each statement of a routine is judged by itself** | Chosen. The first that the pass does not cover asks, as all did before, and the next pass covers it |
+
+The terms also have the rights of whoever lends theirs: the owners of views, of definers, and of tables whose foreign keys act. And they have a digest of the definitions, so that "is this pass broken?" is still a question about the present.
+
+**There is a net.** Some rights are looked at where nothing can wait, as when a variable becomes a `regclass`. Any look at a right that the pass lacks is noted, and the statement then asks before it answers.
+So a use that the binder does not foresee costs a round trip and no safety. A sequence's functions ask beforehand, since a draw cannot be taken back.
 
 ## Images and clones
 

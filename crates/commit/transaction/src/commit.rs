@@ -148,6 +148,7 @@ impl Transaction {
         self.state().check_may_go_on()?;
         self.state().forget_searches();
         self.unpark_permit(&mut self.state());
+        self.state().counted.clear();
         if self.should_renew_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }

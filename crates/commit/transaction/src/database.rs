@@ -201,6 +201,7 @@ pub(crate) struct Counters {
     pub refreshes: u64,
     /// First statements that were answered from a tentative snapshot, and those that had to be run again.
     pub tentative_hits: u64,
+    pub head_starts: u64,
     pub tentative_misses: u64,
     pub rereads: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
@@ -833,6 +834,7 @@ impl Node for Database {
         let own = [
             ("gateway_refreshes_total", parts.counters.refreshes),
             ("gateway_tentative_hits_total", parts.counters.tentative_hits),
+            ("gateway_head_starts_total", parts.counters.head_starts),
             ("gateway_tentative_misses_total", parts.counters.tentative_misses),
             ("gateway_intention_locks_total", parts.contested.locks_taken),
             ("gateway_hand_overs_total", parts.checkers.hand_overs),

@@ -37,7 +37,7 @@ pub use locks::loaded_parents::parents_guard;
 pub use locks::queue_entries::RowLock;
 pub use locks::regaining::Regained;
 pub use locks::turn::Losses;
-pub use predict::{Shapes, Values};
+pub use predict::{Sender, Shapes, Values};
 pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
 pub use read::lookups::STORAGE_IS_SLOW;

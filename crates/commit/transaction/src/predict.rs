@@ -7,7 +7,8 @@
 //! - which rows will be read. They are *prefetched*, beside the statement's own reads.
 //! - all that is still to be done before COMMIT. The checkers are then asked at once.
 //!
-//! Each takes a round trip out of the transaction, and out of the time for which it holds its locks.
+//! Each takes a round trip out of the transaction, and out of the time for which it holds its locks. A routine's statements
+//! count as the client's do. What is foreseen before the snapshot has come gives a [head start](crate::state::head_start).
 //!
 //! Invariant: a wrong forecast costs messages and changes no answer. A prefetched row comes from the
 //! transaction's snapshot, and counts as read only once a statement asks for it. An early grant is used only
@@ -18,11 +19,11 @@ mod recipe;
 
 pub use recipe::Values;
 
-use crate::Transaction;
 use crate::commit::read_write_set::{Expected, merged};
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
-use forecast::{Forecast, Sequel};
+use crate::{LockMode, Transaction};
+use forecast::{Forecast, Lock, Sequel};
 use protocol::{HashMap, Key, Time, limits};
 use std::hash::BuildHasher;
 use std::sync::{Arc, RwLock};
@@ -35,6 +36,8 @@ const LESSON_EVERY: u64 = 16;
 const MANY_LESSONS: u32 = 128;
 /// Only so many of a transaction's last moments are learned from.
 const MOST_MOMENTS: usize = 32;
+/// Only so many statements of its routines are followed, in each of the client's.
+const MOST_INNER_STATEMENTS: u8 = 24;
 /// Beyond this many shapes, all are forgotten and learned again.
 const MOST_SHAPES: usize = limits::HINTS;
 
@@ -50,6 +53,17 @@ struct Shape {
     at_first_row: Forecast,
 }
 
+/// Whose statement begins.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sender {
+    /// The client's, which may write or lock.
+    Writer,
+    /// The client's, which does neither. It may be made to queue for a row that the transaction tends to write, and so
+    /// fail with [`crate::Error::Rerun`].
+    Reader,
+    Routine,
+}
+
 /// Follows one transaction.
 #[derive(Default)]
 pub(crate) struct Predictor {
@@ -59,13 +73,29 @@ pub(crate) struct Predictor {
     last_statement: Option<u64>,
     /// The name of the running statement's shape, and the shape if it is known.
     shape: Option<(u64, Option<Arc<Shape>>)>,
-    /// What has been foreseen and not yet acted on. Neither can be while the snapshot is tentative.
+    /// What has been foreseen and not yet acted on. While the snapshot is tentative, only a head start does that.
     due_reads: Vec<Key>,
     due_check: Option<Expected>,
+    due_lock: Option<Lock>,
     has_checked_ahead: bool,
+    /// The early grants are those of a head start, and cover more than its first lock.
+    has_head_start: bool,
     foresight: Foresight,
+    /// How many statements the client has sent, and its routines have run since the last of those.
+    statements: u8,
+    inner_statements: u8,
+    /// Where it was before the first of the latter.
+    outer: Option<Box<Outer>>,
+    /// What a transaction that is learned from has locked before it did anything else.
+    first_lock: Option<Lock>,
     /// Kept only by a transaction that is learned from.
     lesson: Option<Vec<Moment>>,
+}
+
+struct Outer {
+    values: Values,
+    last_statement: Option<u64>,
+    moments: usize,
 }
 
 /// Whether later statements have anything left to foresee.
@@ -85,6 +115,8 @@ struct Moment {
     is_first_row: bool,
     values: Values,
     time: Time,
+    /// A head start from here has been refused.
+    is_in_vain: bool,
     reads: usize,
     writes: usize,
 }
@@ -113,7 +145,23 @@ impl Transaction {
     /// To be called as a statement starts, once the transaction has a snapshot. `statement` is the same for every
     /// run of the same statement, and `parameters` adds the values that differ between runs. It must not
     /// use the transaction, or let other sessions run.
-    pub fn predict_from_statement(&self, statement: u64, parameters: impl FnOnce(&mut Values)) {
+    pub fn predict_from_statement(
+        &self,
+        statement: u64,
+        sender: Sender,
+        parameters: impl FnOnce(&mut Values),
+    ) {
+        if !self.state().predictor.begin_statement(sender) {
+            return;
+        }
+        let name = self.reach_statement(statement, parameters);
+        if sender == Sender::Reader {
+            self.begin_query(name);
+        }
+    }
+
+    /// Returns the name of its shape.
+    fn reach_statement(&self, statement: u64, parameters: impl FnOnce(&mut Values)) -> u64 {
         let mut state = self.state();
         let (id, predictor) = (state.id, &mut state.predictor);
         let previous = predictor.last_statement.replace(statement);
@@ -122,7 +170,7 @@ impl Transaction {
         let is_complete = predictor.foresight == Foresight::Complete && predictor.has_checked_ahead;
         if is_complete && predictor.lesson.is_none() || predictor.foresight == Foresight::Ended {
             (predictor.shape, predictor.foresight) = (Some((name, None)), Foresight::Ended);
-            return;
+            return name;
         }
         let shape = self.database.config().shapes.get(name);
         let every = match shape.as_ref().map_or(0, |shape| shape.lessons) {
@@ -142,13 +190,7 @@ impl Transaction {
         if has_news {
             self.act_on_predictions();
         }
-    }
-
-    /// To be called after [`Self::predict_from_statement`], if the statement neither writes nor locks. It may then be
-    /// made to queue for a row that the transaction tends to write, and so fail with [`crate::Error::Rerun`].
-    pub fn predict_from_query(&self) {
-        let shape = self.state().predictor.shape.as_ref().map(|(name, _)| *name);
-        shape.into_iter().for_each(|shape| self.begin_query(shape));
+        name
     }
 
     /// To be called with the first row that the statement finds or makes, before that is locked.
@@ -175,6 +217,7 @@ impl Transaction {
         let (reads, expected) = {
             let State { predictor, tentative: None, .. } = &mut *self.state() else { return };
             predictor.has_checked_ahead |= predictor.due_check.is_some();
+            predictor.due_lock = None;
             (std::mem::take(&mut predictor.due_reads), predictor.due_check.take())
         };
         reads.into_iter().for_each(|key| self.read_ahead(key));
@@ -192,7 +235,8 @@ impl Transaction {
         let mut has_lost_trust = false;
         for moment in &lesson {
             // An early grant would have run out, or has been in vain.
-            let is_worthwhile = commits && !was_refused && now - moment.time <= usual_time;
+            let is_worthwhile =
+                commits && !was_refused && !moment.is_in_vain && now - moment.time <= usual_time;
             let sequel = Sequel {
                 reads: state.reads_since(moment),
                 rest: is_worthwhile.then(|| state.rest_since(moment)).flatten(),
@@ -201,6 +245,9 @@ impl Transaction {
                 shape.lessons = shape.lessons.saturating_add(u32::from(!moment.is_first_row));
                 let forecast =
                     if moment.is_first_row { &mut shape.at_first_row } else { &mut shape.at_start };
+                if moment.shape == state.predictor.first_shape && !moment.is_first_row {
+                    forecast.learn_first_lock(&moment.values, state.predictor.first_lock.as_ref());
+                }
                 let was_trusted = forecast.foresees_the_rest();
                 forecast.learn(&moment.values, sequel, moment.is_first_row);
                 has_lost_trust |= was_trusted && !forecast.foresees_the_rest();
@@ -214,6 +261,56 @@ impl Transaction {
 }
 
 impl Predictor {
+    /// Returns whether the statement is followed.
+    fn begin_statement(&mut self, sender: Sender) -> bool {
+        if sender != Sender::Routine {
+            (self.statements, self.inner_statements, self.outer) =
+                (self.statements.saturating_add(1), 0, None);
+            return true;
+        } else if self.last_statement.is_none() || self.inner_statements == MOST_INNER_STATEMENTS {
+            self.shape = None;
+            return false;
+        }
+        if self.outer.is_none() && self.foresight != Foresight::Ended {
+            let (values, moments) = (self.values.clone(), self.lesson.as_ref().map_or(0, Vec::len));
+            self.outer = Some(Box::new(Outer { values, last_statement: self.last_statement, moments }));
+        }
+        self.inner_statements += 1;
+        true
+    }
+
+    /// The client's statement is going to run again, and its routines with it.
+    pub fn undo_statement(&mut self) {
+        let Some(outer) = self.outer.take() else { return };
+        (self.values, self.last_statement) = (outer.values, outer.last_statement);
+        (self.shape, self.inner_statements, self.foresight) = (None, 0, Foresight::Partial);
+        self.lesson.iter_mut().for_each(|lesson| lesson.truncate(outer.moments));
+    }
+
+    /// Whether a head start is due or has been taken, whose check covers more than the first lock's would.
+    pub fn checks_all_at_once(&self, is_tentative: bool) -> bool {
+        let is_locked = |key: &Key| self.due_lock.as_ref().is_some_and(|(keys, _)| keys.contains(key));
+        let goes_further = |expected: &Expected| expected.keys.iter().any(|(key, _)| !is_locked(key));
+        self.has_head_start || is_tentative && self.due_check.as_ref().is_some_and(goes_further)
+    }
+
+    /// The lock to request, and the check to send if that lock's own will not do.
+    pub fn take_head_start(&mut self) -> (Option<Lock>, Option<Expected>) {
+        self.has_head_start = self.checks_all_at_once(true);
+        self.has_checked_ahead |= self.has_head_start;
+        (self.due_lock.take(), self.due_check.take_if(|_| self.has_head_start))
+    }
+
+    /// Returns whether it had checked more than its first lock.
+    pub fn note_vain_head_start(&mut self) -> bool {
+        self.lesson.iter_mut().flatten().for_each(|moment| moment.is_in_vain |= self.has_head_start);
+        self.has_head_start
+    }
+
+    pub fn due_reads(&self) -> &[Key] {
+        &self.due_reads
+    }
+
     /// The rows that were prefetched have been dropped, so later statements should foresee them again.
     pub fn forget_reads(&mut self) {
         if self.foresight == Foresight::Complete {
@@ -223,11 +320,21 @@ impl Predictor {
 
     /// The early grants have been given back, so a later forecast may ask for others.
     pub fn forget_check(&mut self) {
-        self.has_checked_ahead = false;
+        (self.has_checked_ahead, self.has_head_start) = (false, false);
     }
 }
 
 impl State {
+    /// The statement asks for these locks beside its read of their rows.
+    pub(crate) fn note_first_lock(&mut self, keys: &[Key], mode: LockMode) {
+        let predictor = &mut self.predictor;
+        let is_first = predictor.statements == 1 && predictor.inner_statements <= 1;
+        if predictor.lesson.is_some() && is_first && self.reads.mark() + self.writes.mark() == 0 {
+            predictor.first_lock.get_or_insert_with(|| (keys.to_vec(), mode));
+            predictor.first_lock.take_if(|(keys, _)| keys.len() > forecast::MOST_KEYS);
+        }
+    }
+
     /// Returns whether anything has been foreseen that is yet to be acted on.
     fn reach_moment(&mut self, is_first_row: bool, database: &crate::Database) -> bool {
         let State { predictor, reads, writes, nearby, tentative, .. } = self;
@@ -237,7 +344,15 @@ impl State {
             lesson.pop_if(|last| is_first_row && last.is_first_row);
             lesson.drain(..lesson.len().saturating_sub(MOST_MOMENTS - 1));
             let (values, time, reads, writes) = (values.clone(), database.now(), reads.mark(), writes.mark());
-            lesson.push(Moment { shape: *name, is_first_row, values, time, reads, writes });
+            lesson.push(Moment {
+                shape: *name,
+                is_first_row,
+                values,
+                time,
+                is_in_vain: false,
+                reads,
+                writes,
+            });
         }
         let Some(shape) = shape else { return false };
         let forecast = if is_first_row { &shape.at_first_row } else { &shape.at_start };
@@ -246,6 +361,9 @@ impl State {
             if (tentative.is_some() || !nearby.contains(&key)) && !due_reads.contains(&key) {
                 due_reads.push(key);
             }
+        }
+        if tentative.is_some() && !is_first_row {
+            predictor.due_lock = forecast.first_lock(values);
         }
         if !predictor.has_checked_ahead
             && let rest @ Some(_) = forecast.rest(values)

@@ -12,6 +12,7 @@ mod few_rows;
 mod following;
 pub(crate) mod found_rows;
 pub(crate) mod gaps;
+pub(crate) mod head_start;
 mod left_behind;
 mod long_holders;
 mod merge;
@@ -166,6 +167,7 @@ pub(crate) struct State {
     /// See [`Transaction::load`].
     pub loaded: Changes,
     pub nearby: Nearby,
+    pub counted: Vec<head_start::Counted>,
     pub predictor: Predictor,
     pub trace: Trace,
     pub schema: SchemaUse,
@@ -262,6 +264,7 @@ impl State {
         let locks = self.queue_entries.start_of_statement();
         self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
         self.searches.undo_statement();
+        self.predictor.undo_statement();
         // The next run may keep to the rows that this one has found.
         if self.statements.found.is_none() && self.statements.first_run.is_none() {
             self.left_behind.undo_statement();
@@ -554,6 +557,7 @@ impl Transaction {
         state.statement_is_writing = false;
         state.earlier_bytes = state.writes.bytes();
         state.row_sizes.forget();
+        state.counted.iter_mut().for_each(head_start::Counted::end_statement);
         state.end_query();
         state.go_on_to_newest_snapshot();
         state.skipping = Skipping::Stale;
@@ -712,8 +716,11 @@ impl Transaction {
         let (no_match, earlier) = (Selection::of(filters, &[]), earlier_snapshot(reading));
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
-            let lookup = |writes: &Writes, key: &Key| {
-                (!writes.visible(past, key).overwrites(key)).then(|| Lookup::Key(key.clone()))
+            let tested = Filter::columns(filters);
+            let lookup = |state: &State, key: &Key| {
+                let is_known = state.writes.visible(past, key).overwrites(key)
+                    || state.has_counted_row_for(key, reading, tested);
+                (!is_known).then(|| Lookup::Key(key.clone()))
             };
             let answers = match keys.len() >= WIDE_LOOKUPS {
                 true => rarely(|| self.look_up_as_step(keys, lookup, earlier)).await?,
@@ -728,7 +735,11 @@ impl Transaction {
                         row
                     }
                     Some(Answer::Row(row)) => row,
-                    _ => None,
+                    _ if state.writes.visible(past, key).overwrites(key) => None,
+                    _ => match state.use_counted_row(key, reading, tested) {
+                        Some(row) => row,
+                        None => return Err(state.do_without_counted_rows()),
+                    },
                 };
                 let is_rejected = |_: &_| {
                     state.writes.get(key).is_none()
@@ -754,6 +765,7 @@ impl Transaction {
     pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
         let is_known = state.nearby.contains(&key)
+            || state.has_counted_row(&key)
             || state.writes.visible(None, &key).overwrites(&key)
             || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot().filter(|_| !is_known) {
@@ -786,8 +798,8 @@ impl Transaction {
     ) -> Result<Vec<Page>> {
         let mut pages = Vec::with_capacity(scans.len());
         for scans in scans.chunks(LOOKUPS_AT_ONCE) {
-            let lookup = |writes: &Writes, scan: &Scan| {
-                let writes = writes.visible(past, &scan.range.start);
+            let lookup = |state: &State, scan: &Scan| {
+                let writes = state.writes.visible(past, &scan.range.start);
                 let filters = if writes.adds_within(&scan.range) { Vec::new() } else { scan.filters.clone() };
                 // Our own writes can be laid only over whole rows.
                 let reduction = scan.reduction.clone().filter(|_| !writes.any_within(&scan.range));
@@ -851,7 +863,7 @@ impl Transaction {
     async fn look_up_as_step<T>(
         &self,
         items: &[T],
-        lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+        lookup: impl Fn(&State, &T) -> Option<Lookup>,
         earlier: Option<Epoch>,
     ) -> Result<Answers> {
         // The gateway's own transaction is either awaited, or part of a step that has had its turn.
@@ -871,7 +883,7 @@ impl Transaction {
     async fn look_up<T>(
         &self,
         items: &[T],
-        lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+        lookup: impl Fn(&State, &T) -> Option<Lookup>,
         earlier: Option<Epoch>,
     ) -> Result<Answers> {
         self.state().check_may_go_on()?;
@@ -880,7 +892,7 @@ impl Transaction {
             if self.is_tentative() {
                 let lookups: SmallVec<[_; 2]> = {
                     let state = self.state();
-                    items.iter().filter_map(|item| lookup(&state.writes, item)).collect()
+                    items.iter().filter_map(|item| lookup(&state, item)).collect()
                 };
                 let keys = lookups.iter().map(|it| if let Lookup::Key(key) = it { Some(key) } else { None });
                 if !self.may_look_up(keys.clone()) {
@@ -929,7 +941,7 @@ impl Transaction {
             self.confirm_catalog().await?;
             if let Some(position) = ahead {
                 let answered =
-                    |(item, answer): (_, _)| lookup(&self.state().writes, item).zip(Option::as_ref(answer));
+                    |(item, answer): (_, _)| lookup(&self.state(), item).zip(Option::as_ref(answer));
                 let answered = items.iter().zip(&answers).filter_map(answered).collect();
                 rarely(|| self.check_same_at(position, answered)).await?;
             }
@@ -951,7 +963,7 @@ impl Transaction {
     fn look_in_cache<T>(
         &self,
         items: &[T],
-        lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+        lookup: impl Fn(&State, &T) -> Option<Lookup>,
         snapshot: Option<Epoch>,
         may_wait: bool,
     ) -> Option<(Answers, Unanswered)> {
@@ -959,7 +971,7 @@ impl Transaction {
         let (mut answers, mut missing) = (Answers::with_capacity(items.len()), Unanswered::new());
         for (place, item) in items.iter().enumerate() {
             answers.push(None);
-            let Some(lookup) = lookup(&state.writes, item) else { continue };
+            let Some(lookup) = lookup(&state, item) else { continue };
             let snapshot = snapshot.filter(|&snapshot| state.staged.epoch_for(&lookup, snapshot) == snapshot);
             let is_at_hand = |lookup: &_| matches!(lookup, Lookup::Key(key) if state.nearby.contains(key));
             let look = |snapshot| self.database.cache(|cache| cache.look_up(snapshot, &lookup, &mut budget));
@@ -1031,6 +1043,7 @@ impl Transaction {
 
     fn write(&self, key: Key, write: Write) -> Result<()> {
         let mut state = self.state();
+        state.require_whole_rows(std::slice::from_ref(&key))?;
         state.writes.set(key, write);
         state.check_size()
     }
@@ -1042,7 +1055,9 @@ impl Transaction {
         assert_ne!(state.isolation, Isolation::ReadCommitted, "a delta to {key:?} could fail at commit");
         let snapshot = state.snapshot().expect("the row has been read");
         let row_bytes = state.row_sizes.bytes_of(&key);
+        let counted = (!state.counted.is_empty()).then(|| key.clone());
         state.writes.add(key, additions, snapshot, row_bytes);
+        counted.map_or(Ok(()), |key| state.settle_delta(&key))?;
         state.check_size()
     }
 

@@ -238,7 +238,7 @@ fn is_unasked(object: &Object) -> bool {
     matches!(object, Object::Sequence(_) | Object::Type(_))
 }
 
-fn lends_rights(object: &Object) -> bool {
+pub(crate) fn lends_rights(object: &Object) -> bool {
     match object {
         Object::View(_) => true,
         Object::Routine(routine) => routine.security_definer,
@@ -295,7 +295,7 @@ fn name_of(object: &Object) -> &str {
 }
 
 /// Its columns, fields or labels, by their numbers.
-fn parts_of(object: &Object) -> BTreeMap<i64, &str> {
+pub(crate) fn parts_of(object: &Object) -> BTreeMap<i64, &str> {
     match object {
         Object::Table(table) => {
             table.visible().map(|(place, it)| (table.attribute_number(place).into(), &*it.name)).collect()

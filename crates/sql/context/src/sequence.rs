@@ -74,6 +74,7 @@ pub async fn call(
     let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
+    context.confirm_rights_to(transaction, oid).await?;
     authorize(context, effect, &sequence, arguments)?;
     let shows_order = match effect {
         Effect::NextValue => !sequence.takes_blocks(),

@@ -7,15 +7,21 @@ use parser::ast::{self, AlterTableType, ObjectType};
 use parser::{Name, Syntax, unpack};
 
 use crate::Editor;
+use crate::routine::is_routine_kind;
 
 impl Editor<'_> {
     /// To be asked before the statement runs. A name that cannot be found may have been anything's.
     pub(super) fn aim_of(&self, statement: &Syntax) -> Option<Aim> {
         let roles = |specs: &[ast::Node]| self.role_oids(specs).ok().map(FromIterator::from_iter);
-        let of_roles = |roles| Aim { roles, objects: None };
+        let of_roles = |roles| Aim { roles, objects: None, is_at_code: false };
         let of_relation = |relation: &Option<ast::RangeVar>| {
             let found = relation.as_ref().and_then(|it| self.find(Name::of(it)));
-            Aim { roles: None, objects: found.map(|it| [it.oid()].into()) }
+            Aim { roles: None, objects: found.map(|it| [it.oid()].into()), is_at_code: false }
+        };
+        let of_code = |objects| Aim { roles: None, objects, is_at_code: true };
+        let of_routines = |name: &[ast::Node]| {
+            let found = self.catalog.overloads(Name::from_nodes(name).ok()?, &self.context.search_path());
+            (!found.is_empty()).then(|| of_code(Some(found.iter().map(|it| it.oid).collect())))
         };
         Some(match statement {
             Syntax::GrantStmt(grant) if !grant.is_grant => {
@@ -23,7 +29,7 @@ impl Editor<'_> {
                 let targets =
                     self.grant_targets(grant).ok().filter(|_| grant.objtype() != ObjectType::ObjectSchema);
                 let objects = targets.map(|all| all.iter().map(|it| it.oid()).collect());
-                Aim { roles: roles(&grant.grantees), objects }
+                Aim { roles: roles(&grant.grantees), objects, is_at_code: false }
             }
             Syntax::GrantRoleStmt(grant) if !grant.is_grant => of_roles(roles(&grant.grantee_roles)),
             Syntax::DropRoleStmt(drop) => of_roles(roles(&drop.roles)),
@@ -36,6 +42,7 @@ impl Editor<'_> {
             Syntax::AlterTableStmt(alter) if alter.cmds.iter().any(changes_access) => {
                 of_relation(&alter.relation)
             }
+            Syntax::AlterTableStmt(alter) if self.is_view(&alter.relation) => of_relation(&alter.relation),
             Syntax::CreatePolicyStmt(create) => of_relation(&create.table),
             Syntax::AlterPolicyStmt(alter) => of_relation(&alter.table),
             Syntax::AlterObjectSchemaStmt(alter) if is_in_passes(alter.object_type()) => {
@@ -44,14 +51,32 @@ impl Editor<'_> {
             Syntax::AlterOwnerStmt(alter) if is_in_passes(alter.object_type()) => {
                 of_relation(&alter.relation)
             }
+            Syntax::ViewStmt(view) if view.replace => of_code(Some(of_relation(&view.view).objects?)),
+            Syntax::CreateFunctionStmt(create) if create.replace => of_routines(&create.funcname)?,
+            Syntax::AlterFunctionStmt(alter) => of_routines(&alter.func.as_ref()?.objname)?,
+            Syntax::DropStmt(drop) if drop.missing_ok && may_drop_code(drop) => of_code(None),
             _ => return None,
         })
+    }
+
+    fn is_view(&self, relation: &Option<ast::RangeVar>) -> bool {
+        matches!(relation.as_ref().and_then(|it| self.find(Name::of(it))), Some(catalog::Object::View(_)))
     }
 }
 
 fn is_in_passes(kind: ObjectType) -> bool {
-    use ObjectType::{ObjectDomain, ObjectSchema, ObjectTable, ObjectType as Type};
-    matches!(kind, ObjectTable | ObjectSchema | Type | ObjectDomain)
+    use ObjectType::{
+        ObjectDomain, ObjectSchema, ObjectSequence, ObjectTable, ObjectType as Type, ObjectView,
+    };
+    matches!(kind, ObjectTable | ObjectSchema | Type | ObjectDomain | ObjectView | ObjectSequence)
+        || is_routine_kind(kind)
+}
+
+fn may_drop_code(drop: &ast::DropStmt) -> bool {
+    let kind = drop.remove_type();
+    kind == ObjectType::ObjectView
+        || is_routine_kind(kind)
+        || drop.behavior() == ast::DropBehavior::DropCascade
 }
 
 fn may_take_rights(option: &ast::Node) -> bool {

@@ -11,6 +11,7 @@ mod execution;
 pub mod explain;
 mod locking;
 pub mod lowered;
+pub mod predict;
 mod query;
 mod routine;
 mod write;

@@ -359,6 +359,9 @@ impl Conversation<'_> {
             Request::Execute { portal, max_rows } => {
                 worker.counters.statements.update(|count| count + 1);
                 let (sync_follows, started) = (socket.peek() == Some(frontend::SYNC), Instant::now());
+                if !sync_follows && session.begin_foreseeing() {
+                    frontend::show_binds(socket.unread(), session);
+                }
                 let note = session.note_of_portal(portal);
                 let shape: Option<Rc<Shape>> = note.and_then(|note| note.clone().downcast().ok());
                 let outcome = session.execute(portal, max_rows, sync_follows, socket).await;

@@ -109,6 +109,29 @@ pub fn read_exchange(input: &[u8]) -> Option<(Exchange<'_>, &[u8])> {
     body.0.is_empty().then_some((exchange, rest))
 }
 
+/// [Shows](session::Session::foresee) the session the first few Binds in `input`, up to a Sync or anything that is amiss.
+pub fn show_binds(mut input: &[u8], session: &mut session::Session) {
+    const MOST_MESSAGES: usize = 64;
+    let mut parsed = None;
+    for _ in 0..MOST_MESSAGES {
+        let Some((&[tag, ref length @ ..], rest)) = input.split_first_chunk::<5>() else { return };
+        let length = (u32::from_be_bytes(*length) as usize).checked_sub(4);
+        let Some((body, rest)) = length.and_then(|length| rest.split_at_checked(length)) else { return };
+        match Request::read(tag, body) {
+            Ok(Some(Request::Parse { name, text, .. })) => parsed = Some((name, text)),
+            Ok(Some(Request::Bind(Bind { statement, parameters, parameter_formats, .. }))) => {
+                let text = parsed.filter(|(name, _)| *name == statement).map(|(_, text)| text);
+                if !session.foresee((statement, text), &parameters, &parameter_formats) {
+                    return;
+                }
+            }
+            Ok(Some(Request::Describe(_) | Request::Execute { .. } | Request::Close(_))) => {}
+            _ => return,
+        }
+        input = rest;
+    }
+}
+
 /// A number that is likely to be the same for two pieces of input if they run the same statement.
 pub fn kind_of(input: &[u8]) -> u32 {
     let telling = match input {

@@ -371,6 +371,11 @@ impl Socket {
         self.input = input;
     }
 
+    /// What has arrived and has not been received.
+    pub fn unread(&self) -> &[u8] {
+        &self.input
+    }
+
     /// The type of the next message, if it has begun to arrive.
     pub fn peek(&self) -> Option<u8> {
         self.input.first().copied()

@@ -124,6 +124,7 @@ pub struct Session {
     has_reported_seal: bool,
     /// When the last provisional snapshot was waited for, if no statement has run since.
     preparation: Option<Range<Time>>,
+    upcoming: predict::Upcoming,
 }
 
 #[derive(Clone)]
@@ -277,6 +278,7 @@ impl Session {
             reported,
             has_reported_seal: false,
             preparation,
+            upcoming: Default::default(),
         })
     }
 
@@ -327,7 +329,7 @@ impl Session {
 
     /// The exchange is over, and the session is idle from now on.
     fn await_client(&mut self) {
-        self.has_committed = false;
+        (self.has_committed, self.upcoming) = (false, Default::default());
         if !self.is_listening() {
             self.note_ready();
         }

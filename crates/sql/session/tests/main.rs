@@ -13,6 +13,7 @@ mod delta_order;
 mod delta_statements;
 mod deltas;
 mod exclusions;
+mod head_starts;
 mod inverted_indexes;
 mod isolation;
 mod loaded_children;

@@ -239,7 +239,7 @@ fn a_table_outside_the_pass_is_asked_about() {
 }
 
 #[test]
-fn whatever_has_code_or_looks_at_rights_always_asks() {
+fn whatever_has_policies_or_looks_at_rights_always_asks() {
     let mut office = Office::with_pass(&format!(
         "{GRANT}; SET search_path = office;
         CREATE VIEW shown AS SELECT * FROM notes; CREATE MATERIALIZED VIEW kept AS SELECT * FROM notes;
@@ -255,20 +255,22 @@ fn whatever_has_code_or_looks_at_rights_always_asks() {
     ));
     office.clerk("ROLLBACK; SET search_path = office; CREATE TEMPORARY TABLE own (id int)");
     for (text, passes) in [
-        ("SELECT FROM shown", false),
+        ("SELECT FROM shown", true),
         ("SELECT FROM kept", false),
         ("SELECT FROM guarded", false),
         ("SELECT FROM own", false),
+        ("SELECT pg_relation_size('notes')", false),
+        ("SELECT setval('numbered_id_seq', 100)", false),
         ("SELECT FROM pg_class WHERE oid = 1", false),
-        ("SELECT one()", false),
+        ("SELECT one()", true),
         ("SELECT has_table_privilege('others', 'SELECT')", false),
         ("SELECT name::regclass FROM (VALUES ('others')) names (name)", false),
-        ("INSERT INTO numbered DEFAULT VALUES", false),
-        ("INSERT INTO counted DEFAULT VALUES", false),
-        ("INSERT INTO checked VALUES (1)", false),
-        ("INSERT INTO filled DEFAULT VALUES", false),
-        ("INSERT INTO watched VALUES (1)", false),
-        ("DELETE FROM parents", false),
+        ("INSERT INTO numbered DEFAULT VALUES", true),
+        ("INSERT INTO counted DEFAULT VALUES", true),
+        ("INSERT INTO checked VALUES (1)", true),
+        ("INSERT INTO filled DEFAULT VALUES", true),
+        ("INSERT INTO watched VALUES (1)", true),
+        ("DELETE FROM parents", true),
         ("UPDATE parents SET id = 2", true),
         ("UPDATE numbered SET id = 2", true),
         ("INSERT INTO children VALUES (NULL)", true),
@@ -277,6 +279,102 @@ fn whatever_has_code_or_looks_at_rights_always_asks() {
     ] {
         assert_eq!(office.earns_pass_for(text), passes, "{text}");
     }
+}
+
+/// The porter lends the clerk the notes, in several ways.
+const LOANS: &str = "SET search_path = office; GRANT CREATE ON SCHEMA office TO porter; SET ROLE porter;
+    CREATE VIEW shown AS SELECT body FROM notes WHERE id = 1;
+    CREATE FUNCTION fetched() RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT body FROM office.notes WHERE id = 1); END';
+    CREATE FUNCTION counted() RETURNS bigint LANGUAGE plpgsql AS
+        'DECLARE n bigint; BEGIN SELECT count(*) INTO n FROM office.others WHERE id = 1; RETURN n; END';
+    CREATE SEQUENCE numbers;
+    CREATE FUNCTION watch() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS
+        'BEGIN PERFORM FROM office.notes WHERE id = 1; RETURN NULL; END';
+    CREATE TABLE watched (id int); CREATE TRIGGER watch AFTER INSERT ON watched FOR EACH ROW EXECUTE FUNCTION watch();
+    CREATE FUNCTION named() RETURNS text LANGUAGE plpgsql AS
+        'DECLARE it regclass := ''attic.box''::text; BEGIN RETURN 1; END';
+    GRANT ALL ON shown, watched TO clerk; GRANT USAGE ON SEQUENCE numbers TO clerk; RESET ROLE;
+    CREATE TABLE attic.box (); GRANT USAGE ON SCHEMA attic TO clerk";
+
+fn snapshots(connection: &Connection) -> u64 {
+    let metrics = protocol::Node::report(&connection.database).metrics;
+    metrics.iter().find(|it| it.0 == "gateway_waits_total{stage=\"snapshot\"}").unwrap().1
+}
+
+#[test]
+fn a_loss_by_way_of_code_waits_for_a_silent_holder_too() {
+    let (view, definer) = ("SELECT FROM office.shown", "SELECT office.fetched()");
+    let from_porter = "REVOKE SELECT ON office.notes FROM porter";
+    let replaced = "CREATE OR REPLACE FUNCTION office.fetched() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT NULL'";
+    for (text, loss, answer) in [
+        (view, "REVOKE SELECT ON office.shown FROM clerk", "ERROR 42501"),
+        (view, from_porter, "ERROR 42501"),
+        (view, "CREATE OR REPLACE VIEW office.shown AS SELECT 'hidden' AS body", "ERROR 40001"),
+        (view, "ALTER VIEW office.shown SET (security_invoker)", "ERROR 40001"),
+        (view, "DROP VIEW IF EXISTS office.shown", "ERROR 40001"),
+        (definer, "REVOKE EXECUTE ON FUNCTION office.fetched FROM PUBLIC", "ERROR 42501"),
+        (definer, from_porter, "ERROR 42501"),
+        (definer, replaced, "ERROR 40001"),
+        (definer, "ALTER FUNCTION office.fetched SECURITY INVOKER", "ERROR 40001"),
+        (definer, "ALTER FUNCTION office.fetched OWNER TO staff", "ERROR 40001"),
+        (definer, "DROP FUNCTION IF EXISTS office.fetched", "ERROR 40001"),
+        ("SELECT office.counted()", "REVOKE SELECT ON office.others FROM clerk", "ERROR 42501"),
+        ("INSERT INTO office.watched VALUES (1)", from_porter, "ERROR 42501"),
+        (
+            "SELECT nextval('office.numbers')",
+            "REVOKE USAGE ON SEQUENCE office.numbers FROM clerk",
+            "ERROR 42501",
+        ),
+        ("SELECT office.named()", "REVOKE USAGE ON SCHEMA attic FROM clerk", "ERROR 42501"),
+    ] {
+        let mut office = Office::new(LOANS);
+        assert!(office.earns_pass_for(text) && office.earns_pass_for(text), "{text}");
+        let before = snapshots(&office.clerk);
+        office.clerk_alone(text);
+        // A draw must know who owns its sequence.
+        assert_eq!(snapshots(&office.clerk) - before, u64::from(text.contains("nextval")), "{text}");
+        assert_eq!(office.owner_while_silent("REVOKE ALL ON office.others FROM staff"), "REVOKE");
+        assert_eq!(
+            office.owner_while_silent("CREATE OR REPLACE VIEW office.other AS SELECT 1"),
+            "CREATE VIEW"
+        );
+        assert_eq!(office.owner_while_silent(loss), "ERROR 40003", "{loss}");
+        assert_eq!(office.owner_while_silent(loss), "ERROR 40003", "{loss}, again");
+        assert!(!office.owner(loss).contains("ERROR"), "{loss}, once the holder is back");
+        assert_eq!(office.clerk(text), answer, "after {loss}");
+    }
+}
+
+#[test]
+fn whatever_a_statement_comes_to_outside_its_pass_is_asked_about() {
+    let mut office = Office::new(&format!(
+        "{LOANS}; CREATE FUNCTION any_of(way int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            IF way = 1 THEN PERFORM FROM office.others WHERE id = 1; END IF;
+            IF way = 2 THEN PERFORM nextval('office.numbers'); END IF;
+            IF way = 3 THEN DECLARE it regclass := 'attic.box'::text; BEGIN END; END IF;
+            IF way = 4 THEN EXECUTE 'SELECT 1'; END IF;
+            RETURN way; END $$"
+    ));
+    assert!(office.earns_pass_for("SELECT office.any_of(0)"));
+    for (way, questions) in [(0, 0), (1, 1), (3, 1), (4, 1)] {
+        let before = snapshots(&office.clerk);
+        assert!(office.clerk_alone(&format!("SELECT office.any_of({way})")).1, "{way}");
+        assert_eq!(snapshots(&office.clerk) - before, questions, "{way}");
+    }
+    // The first asks who owns the sequence and whether she may use it. The second only asks the former.
+    let draws = [(); 2].map(|()| {
+        let began = office.world.cluster.clock().now();
+        office.clerk_alone("SELECT office.any_of(2)");
+        let time = office.world.cluster.clock().now() - began;
+        assert!(office.earns_pass_for("SELECT office.any_of(2)"));
+        time
+    });
+    assert!(draws[0] > draws[1], "{draws:?}");
+    assert_eq!(
+        office.owner_while_silent("REVOKE USAGE ON SEQUENCE office.numbers FROM clerk"),
+        "ERROR 40003"
+    );
 }
 
 #[test]
@@ -355,10 +453,6 @@ fn postgresqls_read_committed_needs_no_pass() {
     ));
     let mut founder = office.world.connect();
     let waits = [&mut founder, &mut office.clerk].map(|connection| {
-        let snapshots = |connection: &Connection| {
-            let metrics = protocol::Node::report(&connection.database).metrics;
-            metrics.iter().find(|it| it.0 == "gateway_waits_total{stage=\"snapshot\"}").unwrap().1
-        };
         office.world.ask(connection, &format!("BEGIN; {READ}"));
         let before = snapshots(connection);
         for _ in 0..20 {

@@ -219,8 +219,9 @@ fn a_number_costs_one_round_trip_and_none_beside_the_snapshot_of_a_lone_insert()
     let snapshot = time("BEGIN", "SELECT 1");
     let in_transaction = time("BEGIN; SELECT 1", "INSERT INTO u (n) VALUES (#)") / snapshot;
     assert_eq!(in_transaction.round(), 1.0, "{in_transaction}");
-    let alone =
-        (time("", "INSERT INTO u (n) VALUES (#)") - time("", "INSERT INTO u VALUES (#, #)")) / snapshot;
+    // Of two rows, since the check of one that has no number to wait for would travel beside the snapshot too.
+    let (drawn, given) = ("INSERT INTO u (n) VALUES (#), (#)", "INSERT INTO u VALUES (#, #), (#, #)");
+    let alone = (time("", drawn) - time("", given)) / snapshot;
     assert!(alone < 0.3, "a lone insert waits {alone} round trips longer for its number");
 }
 

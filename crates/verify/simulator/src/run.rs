@@ -66,6 +66,8 @@ pub enum Scenario {
     Tenants,
     /// That on-sale, among deposits by `COPY`, cursors, routines and procedures, at both meanings of READ COMMITTED
     Deposits,
+    /// That on-sale, among checkouts that are one call and get head starts
+    Calls,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// Three zones: spares, maintenance, slow disks, crash loops and restarts, after which all must be whole and spread
@@ -129,6 +131,7 @@ pub fn simulate_like(
                 | Scenario::Venues
                 | Scenario::Tenants
                 | Scenario::Deposits
+                | Scenario::Calls
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Upkeep => run.go_through_upkeep(),
@@ -216,6 +219,7 @@ impl Run {
             | Scenario::Venues
             | Scenario::Tenants
             | Scenario::Deposits
+            | Scenario::Calls
             | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
@@ -276,6 +280,7 @@ impl Run {
                 Scenario::Scores => Some(Rc::new(Sale::among_scores())),
                 Scenario::Venues => Some(Rc::new(Sale::among_venues())),
                 Scenario::Tenants => Some(Rc::new(Sale::among_tenants())),
+                Scenario::Calls => Some(Rc::new(Sale::among_calls())),
                 Scenario::Deposits => Some(Rc::new(Sale::among_deposits())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),

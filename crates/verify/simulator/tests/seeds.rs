@@ -94,6 +94,16 @@ fn overlapping_single_reads_are_never_stale() {
 }
 
 #[test]
+fn calls_with_head_starts_keep_their_books() {
+    let head_starts = |seed| {
+        let run = simulate(Scenario::Calls, seed, Verbosity::Silent).unwrap_or_else(|it| panic!("{it}"));
+        run.counters.get("gateway_head_starts_total").copied().unwrap_or(0)
+    };
+    let head_starts: u64 = (0..6).map(head_starts).sum();
+    assert!(head_starts > 100, "only {head_starts} calls had a head start");
+}
+
+#[test]
 fn serial_ids_rise_in_real_time() {
     check(Scenario::Serials, 0..12);
 }

@@ -1,8 +1,8 @@
 //! Asking the checkers before COMMIT, so that their grants are in hand when it comes.
 //!
-//! There are two occasions. A first statement's row locks carry a check of those rows, which is all that many
+//! There are three occasions. A first statement's row locks carry a check of those rows, which is all that many
 //! transactions need. And once every key that a transaction will use can be foreseen, all of them are checked
-//! beside whatever it is reading then.
+//! beside whatever it is reading then. If that is at its very start, it gets a [head start](crate::state::head_start).
 //!
 //! Invariant: a wrong guess costs time and changes no answer. The commit compares its real read and write set with what
 //! was granted, and asks again wherever that falls short.
@@ -22,12 +22,15 @@ const MOST_KEYS: usize = limits::SHORT_LIST;
 impl Transaction {
     /// Says that the transaction is expected to do this much more, and then to commit promptly.
     pub fn check_ahead(&self, expected: &Expected) {
+        if !self.is_tentative() {
+            self.ask_ahead(expected);
+        }
+    }
+
+    pub(crate) fn ask_ahead(&self, expected: &Expected) {
         let (topology, state) = (self.database.topology(), &mut *self.state());
         let size = state.writes.iter().len() + state.reads.mark() + expected.keys.len();
-        if size.max(state.queue_entries.held()) > MOST_KEYS
-            || state.tentative.is_some()
-            || !state.can_be_checked(&topology)
-        {
+        if size.max(state.queue_entries.held()) > MOST_KEYS || !state.can_be_checked(&topology) {
             return;
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);
@@ -63,7 +66,8 @@ impl Transaction {
         let is_worthwhile = mode == QueueMode::Exclusive
             && keys.len() <= MOST_KEYS
             && state.is_first_statement()
-            && !state.intentions.is_queueing;
+            && !state.intentions.is_queueing
+            && !state.predictor.checks_all_at_once(state.tentative.is_some());
         // At a checker that is behind, the grant would run out before it could be used.
         let is_behind = || self.database.backlog(checker, |backlog| backlog.limiter.is_crowded());
         if !is_worthwhile || state.was_held_back || is_behind() || !state.can_be_checked(&topology) {

@@ -6,7 +6,8 @@
 //!
 //! Invariant: only the latest revision that was sent to a checker is relied on, since it replaces the others.
 
-use protocol::message::check::{Check, Grant, LockLeaseId, ReadWriteSet, Refusal};
+use protocol::message::check::{Access, Allowance, Check, Grant, LockLeaseId, ReadWriteSet, Refusal};
+use protocol::row::Columns;
 use protocol::{AttemptId, Epoch, Generation, Key, NodeId, TransactionId, limits};
 use smallvec::SmallVec;
 
@@ -63,6 +64,14 @@ pub enum Evidence {
     None,
 }
 
+/// What a grant says of one row.
+pub struct Promise {
+    /// These are unchanged, and so is whether the row exists.
+    pub columns: Columns,
+    /// Its counters have room for these.
+    pub allowances: SmallVec<[Allowance; 1]>,
+}
+
 impl Grants {
     pub fn new(attempt: AttemptId, transaction: TransactionId) -> Grants {
         Grants { attempt, transaction, last_revision: 0, parts: SmallVec::new(), lease_ids: LeaseIds::new() }
@@ -79,11 +88,24 @@ impl Grants {
 
     /// Whether some checker has been asked for `key` exclusively.
     pub fn reserves(&self, key: &Key) -> bool {
-        self.parts.iter().any(|part| part.reserves(key))
+        self.parts.iter().find_map(|part| part.access(key)).is_some_and(|access| access.exclusive)
     }
 
     pub fn any_refused(&self) -> bool {
         self.parts.iter().any(|part| part.answer == Answer::Refused)
+    }
+
+    /// Whether an answer is awaited, and none has been a refusal.
+    pub fn is_open(&self) -> bool {
+        !self.any_refused() && !self.are_complete()
+    }
+
+    /// What an early check has asked about `key`.
+    pub fn promise(&self, key: &Key) -> Option<Promise> {
+        let mut asked = self.parts.iter().filter_map(|part| part.expected.as_ref());
+        let (access, asked) = asked.find_map(|asked| Some((asked.access(key)?, asked)))?;
+        let allowances = asked.allowances.iter().filter(|it| it.0 == *key).map(|it| it.1).collect();
+        Some(Promise { columns: if access.exclusive { Columns::ALL } else { access.reads }, allowances })
     }
 
     /// The check to send before COMMIT. Its deadline is for the sender to set.
@@ -181,8 +203,7 @@ impl Grants {
 
     /// Whether an early check that asks about `key` has been granted. `None` if there is none, or if it has been refused.
     pub fn is_granted_early(&self, key: &Key) -> Option<bool> {
-        let has_asked = |part: &&Part| part.expected.as_ref().is_some_and(|it| it.access(key).is_some());
-        match self.parts.iter().find(has_asked)?.answer {
+        match self.parts.iter().find(|part| part.access(key).is_some())?.answer {
             Answer::Granted(_) => Some(true),
             Answer::Awaited => Some(false),
             _ => None,
@@ -191,8 +212,14 @@ impl Grants {
 
     /// Whether `key` is the same at epoch `to` as at `from`. No generation after `generation` has begun by `to`.
     pub fn evidence(&self, key: &Key, from: Epoch, to: Epoch, generation: Generation) -> Evidence {
+        if self.reserves(key) { self.evidence_of_access(key, from, to, generation) } else { Evidence::None }
+    }
+
+    /// The same for as much of its row as has been [asked about](Self::promise).
+    pub fn evidence_of_access(&self, key: &Key, from: Epoch, to: Epoch, generation: Generation) -> Evidence {
         let is_current = |part: &&Part| part.expected.as_ref().is_some_and(|it| it.generation >= generation);
-        match self.parts.iter().filter(is_current).find(|part| part.reserves(key)).map(|part| part.answer) {
+        match self.parts.iter().find(|part| part.access(key).is_some()).filter(is_current).map(|it| it.answer)
+        {
             Some(Answer::Granted(grant)) if grant.snapshot <= from && to <= grant.deadline => {
                 Evidence::Unchanged
             }
@@ -242,11 +269,8 @@ impl Part {
             && self.expected.as_ref().is_some_and(|expected| expected.covers(needed))
     }
 
-    fn reserves(&self, key: &Key) -> bool {
-        self.expected
-            .as_ref()
-            .and_then(|expected| expected.access(key))
-            .is_some_and(|access| access.exclusive)
+    fn access(&self, key: &Key) -> Option<Access> {
+        self.expected.as_ref()?.access(key)
     }
 }
 
@@ -258,7 +282,6 @@ fn serves(grant: Grant, needed: &ReadWriteSet, deadline: Epoch) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use protocol::message::check::Access;
 
     const CHECKER: NodeId = NodeId(1);
     const GENERATION: Generation = Generation(5);

@@ -1,6 +1,7 @@
 //! What tends to follow one moment of a transaction, and how far that can be trusted.
 
 use super::recipe::{Recipe, Values};
+use crate::LockMode;
 use crate::commit::read_write_set::{Expected, merged};
 use protocol::message::check::{Access, Allowance};
 use protocol::{Key, TableId};
@@ -15,9 +16,14 @@ const TRUST: i8 = 4;
 pub struct Forecast {
     reads: Vec<Guess<Recipe>>,
     rest: Option<Guess<Rest>>,
+    /// The rows that a transaction's first statement locks before it does anything else.
+    first_lock: Option<Guess<(Vec<Recipe>, LockMode)>>,
     /// In how many lessons in a row no other rows were read.
     complete_lessons: i8,
 }
+
+/// Rows that are locked together.
+pub type Lock = (Vec<Key>, LockMode);
 
 /// What did follow, in one transaction.
 pub struct Sequel {
@@ -87,6 +93,21 @@ impl Forecast {
         self.rest.as_ref()?.trusted()?.expected(values)
     }
 
+    pub fn first_lock(&self, values: &Values) -> Option<Lock> {
+        lock_from(self.first_lock.as_ref()?.trusted()?, values)
+    }
+
+    pub fn learn_first_lock(&mut self, values: &Values, actual: Option<&Lock>) {
+        let is_kept = self.first_lock.as_mut().is_some_and(|guess| {
+            let foreseen = lock_from(&guess.what, values);
+            guess.score(foreseen.as_ref() == actual)
+        });
+        if !is_kept {
+            let recipes = |keys: &[Key]| keys.iter().map(|key| Recipe::for_key(key, values)).collect();
+            self.first_lock = actual.map(|(keys, mode)| Guess::new((recipes(keys), *mode)));
+        }
+    }
+
     /// With `skips_constants`, a read that needs no value is left to an earlier forecast.
     pub fn learn(&mut self, values: &Values, sequel: Sequel, skips_constants: bool) {
         let mut unforeseen = sequel.reads;
@@ -112,6 +133,10 @@ impl Forecast {
             self.rest = sequel.rest.and_then(|actual| Rest::like(&actual, values)).map(Guess::new);
         }
     }
+}
+
+fn lock_from((recipes, mode): &(Vec<Recipe>, LockMode), values: &Values) -> Option<Lock> {
+    Some((recipes.iter().map(|recipe| recipe.key(values)).collect::<Option<_>>()?, *mode))
 }
 
 impl Rest {

@@ -3,7 +3,7 @@
 //! The keys of a load mostly lie where the table has nothing yet: beyond its last serial or time, or under a new parent.
 //! One short scan then shows that all of a bucket's are free. Where it meets a row, they are looked up one by one.
 
-use crate::state::buffer::{Target, Writes};
+use crate::state::buffer::Target;
 use crate::{Reading, Result, Transaction};
 use bytes::Bytes;
 use protocol::message::read::{Answer, Lookup, Scan};
@@ -42,8 +42,9 @@ impl Transaction {
     /// The prefixes of those spans in which storage has no row at the snapshot.
     async fn empty_among<'a>(&self, spans: &'a [KeyRange]) -> Result<HashSet<&'a [u8]>> {
         let (mut empty, snapshot) = (HashSet::default(), self.snapshot().await?);
-        let scan =
-            |_: &Writes, span: &KeyRange| Some(Lookup::Scan(Scan { limit: 1, ..Scan::whole(span.clone()) }));
+        let scan = |_: &super::State, span: &KeyRange| {
+            Some(Lookup::Scan(Scan { limit: 1, ..Scan::whole(span.clone()) }))
+        };
         for spans in spans.chunks(super::LOOKUPS_AT_ONCE) {
             for (span, answer) in spans.iter().zip(self.look_up(spans, scan, None).await?) {
                 if matches!(answer, Some(Answer::Page(page)) if page.rows.is_empty() && page.rest.is_none()) {

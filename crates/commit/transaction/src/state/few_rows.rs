@@ -11,6 +11,7 @@ use crate::{Reading, Result, Transaction};
 use bytes::Bytes;
 use cache::{Budget, Found};
 use protocol::message::read::{Answer, Lookup};
+use protocol::row::Columns;
 use protocol::{Epoch, Key, rarely};
 use smallvec::SmallVec;
 
@@ -28,7 +29,7 @@ impl Transaction {
             }
             let snapshot = self.working_snapshot().await?;
             let mark = self.state().writes.mark();
-            let Some((mut rows, mut awaited)) = self.ask_for(keys, snapshot, may_await_cache) else {
+            let Some((mut rows, mut awaited)) = self.ask_for(keys, reading, snapshot, may_await_cache) else {
                 may_await_cache = false;
                 rarely(|| self.database.await_cache(snapshot)).await;
                 continue;
@@ -83,6 +84,7 @@ impl Transaction {
     fn ask_for(
         &self,
         keys: &[Key],
+        reading: Reading,
         snapshot: Epoch,
         may_wait: bool,
     ) -> Option<(Vec<Option<Bytes>>, Awaited)> {
@@ -91,6 +93,9 @@ impl Transaction {
         for (place, key) in keys.iter().enumerate() {
             rows.push(None);
             if state.writes.visible(None, key).overwrites(key) {
+                continue;
+            } else if let Some(row) = state.use_counted_row(key, reading, Columns::NONE) {
+                rows[place] = row;
                 continue;
             }
             let look = |cache: &mut cache::Reader| {

@@ -22,7 +22,7 @@ impl Transaction {
             return Ok(untouched());
         }
         let (parts, mark) = (divide(scan, &self.database.topology()), self.state().writes.mark());
-        let lookup = |_: &Writes, part: &Merge| Some(Lookup::Merge(Box::new(part.clone())));
+        let lookup = |_: &super::State, part: &Merge| Some(Lookup::Merge(Box::new(part.clone())));
         let mut page = Page::default();
         for answer in self.look_up(&parts, lookup, earlier_snapshot(reading)).await? {
             let Some(Answer::Page(mut part)) = answer else { return Ok(untouched()) };

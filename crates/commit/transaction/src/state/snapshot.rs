@@ -66,6 +66,7 @@ impl State {
             self.statements.forget_bases();
         }
         self.nearby.clear();
+        self.counted.clear();
         self.predictor.forget_reads();
         self.tentative.iter_mut().for_each(|tentative| tentative.read.clear());
     }

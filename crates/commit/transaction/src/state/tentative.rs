@@ -79,9 +79,13 @@ impl Transaction {
     /// Whether lookups of these `keys` may be made at the snapshot as it stands. If so, they count as made. `None` stands
     /// for a lookup of more than a key.
     pub(super) fn may_look_up<'k>(&self, keys: impl Iterator<Item = Option<&'k Key>>) -> bool {
-        let State { tentative: Some(tentative), early_attempt, writes, .. } = &mut *self.state() else {
+        let State { tentative: Some(tentative), early_attempt, writes, predictor, .. } = &mut *self.state()
+        else {
             return true;
         };
+        if tentative.read.is_empty() && predictor.checks_all_at_once(true) {
+            return false;
+        }
         let is_reserved = |key: &&Key| {
             let reserves =
                 |id| self.database.attempts(|it| it.early(id).is_some_and(|grants| grants.reserves(key)));
@@ -101,7 +105,11 @@ impl Transaction {
     /// Sends lookups that have no grant beside the request for the snapshot. They are of use only if that turns out to
     /// be the tentative one, which is likely if it was so for the thread's last transaction.
     pub(super) fn read_ahead_if_quiet<'k>(&self, keys: impl ExactSizeIterator<Item = Option<&'k Key>>) {
-        if keys.len() <= prefetch::MOST_ROWS && self.database.stream(|stream| stream.was_current.get()) {
+        let has_head_start = self.state().predictor.checks_all_at_once(true);
+        if keys.len() <= prefetch::MOST_ROWS
+            && !has_head_start
+            && self.database.stream(|stream| stream.was_current.get())
+        {
             keys.flatten().for_each(|key| self.read_ahead(key.clone()));
         }
     }
@@ -126,8 +134,12 @@ impl Transaction {
     }
 
     async fn leave_tentative_snapshot(&self) -> Result<()> {
+        let mut head_start = self.take_head_start();
         let Some((fresh, waited)) = self.await_fresh_snapshot().await? else { return Ok(()) };
         let came = self.database.now();
+        if let Some(start) = &mut head_start {
+            Box::pin(self.await_head_start(start, self.patience_for_checkers(waited))).await;
+        }
         let is_proven = self.await_evidence(fresh, waited).await == Evidence::Unchanged;
         let waited = waited + (self.database.now() - came);
         if !is_proven {
@@ -152,6 +164,7 @@ impl Transaction {
         if !was_current {
             state.nearby.keep_only(&read);
         }
+        head_start.into_iter().for_each(|start| self.finish_head_start(&mut state, *start));
         self.database.count(|counters| counters.tentative_hits += u64::from(!read.is_empty()));
         drop(state);
         self.act_on_predictions();
@@ -160,9 +173,13 @@ impl Transaction {
 
     /// A checker answers at once, even if only to say that the rows are locked. A silent one is not waited for
     /// long, since storage can give the rows instead. The statement has already `waited` for part of a read's time limit.
-    async fn await_evidence(&self, fresh: Epoch, waited: Duration) -> Evidence {
+    fn patience_for_checkers(&self, waited: Duration) -> Duration {
         let config = self.database.config();
-        let limit = config.ask_again_after.min(config.read_timeout.saturating_sub(waited) / 2);
+        config.ask_again_after.min(config.read_timeout.saturating_sub(waited) / 2)
+    }
+
+    async fn await_evidence(&self, fresh: Epoch, waited: Duration) -> Evidence {
+        let limit = self.patience_for_checkers(waited);
         let mut timeout = pin!(async { self.database.sleep(limit).await });
         loop {
             let (evidence, attempt) = (self.evidence(fresh), self.state().early_attempt);

@@ -12,7 +12,6 @@ mod authors;
 mod pass;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::pass::Aim;
@@ -49,8 +48,7 @@ pub struct Rights {
     reduced: RefCell<Option<Reduction>>,
     /// The last answer of [`Context::rights_then_and_now`].
     amended: RefCell<Option<Amended>>,
-    /// While a statement is bound: the objects whose rights it depends on, if those are known.
-    used: RefCell<Option<BTreeSet<Oid>>>,
+    passage: pass::Passage,
     /// What the transaction's statements were meant to revoke.
     aim: RefCell<Option<Aim>>,
     /// The gateway and the process for whose pass a commit has waited in vain, until the client is told.
@@ -74,6 +72,7 @@ impl Rights {
         self.version.set(version);
         self.known_until.set(version);
         self.reviewed_at.take();
+        self.passage.give_up_pass();
         self.at_snapshot.replace(Some(catalog));
         self.set_reduction(None);
     }
@@ -124,6 +123,7 @@ impl Rights {
         self.has_news.set(false);
         self.at_snapshot.take();
         self.aim.take();
+        self.end_passage();
         self.set_reduction(None);
     }
 
@@ -197,6 +197,7 @@ impl Context {
             transaction.delegate(self.services.database.begin_internal(), load).await?;
         self.rights.note_look();
         self.rights.reviewed_at.set(epoch);
+        let has_strayed = self.leave_pass();
         if self.rights.known_until.replace(version) == version {
             return Ok(());
         }
@@ -205,7 +206,12 @@ impl Context {
         if self.rights.are_reduced_for(self.role()) {
             self.services.passes.note_loss(&self.user_of_passes());
         }
-        Ok(self.require_standing()?)
+        self.require_standing()?;
+        if has_strayed && self.rights.are_reduced() {
+            let message = "privileges were revoked during the transaction";
+            return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
+        }
+        Ok(())
     }
 
     /// If some role has lost a right: the catalog at the snapshot, and the newest. Both have the roles that this
@@ -299,7 +305,7 @@ impl Context {
 
     /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
     pub fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
-        self.rights.note_use(object);
+        self.rights.note_use(Some(role), object);
         catalog.require(role, wanted, object)?;
         match self.rights_then_and_now() {
             // Neither catalog has the objects that this transaction has made itself.
@@ -320,7 +326,7 @@ impl Context {
         wanted: Privileges,
         object: Oid,
     ) -> Result<()> {
-        self.rights.note_use(object);
+        self.rights.note_use(Some(role), object);
         catalog.require_unnamed_under(catalog, role, wanted, object)?;
         match self.rights_then_and_now() {
             Some([then, now]) => then.require_unnamed_under(&now, role, wanted, object),
@@ -330,7 +336,7 @@ impl Context {
 
     /// Fails if a view or a routine has since been changed in a way that may take rights from the session.
     pub fn require_not_withdrawn(&self, object: Oid) -> Result<()> {
-        self.rights.note_use(object);
+        self.rights.note_use(None, object);
         let Some(Reduction { at_snapshot, newest }) = &*self.rights.reduced.borrow() else { return Ok(()) };
         if self.rights.has_own_catalog.get() {
             return Ok(());

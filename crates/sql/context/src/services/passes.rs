@@ -78,8 +78,10 @@ struct Account {
     is_closing: Cell<bool>,
 }
 
-struct Pass {
-    terms: Terms,
+pub(crate) struct Pass {
+    pub terms: Terms,
+    /// Its row has not begun to be replaced or deleted.
+    pub is_held: Cell<bool>,
     /// The epoch of its row's commit.
     since: Epoch,
     /// The newest schema version that is known to give these very terms.
@@ -115,7 +117,26 @@ impl PassHolder {
     }
 }
 
+impl Account {
+    fn drop_pass(&self) {
+        self.pass.take().inspect(|pass| pass.is_held.set(false));
+    }
+
+    fn want(&self, needs: &[Oid]) {
+        let (pass, wanted) = (self.pass.borrow(), &mut *self.wanted.borrow_mut());
+        if pass.as_ref().map_or(0, |it| it.terms.objects().len()) + wanted.len() + needs.len() <= MOST_OBJECTS
+        {
+            wanted.extend(needs.iter().filter(|&&it| pass.as_ref().is_none_or(|pass| !pass.terms.cover(it))));
+        }
+    }
+}
+
 impl Passes {
+    /// The next pass of `user`, if it gets one, is to cover these objects too.
+    pub(crate) fn want(&self, user: &User, needs: &[Oid]) {
+        self.account(user).inspect(|account| account.want(needs));
+    }
+
     fn account(&self, user: &User) -> Option<Rc<Account>> {
         self.accounts.borrow().get(user).cloned()
     }
@@ -124,12 +145,12 @@ impl Passes {
         self.accounts.borrow().get(user).is_some_and(|account| account.pass.borrow().is_some())
     }
 
-    /// Whether a statement that `needs` these objects may run without asking.
-    pub(crate) fn admit(&self, user: &User, needs: &[Oid], known: Knowledge) -> bool {
-        let Some(account) = self.account(user) else { return false };
-        let Some(pass) = account.pass.borrow().clone() else { return false };
+    /// The pass by which a statement that `needs` these objects may run without asking.
+    pub(crate) fn admit(&self, user: &User, needs: &[Oid], known: Knowledge) -> Option<Rc<Pass>> {
+        let account = self.account(user)?;
+        let pass = account.pass.borrow().clone()?;
         if known.until < pass.since || !needs.iter().all(|&object| pass.terms.cover(object)) {
-            return false;
+            return None;
         }
         // After a GRANT the catalog has a right that the row lacks, and whose loss nobody would wait for.
         let fits = match pass.last_fit.get() {
@@ -138,10 +159,10 @@ impl Passes {
         };
         pass.last_fit.set((known.version, fits));
         // Other work may have run meanwhile.
-        let admits = fits && account.pass.borrow().as_ref().is_some_and(|held| Rc::ptr_eq(held, &pass));
+        let admits = fits && pass.is_held.get();
         account.statements.update(|count| count.saturating_add(admits.into()));
         self.statements.update(|count| count + u64::from(admits));
-        admits
+        admits.then_some(pass)
     }
 
     /// A pass is of no use to a role that keeps losing rights, and only holds up those who take them. So it counts anew.
@@ -197,11 +218,7 @@ impl Services {
             }
         };
         account.statements.update(|count| count.saturating_add(1));
-        let (pass, wanted) = (account.pass.borrow(), &mut *account.wanted.borrow_mut());
-        if pass.as_ref().map_or(0, |it| it.terms.objects().len()) + wanted.len() + needs.len() <= MOST_OBJECTS
-        {
-            wanted.extend(needs.iter().filter(|&&it| pass.as_ref().is_none_or(|pass| !pass.terms.cover(it))));
-        }
+        account.want(needs);
         if account.statements.get() == holder.questions {
             passes.has_work.raise();
         }
@@ -281,7 +298,7 @@ impl Services {
 
     /// Due before its row gives less. A machine that is resumed from an image would have forgotten that.
     async fn stop_using(&self, (_, [login, ..]): User, account: &Account) {
-        account.pass.take();
+        account.drop_pass();
         if account.may_have_row.get() {
             self.host.outdate_images(login).await;
         }
@@ -304,12 +321,18 @@ impl Services {
             if is_broken {
                 self.stop_using((database, actors), account).await;
             }
-            account.pass.take();
+            account.drop_pass();
             account.may_have_row.set(true);
             let row = Bytes::from(codec::named::encode(&terms));
             let put = async |writer: &Transaction| Ok(writer.put(account.key.clone(), row.clone())?);
             let since = self.aside_with_epoch(put).await?.1.expect("it has written a row");
-            let pass = Pass { terms, since, confirmed: version.into(), last_fit: Cell::new((version, true)) };
+            let pass = Pass {
+                terms,
+                is_held: true.into(),
+                since,
+                confirmed: version.into(),
+                last_fit: Cell::new((version, true)),
+            };
             account.pass.replace(Some(Rc::new(pass)));
         }
         account.wanted.borrow_mut().retain(|object| !wanted.contains(object));

@@ -89,7 +89,13 @@ impl Code {
 
 impl Planned {
     pub fn new(statement: &Syntax, scope: Scope, context: &Context) -> Result<Planned> {
-        let (program, references) = compile_in(scope, statement, context)?;
+        let mut references = Vec::new();
+        let program = context.bind_for_passes(|| {
+            compile_in(scope, statement, context).map(|(program, used)| {
+                references = used;
+                program
+            })
+        })?;
         let inputs = references.into_iter().map(|it| (it, scope.variables[it.variable].clone())).collect();
         let mut is_query = false;
         if let Syntax::SelectStmt(select) = statement {

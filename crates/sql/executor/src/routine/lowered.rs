@@ -40,15 +40,17 @@ impl Caller<'_> {
         };
         let most =
             if let (Wanted::First(most), "SELECT") = (wanted, program.tag) { most } else { usize::MAX };
+        let lookout = |row: &[Value]| crate::predict::predict_from_row(row, transaction);
+        let lookout = self.is_volatile.then_some::<crate::Lookout>(&lookout);
         let count = if program.writes {
             let Some(writer) = &mut Writer::new(context, transaction, program, parameters, &mut output)
             else {
                 return Ok(None);
             };
-            (writer.caller, writer.most_rows) = (Some(self), most);
+            (writer.caller, writer.most_rows, writer.lookout) = (Some(self), most, lookout);
             writer.run().await?
         } else {
-            let source = InTransaction::new(transaction, None);
+            let source = InTransaction::new(transaction, lookout);
             let Some(query) = &mut Query::new(context, &source, program, parameters, &mut output) else {
                 return Ok(None);
             };

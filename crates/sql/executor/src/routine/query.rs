@@ -166,7 +166,7 @@ impl<'a> Activation<'a> {
     }
 
     pub async fn evaluate(&self, expression: &Sql) -> Outcome<Typed> {
-        self.begin_statement().await?;
+        self.begin_statement(Some(expression)).await?;
         let plan = self.fresh_plan(expression).await?;
         let (program, parameters) = (&plan.program, self.parameters_of(&plan));
         let [output] = &program.outputs[..] else {
@@ -233,7 +233,7 @@ impl<'a> Activation<'a> {
     }
 
     pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
-        self.begin_statement().await?;
+        self.begin_statement(Some(sql)).await?;
         if !is_planned(&sql.syntax) {
             return self.afresh(|| self.run_utility(&sql.syntax, self.scope())).await;
         }
@@ -243,6 +243,11 @@ impl<'a> Activation<'a> {
             Some(Frame::Statement(program, parameters)) => (program, parameters),
             _ => self.fresh_plan(sql).await.map(|plan| (plan.program.clone(), self.parameters_of(&plan)))?,
         };
+        if self.code.routine.is_volatile() {
+            let name = u64::from(self.code.routine.oid) << 32 | sql.number as u64;
+            let show = |values: &mut _| crate::predict::encode(&parameters, values);
+            self.caller.transaction.predict_from_statement(name, transaction::Sender::Routine, show);
+        }
         let answer = self.run_program(&program, &parameters, wanted).await;
         self.leaving(answer, || Frame::Statement(program, parameters))
     }
@@ -251,7 +256,7 @@ impl<'a> Activation<'a> {
     async fn run_dynamic(&self, text: &Sql, arguments: &[Sql], wanted: Wanted) -> Outcome<Answer> {
         let (dynamic, mut answer) = (self.dynamic(text, arguments).await?, Answer::default());
         for statement in &dynamic.statements {
-            self.begin_statement().await?;
+            self.begin_statement(None).await?;
             answer = if is_planned(statement) {
                 let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
                 self.run_program(&plan.program, &parameters, wanted).await?
@@ -264,7 +269,7 @@ impl<'a> Activation<'a> {
 
     /// The plan of a loop's query, and its parameters.
     pub async fn plan_for_loop(&self, query: &Query) -> Outcome<(Rc<Planned>, Vec<Value>)> {
-        self.begin_statement().await?;
+        self.begin_statement(if let Query::Static(sql) = query { Some(sql) } else { None }).await?;
         let unfit = || {
             Error::new(code::INVALID_CURSOR_DEFINITION, "cannot loop over a statement that returns no rows")
         };
@@ -314,13 +319,20 @@ impl<'a> Activation<'a> {
     }
 
     /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
-    async fn begin_statement(&self) -> Outcome<()> {
+    async fn begin_statement(&self, sql: Option<&Sql>) -> Outcome<()> {
         let Execution { context, transaction, .. } = *self.caller;
         if self.code.routine.is_volatile() {
             transaction.heed_told_position();
         }
         context.rights.has_own_catalog.set(false);
-        if context.has_stale_rights() { rarely(|| context.review_rights(transaction)).await } else { Ok(()) }
+        if !context.rights.mind_passes() && !context.has_stale_rights() {
+            return Ok(());
+        }
+        let sql = sql.filter(|sql| context.rights.mind_passes() && is_planned(&sql.syntax));
+        let plan = sql.and_then(|sql| self.code.plan(sql, self.scope(), context).ok());
+        context
+            .confirm_rights(transaction, plan.as_ref().and_then(|it| it.program.needs_of_a_pass.as_deref()))
+            .await
     }
 
     fn parameters_of(&self, plan: &Planned) -> Vec<Value> {
@@ -471,8 +483,10 @@ impl<'a> Activation<'a> {
             start = Some(Box::new((transaction.savepoint(), context.mark())));
         }
         let mut has_started_afresh = false;
+        let lookout = |row: &[Value]| crate::predict::predict_from_row(row, transaction);
         loop {
             let mut execution = self.begin(program, parameters, false).await?;
+            execution.lookout = self.code.routine.is_volatile().then_some(&lookout);
             execution.prepare_to_repeat(first_run.as_ref()).await?;
             execution.runs.can_be_undone_alone = start.is_some();
             let answer = self.answer(&execution, wanted).await;

@@ -114,6 +114,12 @@ pub(super) fn unlisted_parameters(name: &str, count: usize) -> Option<Vec<Type>>
     Some(parameters.iter().enumerate().map(|(place, &ty)| parameter_of_effect(effect, place, ty)).collect())
 }
 
+/// A sequence's functions see to the rights to their sequence when they are called.
+fn may_look_at_any_right(effect: Effect) -> bool {
+    use Effect::*;
+    !matches!(effect, NextValue | CurrentValue | LastValue | RowId | Notify | TransactionId | Advisory(_))
+}
+
 /// No constant names an array type, so [`EFFECTS`] gives that of the elements.
 fn parameter_of_effect(effect: Effect, place: usize, listed: Type) -> Type {
     listed.array().filter(|_| effect == Effect::IsBlockedBy && place == 1).unwrap_or(listed)
@@ -328,7 +334,9 @@ impl Binder<'_> {
                 arguments.into_iter().zip(parameters).enumerate().map(coerce).collect::<Result<_>>()?;
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             self.has_effects = true;
-            self.context.note_late_use_of_rights();
+            if may_look_at_any_right(effect) {
+                self.context.note_late_use_of_rights();
+            }
             self.notifies |= effect == Effect::Notify;
             self.sets_a_sequence |= effect == Effect::SetValue;
             if effect == Effect::CheckSchema {
@@ -343,6 +351,7 @@ impl Binder<'_> {
             let ty = if given.ty.category() == Category::Number { Type::OID } else { Type::NAME };
             let argument = self.pass(arguments.remove(0), ty, name)?;
             self.has_effects = true;
+            self.context.note_late_use_of_rights();
             return Ok(Expr::new(Op::Effect(Effect::Size(what)), vec![argument], Type::INT8));
         }
         if ["pg_advisory_lock_shared", "pg_try_advisory_lock_shared", "pg_advisory_unlock_shared"]

@@ -85,8 +85,10 @@ impl Binder<'_> {
             };
             return Ok(Some(if to.is_collatable() { Expr::new(expr.op, vec![value], to) } else { value }));
         }
-        // A name is looked up, and a field's domain is bound, when the value is made.
+        // A name is looked up, and a field's domain is bound, when the value is made. A literal or a parameter is made beforehand.
+        let is_literal_name = expr.ty == Type::UNKNOWN && to.is_object_name();
         if expr.ty != to
+            && !is_literal_name
             && (to.element_or_self().is_object_name() || to.element_or_self().composite_id().is_some())
         {
             self.context.note_late_use_of_rights();

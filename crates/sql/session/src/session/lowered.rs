@@ -7,9 +7,9 @@ use planner::plan::Program;
 use transaction::Transaction;
 use types::Value;
 
-use super::predict::predict_from_row;
 use super::sink::Sink;
 use crate::Client;
+use executor::predict::predict_from_row;
 
 pub(super) fn is_lowered(program: &Program, context: &Context, sink: &Sink) -> bool {
     (program.lowered.is_some() || program.short_write.is_some())

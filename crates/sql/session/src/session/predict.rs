@@ -1,42 +1,91 @@
 //! Tells a transaction which statement is running, and with what values, so that it can learn what follows.
+//!
+//! The first statement of a pipeline also shows it those behind it that have arrived. They only feed forecasts, so it
+//! does no harm if they never run, or are read wrongly here.
 
 use std::hash::BuildHasher;
 
-use transaction::{Transaction, Values};
-use types::Value;
+use executor::predict::encode;
+use planner::plan::Program;
+use transaction::{Sender, Transaction};
+use types::{Type, Value};
 
 use super::{Call, Session};
+use crate::Formats;
 
-/// Of a statement's parameters, or a row's columns, only so many are looked at.
-const MOST_VALUES: usize = 24;
-/// Longer text is seldom part of a key.
-const LONGEST_VALUE: usize = 64;
+/// Later parameters of a pipeline are not looked at ahead.
+const MOST_VALUES_AHEAD: usize = 64;
+
+/// The statements that wait behind the running one.
+#[derive(Default)]
+pub(super) struct Upcoming {
+    fingerprint: u64,
+    parameters: Vec<Value>,
+}
+
+fn hash(parts: impl std::hash::Hash) -> u64 {
+    foldhash::fast::FixedState::default().hash_one(parts)
+}
 
 impl Session {
-    pub(super) fn predict_from_statement(&self, call: Call<'_>, is_alone: bool, transaction: &Transaction) {
+    pub(super) fn predict_from_statement(
+        &mut self,
+        call: Call<'_>,
+        is_alone: bool,
+        (transaction, program): (&Transaction, &Program),
+    ) {
+        let upcoming = std::mem::take(&mut self.upcoming);
         // The same text names other tables in another database, and is followed by COMMIT if it runs alone.
-        let statement = (call.statement.fingerprint, self.context.database, is_alone);
-        let statement = foldhash::fast::FixedState::default().hash_one(statement);
-        transaction.predict_from_statement(statement, |values| encode(call.parameters, values));
-    }
-}
-
-pub(super) fn predict_from_row(row: &[Value], transaction: &Transaction) {
-    transaction.predict_from_row(|values| encode(row, values));
-}
-
-fn encode(row: &[Value], values: &mut Values) {
-    for value in row.iter().take(MOST_VALUES) {
-        let may_be_in_a_key = match value {
-            Value::Int(_) => true,
-            Value::Text(text) => text.len() <= LONGEST_VALUE,
-            Value::Bytes(bytes) => bytes.len() <= LONGEST_VALUE,
-            _ => false,
-        };
-        values.push_with(|out| {
-            if may_be_in_a_key {
-                types::key::encode(value, out);
-            }
+        let statement =
+            hash((call.statement.fingerprint, self.context.database, is_alone, upcoming.fingerprint));
+        let sender = if program.writes { Sender::Writer } else { Sender::Reader };
+        transaction.predict_from_statement(statement, sender, |values| {
+            upcoming.parameters.chunks(1).for_each(|value| encode(value, values));
+            encode(call.parameters, values)
         });
     }
+
+    /// Forgets what it has been [shown](Self::foresee), and returns whether the next Execute could use more of that.
+    pub fn begin_foreseeing(&mut self) -> bool {
+        self.upcoming = Upcoming::default();
+        !self.context.has_snapshot.get()
+    }
+
+    /// A Bind is waiting behind the next Execute. If so is its Parse, that has the `text`. False if it has seen enough.
+    pub fn foresee(
+        &mut self,
+        (name, text): (&str, Option<&str>),
+        parameters: &[Option<&[u8]>],
+        formats: &Formats,
+    ) -> bool {
+        let prepared = self.prepared.get(name).filter(|_| text.is_none());
+        let known = prepared.and_then(|it| it.statement.as_ref()).map(|it| it.fingerprint);
+        let Upcoming { fingerprint, parameters: values } = &mut self.upcoming;
+        *fingerprint = hash((*fingerprint, known, text));
+        for (place, bytes) in parameters.iter().enumerate().take(MOST_VALUES_AHEAD - values.len()) {
+            let ty = prepared.and_then(|it| it.parameters.get(place).copied()).unwrap_or(Type::UNKNOWN);
+            values.push(bytes.and_then(|it| as_key(it, ty, formats.is_binary(place), &self.context)).into());
+        }
+        values.len() < MOST_VALUES_AHEAD
+    }
+}
+
+/// A parameter, if it is of a kind that keys are made of, and cheap to read.
+fn as_key(bytes: &[u8], ty: Type, is_binary: bool, context: &context::Context) -> Option<Value> {
+    const LONGEST: usize = 64;
+    let ty = match (ty, is_binary, bytes.len()) {
+        (_, _, LONGEST..) => return None,
+        (Type::UNKNOWN, true, 2) => Type::INT2,
+        (Type::UNKNOWN, true, 4) => Type::INT4,
+        (Type::UNKNOWN, true, 16) => Type::UUID,
+        (Type::UNKNOWN, false, 36) => Type::UUID,
+        (Type::UNKNOWN, ..) => Type::INT8,
+        (Type::INT2 | Type::INT4 | Type::INT8 | Type::TEXT | Type::VARCHAR | Type::UUID, ..) => ty,
+        _ => return None,
+    };
+    let read = || match is_binary {
+        true => types::parse_binary(ty, bytes, context),
+        false => types::parse_text(ty, types::utf8(bytes)?, context),
+    };
+    context::failure::stoppable(read).ok()
 }

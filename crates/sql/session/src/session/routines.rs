@@ -139,6 +139,8 @@ impl Session {
         self.context.routines_may_change_schema.set(true);
         self.context.is_in_block.set(self.status != Status::Idle || self.is_in_script);
         let run = async |session: &Session, transaction: &Transaction| {
+            // What a routine does under a stale catalog, or with stale rows, might not be confined to its transaction.
+            transaction.confirm_snapshot().await?;
             let context = &*session.context;
             let program = part.map_or_else(|| session.program(call), |part| Ok(part.program.clone()))?;
             *planned = Some(program.clone());

@@ -79,6 +79,7 @@ impl Session {
         let is_alone = is_first && call.is_last && self.status == Status::Idle;
         let context = &self.context;
         context.is_alone.set(is_alone);
+        context.rights.end_passage();
         context.has_savepoint.set(self.savepoints() > 0);
         let time = self.script_time.unwrap_or_else(|| {
             if is_first && !has_paused {
@@ -107,8 +108,13 @@ impl Session {
                 Syntax::TransactionStmt(control) => {
                     Completion { tag: self.control(control).await?, rows: None }
                 }
-                syntax if is_planned_whole(syntax) => boxed(|| self.query(call, is_alone, sink)).await?,
-                _ => rarely(|| self.utility(call, is_alone, sink)).await?,
+                syntax => {
+                    let done = match is_planned_whole(syntax) {
+                        true => boxed(|| self.query(call, is_alone, sink)).await,
+                        false => rarely(|| self.utility(call, is_alone, sink)).await,
+                    };
+                    self.end_passage(done).await?
+                }
             };
             if call.is_last && self.open.is_some() {
                 self.context.check_discarded_runs()?;
@@ -273,10 +279,7 @@ impl Session {
             }
             transaction.stop_tracking();
         } else if transaction.isolation() != Isolation::ReadCommitted {
-            self.predict_from_statement(call, is_alone, &transaction);
-            if !program.writes {
-                transaction.predict_from_query();
-            }
+            self.predict_from_statement(call, is_alone, (&transaction, &program));
         }
         if program.writes && self.portals.iter().any(Portal::minds_writes) {
             rarely(|| self.run_portals_ahead()).await?;
@@ -300,7 +303,7 @@ impl Session {
                     .await?
             }
             _ => {
-                let lookout = |row: &[Value]| super::predict::predict_from_row(row, &transaction);
+                let lookout = |row: &[Value]| executor::predict::predict_from_row(row, &transaction);
                 self.as_statement(&transaction, &program, async |program| {
                     sink.start_over()?;
                     if first_run.is_some() {

@@ -70,11 +70,8 @@ impl Session {
         if context.locks_keys() {
             return Ok(false);
         }
-        // What a volatile routine does with stale rows might not be confined to its transaction.
         let plan = statement.current_plan(types, context);
-        if plan
-            .is_some_and(|it| it.writes && !it.nesting.calls_volatile && !table_locks::are_due(context, &it))
-        {
+        if plan.is_some_and(|it| it.writes && !table_locks::are_due(context, &it)) {
             count_preparation(self.preparation.take(), &open.transaction, context);
             self.unless_stopped(open.transaction.begin_tentatively()).await?;
         }
@@ -108,8 +105,18 @@ impl Session {
     /// Fixes the transaction's snapshot, if it has none, and loads the catalog that goes with it.
     pub(super) async fn load_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         let transaction = self.load_unreviewed_catalog().await?;
-        self.require_rights(&transaction, self.context.has_stale_rights()).await?;
+        let needs_review = self.context.has_stale_rights() && !self.context.goes_by_pass();
+        self.require_rights(&transaction, needs_review).await?;
         Ok(transaction)
+    }
+
+    /// Due once a statement is `done` that may have gone by a pass.
+    pub(super) async fn end_passage<T>(&self, mut done: Outcome<T>) -> Outcome<T> {
+        if let Some(open) = self.open.as_ref().filter(|_| self.context.rights.have_strayed()) {
+            done = self.require_rights(&open.transaction, true).await.and(done);
+        }
+        self.context.rights.end_passage();
+        done
     }
 
     /// The same, and plans `call`. It does not ask for the present rights if a pass covers the plan.
@@ -117,6 +124,7 @@ impl Session {
         &mut self,
         call: Call<'_>,
     ) -> Outcome<(Rc<Transaction>, Rc<Program>)> {
+        self.context.rights.end_passage();
         let transaction = self.load_unreviewed_catalog().await?;
         let (context, is_stale) = (&self.context, self.context.has_stale_rights());
         if is_stale && context.may_have_pass() {

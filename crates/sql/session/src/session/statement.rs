@@ -5,7 +5,6 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
 use catalog::Catalog;
-use context::failure::stoppable;
 use context::{Context, PlanCacheKey};
 use parser::Syntax;
 use planner::bind;
@@ -129,9 +128,8 @@ impl Statement {
             return Ok(program);
         }
         let query = self.query().unwrap_or(&self.syntax);
-        let (program, plan_bytes) = governor::measured(|| {
-            stoppable(|| context.bind_for_passes(|| bind::compile(query, parameters, context)))
-        });
+        let (program, plan_bytes) =
+            governor::measured(|| context.bind_for_passes(|| bind::compile(query, parameters, context)));
         let mut program = program?;
         if !matches!(self.syntax, Syntax::CreateTableAsStmt(_)) {
             program.admit_empty_letters();

@@ -4,6 +4,7 @@
 //! rows. What only SQL knows is checked here, by queries that must find nothing at any snapshot.
 
 mod builds;
+mod calls;
 mod deposits;
 mod gates;
 mod loads;
@@ -85,6 +86,7 @@ enum Errand {
     Venues,
     PromoteShows,
     Deposit,
+    CallForService,
 }
 
 const ERRANDS: &[Errand] = {
@@ -119,6 +121,8 @@ pub struct Sale {
     guests: rights::Guests,
     engines: Engines,
     logins: Cell<i32>,
+    /// How many calls have been told that they are served.
+    served: Cell<i64>,
 }
 
 struct Buyer {
@@ -167,6 +171,10 @@ impl Sale {
 
     pub fn among_deposits() -> Sale {
         Sale { speciality: Some(Errand::Deposit), ..Sale::default() }
+    }
+
+    pub fn among_calls() -> Sale {
+        Sale { speciality: Some(Errand::CallForService), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -265,6 +273,7 @@ impl Buyer {
         }
         let special = match self.sale.speciality {
             Some(Errand::Gates) => gates::SCHEMA,
+            Some(Errand::CallForService) => calls::SCHEMA,
             Some(Errand::FollowTheMatch) => scores::SCHEMA,
             Some(Errand::Venues) => venues::SCHEMA,
             Some(Errand::PromoteShows) => tenants::SCHEMA,
@@ -295,6 +304,7 @@ impl Buyer {
             Errand::Venues => self.tend_venues().await,
             Errand::PromoteShows => self.promote_shows().await,
             Errand::Deposit => self.make_deposits().await,
+            Errand::CallForService => self.call_for_service().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,

@@ -1,33 +1,91 @@
 //! A session's side of [passes](crate::services::passes): which statements may use one, and what a REVOKE waits for.
 //!
+//! A statement begins by a pass if that covers what it was bound to. So does each statement of its routines, and each
+//! call of a sequence. The first that is not covered asks for the present after all.
+//!
 //! Invariant: a pass spares a statement only [`Context::review_rights`]. The session stays behind, so whatever else
-//! needs the present, such as a sequence, a routine or the commit of a change of schema, still asks for it.
+//! needs the present, such as a sequence's owner or the commit of a change of schema, still asks for it.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use catalog::pass::{Aim, Changes};
 use catalog::{Catalog, FOUNDER, Oid, denied};
 use futures_util::future::join;
 use planner::plan::Program;
-use protocol::{ClusterVersion, Epoch};
+use protocol::{ClusterVersion, Epoch, rarely};
 use transaction::Transaction;
 use types::{Error, Result, code};
 
 use super::Rights;
 use crate::Context;
-use crate::failure::Outcome;
-use crate::services::passes::{Knowledge, User};
+use crate::failure::{Outcome, stoppable};
+use crate::services::passes::{Knowledge, Pass, User};
 use crate::survey::Question;
 
+/// How the running statement stands to passes.
+#[derive(Default)]
+pub(super) struct Passage {
+    is_binding: Cell<bool>,
+    /// The objects whose rights matter to what is being bound, if those are known.
+    used: RefCell<Option<BTreeSet<Oid>>>,
+    /// Present if it has begun by a pass or has asked, so that the next pass should cover what it goes on to need.
+    user: Cell<Option<User>>,
+    /// Present for as long as it has not had to ask.
+    pass: RefCell<Option<Rc<Pass>>>,
+    /// It has looked at a right that the pass lacks, at a point where it could not wait.
+    has_strayed: Cell<bool>,
+    strays: RefCell<Vec<Oid>>,
+}
+
+impl Passage {
+    /// The statement has another catalog now, for which it has not been admitted.
+    pub(super) fn give_up_pass(&self) {
+        self.pass.take();
+    }
+}
+
 impl Rights {
-    /// The statement that is being bound depends on the rights to this object.
-    pub(crate) fn note_use(&self, object: Oid) {
-        self.used.borrow_mut().iter_mut().for_each(|used| _ = used.insert(object));
+    /// The statement depends on the rights to this object, and on those of this role.
+    pub(crate) fn note_use(&self, role: Option<Oid>, object: Oid) {
+        let Passage { is_binding, used, pass, has_strayed, strays, .. } = &self.passage;
+        let lacks =
+            |it: &Rc<Pass>| !it.terms.cover(object) || role.is_some_and(|role| !it.terms.cover_role(role));
+        if is_binding.get() {
+            used.borrow_mut().iter_mut().for_each(|used| _ = used.insert(object));
+        } else if pass.borrow().as_ref().is_some_and(lacks) && !has_strayed.replace(true) {
+            strays.borrow_mut().push(object);
+        }
     }
 
     /// It may look at any right while it runs.
     pub(crate) fn note_unknown_use(&self) {
-        self.used.take();
+        let Passage { is_binding, used, pass, has_strayed, .. } = &self.passage;
+        used.take();
+        has_strayed.update(|it| it || !is_binding.get() && pass.borrow().is_some());
+    }
+
+    /// If so, nothing of the statement may reach the client before a [review](Context::review_rights).
+    #[inline]
+    pub fn have_strayed(&self) -> bool {
+        self.passage.has_strayed.get()
+    }
+
+    /// Whether [`Context::confirm_rights`] has a use for a plan.
+    #[inline]
+    pub fn mind_passes(&self) -> bool {
+        self.passage.user.get().is_some()
+    }
+
+    /// The client's statement has ended, or begins again.
+    #[inline]
+    pub fn end_passage(&self) {
+        if self.passage.user.take().is_some() {
+            self.passage.pass.take();
+            self.passage.has_strayed.take();
+            self.passage.strays.take();
+        }
     }
 
     /// A statement of the transaction was meant to take these rights away.
@@ -52,13 +110,18 @@ impl Context {
 
     /// Binds a statement, and notes in its plan what a pass must cover for it.
     pub fn bind_for_passes(&self, bind: impl FnOnce() -> Result<Program>) -> Result<Program> {
-        self.rights.used.replace((self.role() != FOUNDER).then(BTreeSet::new));
-        let (program, used) = (bind(), self.rights.used.take());
-        let mut program = program?;
+        let passage = &self.rights.passage;
+        // A definer's statements have the founder's role in anybody's session.
+        let is_of_use = self.role() != FOUNDER || self.settings().identity.is_borrowed;
+        passage.used.replace(is_of_use.then(BTreeSet::new));
+        passage.is_binding.set(true);
+        let program = stoppable(bind);
+        passage.is_binding.set(false);
+        let (used, mut program) = (passage.used.take(), program?);
         let nesting = &program.nesting;
-        let runs_code = nesting.calls_volatile || nesting.calls_stable || nesting.fires_stable;
-        if let Some(mut used) = used.filter(|_| !runs_code && !nesting.has_effects) {
+        if let Some(mut used) = used {
             used.extend(nesting.tables.iter().map(|it| it.table.oid).chain(nesting.views.iter().copied()));
+            used.extend(nesting.guarded_views.iter().chain(&nesting.inlined_routines));
             let keeps_rows =
                 matches!(program.tag, "INSERT 0" | "UPDATE") && !program.ctes.iter().any(|it| it.writes);
             let changes = Changes { writes: program.changes_rows, may_delete: !keeps_rows };
@@ -71,9 +134,13 @@ impl Context {
     /// changed, and while the gateway hears the cluster. No answer rests on the latter.
     #[inline]
     pub fn may_have_pass(&self) -> bool {
+        self.services.passes.has_one_for(&self.user_of_passes()) && self.may_go_by_pass()
+    }
+
+    #[inline]
+    fn may_go_by_pass(&self) -> bool {
         let database = &self.services.database;
-        self.services.passes.has_one_for(&self.user_of_passes())
-            && !database.knows_change_after(self.rights.known_until.get())
+        !database.knows_change_after(self.rights.known_until.get())
             && !self.rights.are_reduced()
             && !self.catalog().is_private
             && database.hears_the_cluster()
@@ -87,17 +154,56 @@ impl Context {
             return false;
         };
         let (version, until) = (self.rights.version.get(), snapshot.max(self.rights.reviewed_at.get()));
-        self.services.passes.admit(
-            &self.user_of_passes(),
-            needs,
-            Knowledge { catalog: &catalog, version, until },
-        )
+        let user = self.user_of_passes();
+        let pass = self.services.passes.admit(&user, needs, Knowledge { catalog: &catalog, version, until });
+        self.rights.passage.user.set(pass.as_ref().and(Some(user)));
+        self.rights.passage.pass.replace(pass);
+        self.rights.mind_passes()
+    }
+
+    /// Whether the running statement has begun by a pass, which still serves.
+    pub fn goes_by_pass(&self) -> bool {
+        self.rights.passage.pass.borrow().as_ref().is_some_and(|it| it.is_held.get()) && self.may_go_by_pass()
+    }
+
+    /// Due before a routine's statement, which `needs` a pass for these objects if one will do.
+    pub async fn confirm_rights(&self, transaction: &Transaction, needs: Option<&[Oid]>) -> Outcome<()> {
+        let Passage { user, pass, .. } = &self.rights.passage;
+        let serves = |(pass, needs): (&Rc<Pass>, &[Oid])| {
+            pass.is_held.get()
+                && needs.iter().all(|&object| pass.terms.cover(object))
+                && pass.terms.cover_role(self.role())
+        };
+        if pass.borrow().as_ref().zip(needs).is_some_and(serves) && self.may_go_by_pass() {
+            return Ok(());
+        }
+        user.get().zip(needs).inspect(|(user, needs)| self.services.passes.want(user, needs));
+        if self.has_stale_rights() { rarely(|| self.review_rights(transaction)).await } else { Ok(()) }
+    }
+
+    /// Due before a statement looks at the rights to an object that it was not bound to.
+    pub(crate) async fn confirm_rights_to(&self, transaction: &Transaction, object: Oid) -> Outcome<()> {
+        let Passage { user, pass, .. } = &self.rights.passage;
+        let goes_by_pass = pass.borrow().as_ref().map(|pass| pass.terms.cover(object));
+        if goes_by_pass != Some(true) {
+            user.get().inspect(|user| self.services.passes.want(user, &[object]));
+        }
+        if goes_by_pass == Some(false) { rarely(|| self.review_rights(transaction)).await } else { Ok(()) }
+    }
+
+    /// The statement has heard of the present. Returns whether it had strayed from its pass.
+    pub(super) fn leave_pass(&self) -> bool {
+        let Passage { user, pass, has_strayed, strays, .. } = &self.rights.passage;
+        pass.take();
+        user.get().inspect(|user| self.services.passes.want(user, &strays.take()));
+        has_strayed.take()
     }
 
     /// `program` has had to wait for a review.
     pub fn count_question(&self, program: &Program) {
         if let Some(needs) = program.needs_of_a_pass.as_ref().filter(|_| !self.catalog().is_private) {
             self.services.count_question(self.user_of_passes(), needs);
+            self.rights.passage.user.set(Some(self.user_of_passes()));
         }
     }
 

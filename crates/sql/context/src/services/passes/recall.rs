@@ -42,7 +42,7 @@ impl Services {
             for (key, row) in governor::paced(rows_under(reader, &[]).await?) {
                 let terms: Terms =
                     codec::named::decode(&row).map_err(|_| corrupt("a pass cannot be read"))?;
-                if matters(&terms) && terms.are_broken_in(&*self.catalog(reader, database).await?) {
+                if terms.are_broken_in(&*self.catalog(reader, database).await?) && matters(&terms) {
                     broken.insert(key, row);
                 }
             }

@@ -1,0 +1,197 @@
+//! A call or a pipeline that has been seen waits once before its append, and what it has not foreseen changes no answer.
+
+use protocol::Node;
+use session::Formats;
+
+use crate::support::{Connection, Transcript, World};
+
+const SHOP: &str = "
+    CREATE TABLE seats (number int PRIMARY KEY, price int, sold_to int);
+    CREATE TABLE wallets (account int PRIMARY KEY, balance int CHECK (balance >= 0));
+    CREATE TABLE orders (id int PRIMARY KEY, account int);
+    CREATE INDEX ON orders (account);
+    CREATE TABLE stock (event int PRIMARY KEY, remaining int CHECK (remaining >= 0), note int);
+    INSERT INTO seats SELECT n, 10 FROM generate_series(100, 299) n;
+    INSERT INTO wallets SELECT n, 50 FROM generate_series(1100, 1299) n;
+    INSERT INTO stock VALUES (7, 1000);
+    CREATE FUNCTION buy(seat int, payer int, new_order int, way text) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE due int; found_left int := -1;
+    BEGIN
+        UPDATE seats SET sold_to = new_order WHERE number = seat AND sold_to IS NULL RETURNING price INTO due;
+        IF NOT FOUND THEN RETURN 0; END IF;
+        UPDATE wallets SET balance = balance - due WHERE account = payer;
+        INSERT INTO orders VALUES (new_order, payer);
+        IF way = 'look' THEN SELECT remaining INTO found_left FROM stock WHERE event = 7; END IF;
+        IF way = 'note' THEN UPDATE stock SET note = seat WHERE event = 7; END IF;
+        IF way = 'try' THEN
+            BEGIN
+                UPDATE stock SET remaining = remaining - 600 WHERE event = 7;
+                RAISE division_by_zero;
+            EXCEPTION WHEN check_violation THEN RETURN -2; WHEN division_by_zero THEN RETURN -3;
+            END;
+        END IF;
+        UPDATE stock SET remaining = remaining - CASE way WHEN 'double' THEN 2 ELSE 1 END WHERE event = 7;
+        RETURN found_left;
+    END $$";
+const LEFT: &str = "SELECT remaining FROM stock WHERE event = 7";
+
+struct Shop {
+    world: World,
+    fan: Connection,
+    rival: Connection,
+    seat: u32,
+}
+
+impl Shop {
+    /// Twenty seats have been sold.
+    fn practised(checkout: impl Fn(&mut Shop)) -> Shop {
+        let mut world = World::new();
+        let (fan, rival) = (world.set_up(SHOP), world.connect());
+        let mut shop = Shop { world, fan, rival, seat: 99 };
+        (0..20).for_each(|_| checkout(&mut shop));
+        shop
+    }
+
+    fn next_keys(&mut self) -> [String; 3] {
+        self.seat += 1;
+        [0, 1000, 5000].map(|offset| (self.seat + offset).to_string())
+    }
+
+    fn call(&mut self, way: &str) -> String {
+        let [seat, payer, order] = self.next_keys();
+        self.world.ask(&mut self.fan, &format!("SELECT buy({seat}, {payer}, {order}, '{way}')"))
+    }
+
+    /// As a gateway runs one that has arrived whole.
+    fn pipeline(&mut self) {
+        let [seat, payer, order] = self.next_keys();
+        let steps: [(&str, &[&String]); 4] = [
+            ("UPDATE seats SET sold_to = 1 WHERE number = $1 AND sold_to IS NULL", &[&seat]),
+            ("UPDATE wallets SET balance = balance - 10 WHERE account = $1", &[&payer]),
+            ("INSERT INTO orders VALUES ($1, $2)", &[&order, &payer]),
+            ("UPDATE stock SET remaining = remaining - 1 WHERE event = 7", &[]),
+        ];
+        let steps =
+            steps.map(|(text, values)| (text, Vec::from_iter(values.iter().map(|it| Some(it.as_bytes())))));
+        let (session, client, formats) =
+            (&mut self.fan.session, &mut Transcript::default(), Formats::default());
+        self.world.cluster.block_on(async {
+            for (text, _) in &steps {
+                if session.exchangeable(text).is_none() {
+                    session.prepare(text, text, &[]).await.unwrap();
+                }
+            }
+            for (place, (text, values)) in steps.iter().enumerate() {
+                session.bind("", text, values, &formats, formats.clone()).await.unwrap();
+                if session.begin_foreseeing() {
+                    steps[place + 1..]
+                        .iter()
+                        .for_each(|(text, values)| _ = session.foresee((text, None), values, &formats));
+                }
+                session.execute("", 0, place + 1 == steps.len(), client).await.unwrap();
+            }
+            session.sync(client).await.unwrap();
+        });
+    }
+
+    fn rival(&mut self, text: &str) -> String {
+        self.world.ask(&mut self.rival, text)
+    }
+
+    fn take(&mut self, count: u32) {
+        assert_eq!(
+            self.rival(&format!("UPDATE stock SET remaining = remaining - {count} WHERE event = 7")),
+            "UPDATE 1"
+        );
+    }
+
+    fn count(&self, name: &str) -> u64 {
+        let metrics = self.fan.database.report().metrics;
+        metrics.into_iter().find(|it| it.0 == format!("gateway_{name}")).expect(name).1
+    }
+
+    /// A call with a head start, whose early rows lack the rival's last delta of `count`. Returns its answer.
+    fn call_behind(count: u32, way: &str) -> (Shop, String) {
+        let mut shop = Shop::practised(|shop| {
+            shop.take(1);
+            shop.call("");
+        });
+        let before = shop.count("head_starts_total");
+        shop.take(count);
+        let answer = shop.call(way);
+        assert_eq!(shop.count("head_starts_total"), before + 1, "{way}");
+        (shop, answer)
+    }
+}
+
+#[test]
+fn a_learned_call_or_pipeline_sends_all_of_its_lookups_and_checks_at_once() {
+    for checkout in [|shop: &mut Shop| assert_eq!(shop.call(""), "-1"), Shop::pipeline] {
+        let mut shop = Shop::practised(checkout);
+        let names =
+            ["head_starts_total", "waits_total{stage=\"lookup\"}", "checks_total", "checks_sent_early_total"];
+        let before = names.map(|name| shop.count(name));
+        for _ in 0..30 {
+            shop.take(1);
+            checkout(&mut shop);
+        }
+        let [head_starts, lookups, checks, early] = [0, 1, 2, 3].map(|it| shop.count(names[it]) - before[it]);
+        assert_eq!((head_starts, lookups, checks), (30, 4 * 30, early));
+        assert_eq!(shop.rival(LEFT), "920");
+    }
+}
+
+#[test]
+fn a_counter_that_is_read_after_all_is_current() {
+    assert_eq!(Shop::call_behind(100, "look").1, "860");
+}
+
+#[test]
+fn a_row_that_is_replaced_after_all_keeps_every_delta() {
+    assert_eq!(Shop::call_behind(100, "note").0.rival(LEFT), "859");
+}
+
+#[test]
+fn a_larger_delta_than_was_foreseen_is_judged_by_the_present_count() {
+    assert_eq!(Shop::call_behind(500, "try").1, "-2");
+    let (mut shop, answer) = Shop::call_behind(959, "double");
+    assert_eq!((&*answer, &*shop.rival(LEFT)), ("ERROR 23514", "1"));
+}
+
+#[test]
+fn a_delta_counts_from_the_epoch_of_its_early_row() {
+    let begin = |shop: &mut Shop, count| {
+        shop.world.ask(&mut shop.fan, "BEGIN");
+        shop.take(count);
+        assert_eq!(shop.call(""), "-1");
+    };
+    let mut shop = Shop::practised(|shop| {
+        begin(shop, 1);
+        shop.world.ask(&mut shop.fan, "COMMIT");
+    });
+    begin(&mut shop, 900);
+    // Its early grant runs out, so the checker works the count out from what the commit says it has seen.
+    shop.world.cluster.block_on(shop.fan.wait(1000));
+    shop.take(60);
+    assert_eq!(shop.world.ask(&mut shop.fan, "COMMIT"), "ERROR 40001");
+    assert_eq!(shop.rival(LEFT), "0");
+}
+
+#[test]
+fn a_call_sees_what_another_gateway_has_just_committed() {
+    for (change, answer) in [
+        ("UPDATE seats SET sold_to = 1 WHERE number = 120", "0"),
+        ("UPDATE seats SET price = 51 WHERE number = 120", "ERROR 23514"),
+        ("UPDATE wallets SET balance = balance - 41 WHERE account = 1120", "ERROR 23514"),
+        ("INSERT INTO orders VALUES (5120)", "ERROR 23505"),
+        ("UPDATE stock SET remaining = remaining - 980 WHERE event = 7", "ERROR 23514"),
+        (
+            "CREATE OR REPLACE FUNCTION buy(seat int, payer int, new_order int, way text) RETURNS int LANGUAGE sql AS 'SELECT 9'",
+            "9",
+        ),
+    ] {
+        let mut shop = Shop::practised(|shop| drop(shop.call("")));
+        assert!(!shop.rival(change).contains("ERROR"));
+        assert_eq!(shop.call(""), answer, "after {change}");
+    }
+}
