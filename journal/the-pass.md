@@ -37,7 +37,8 @@ Row security rules a pass out, and so do inquiries and most effects. An error ma
 
 **The session stays behind.** A pass skips one call, and leaves the flag that says that the client may know more than the gateway. So sequences, routines, deferred checks and the commit of a change of schema ask as they did.
 
-**A pass belongs to a thread,** since threads share no state. That makes more rows, which only a `REVOKE` reads. The threshold is 128 questions in 5 s, so that a gateway with many threads still reaches it.
+**A pass belongs to a thread,** since threads share no state. That makes more rows, which only a `REVOKE` reads. The threshold of 128 questions in 5 s is the whole gateway's.
+At first each thread had to reach it alone. Then a model of the target, with 24 threads to a gateway and 900 checkouts a second in all, gained nothing: its p99 stayed at 134 to 145 ms.
 
 **The successor vouches, and not the supervisor.** A supervisor starts a gateway only once it has reaped the last one, so the new process deletes what others in its *seat* have left. The seat is the inode and the birth time of the gateway's own directory, and [a name of the machine](#images-and-clones).
 A token in a file would come along in a copy, while the copied machine may yet wake. The top directory would not do, since a package or an image may have made it. Without a birth time the seat is random, and an operator is needed.

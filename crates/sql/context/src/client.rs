@@ -10,7 +10,7 @@ use futures_util::future::LocalBoxFuture;
 use planner::plan::OutputColumn;
 use types::{Environment, Error, Result, Value};
 
-use crate::services::passes::PassHolder;
+use crate::services::passes::{Demand, PassHolder};
 use crate::survey::{Question, Survey};
 use crate::temporary::{InMemory, TemporaryFile};
 
@@ -51,6 +51,11 @@ pub trait Host {
     /// In whose name this thread takes passes. Without one, every statement asks about its rights.
     fn holder(&self) -> Option<PassHolder> {
         None
+    }
+
+    /// The one that all threads of its gateway share.
+    fn demand_for_passes(&self) -> Demand {
+        Demand::default()
     }
 
     /// Sees to it that no earlier image of this machine's memory can go on with the open transactions of the sessions

@@ -50,6 +50,7 @@ pub struct Services {
     pub bulk: BulkSizes,
     pub leases: Leases,
     pub passes: passes::Passes,
+    demand: passes::Demand,
     pub samples: statistics::Samples,
     /// The size of the statements and plans that the newer generation of their cache has taken in.
     pub cached_bytes: Cell<usize>,
@@ -86,6 +87,7 @@ impl Services {
             bulk: host.bulk_sizes(),
             leases: Leases::default(),
             passes: Default::default(),
+            demand: host.demand_for_passes(),
             host,
             sequences: SequenceBlocks::default(),
             sequels: RefCell::default(),

@@ -70,6 +70,7 @@ pub struct Crew {
     /// See [`session::PassHolder`].
     seat: u64,
     process: u64,
+    demand: session::Demand,
     pub connections: Arc<Connections>,
     /// To the first thread.
     pub surveys: mpsc::Sender<survey::Event>,
@@ -127,6 +128,7 @@ impl Crew {
             gateway: config.endpoint.id(),
             seat: config.seat,
             process: rand::random(),
+            demand: Default::default(),
             connections: Connections::new(config.endpoint.id(), config.max_sessions, config.memory_bytes),
             surveys,
         });
@@ -467,6 +469,10 @@ impl session::Host for Machine {
             clears_seat: self.1 == 0,
             questions: session::QUESTIONS_FOR_A_PASS,
         })
+    }
+
+    fn demand_for_passes(&self) -> session::Demand {
+        self.0.demand.clone()
     }
 
     fn outdate_images(&self, login: u32) -> LocalBoxFuture<'static, ()> {

@@ -14,7 +14,7 @@ mod session;
 pub use catalog::Verifier;
 pub use context::activity::{Sessions, Waiter};
 pub use context::client::{BulkSizes, Canceller, Client, Completion, Formats, Host, Stride};
-pub use context::services::passes::{PassHolder, QUESTIONS_FOR_A_PASS};
+pub use context::services::passes::{Demand, PassHolder, QUESTIONS_FOR_A_PASS};
 pub use context::survey::{
     Answer, CancelKey, Costs, Holder, Question, Runner, SessionReport, StatementReport, Status, Stop, Survey,
 };

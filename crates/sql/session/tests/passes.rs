@@ -232,6 +232,23 @@ fn a_transaction_that_is_older_than_the_pass_asks_once() {
 }
 
 #[test]
+fn a_thread_that_seldom_asks_gets_a_pass_if_its_gateway_is_busy() {
+    let mut world = World::new();
+    world.demand = Some(Default::default());
+    let mut office = Office::in_world(world, GRANT);
+    assert!(office.earns_pass_for(READ));
+    office.clerk = office.world.connect_as("clerk");
+    office.tending = tending(&office.clerk);
+    let passes = [(); 2].map(|()| {
+        office.clerk_alone("ROLLBACK; BEGIN; SELECT 1");
+        let passes = office.clerk_alone(READ).1;
+        office.wait(200);
+        passes
+    });
+    assert_eq!(passes, [false, true]);
+}
+
+#[test]
 fn a_table_outside_the_pass_is_asked_about() {
     let mut office = Office::with_pass(GRANT);
     assert!(!office.clerk_alone("SELECT FROM office.notes, office.others").1);

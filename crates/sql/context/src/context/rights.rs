@@ -204,7 +204,7 @@ impl Context {
         self.rights
             .set_reduction(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
         if self.rights.are_reduced_for(self.role()) {
-            self.services.passes.note_loss(&self.user_of_passes());
+            self.services.note_loss(&self.user_of_passes());
         }
         self.require_standing()?;
         if has_strayed && self.rights.are_reduced() {

@@ -1,12 +1,13 @@
 //! Passes, by which a busy role's statements need not ask whether a right has been revoked.
 //!
-//! A thread that asks often for one role commits a row with the [`Terms`] on which it relies. From then on it is the
+//! Once a gateway asks often for one role, each thread that has to ask commits a row with the [`Terms`] on which it relies. From then on it is the
 //! author of a REVOKE who [waits](recall), until no row is left that gives more than the catalog does.
 //!
 //! Invariant: a statement goes by a pass only while its row exists, only if the row has all the rights of its transaction's
 //! catalog, and only if that transaction knows every change of schema up to the row's commit. So a REVOKE is either known
 //! to the statement, or later than the row, which its author then finds. Clocks decide only who has a pass.
 
+mod demand;
 mod recall;
 
 use std::cell::{Cell, RefCell};
@@ -23,13 +24,15 @@ use futures_util::future::select;
 use protocol::{ClusterVersion, Epoch, Key, Node, NodeId, TableId, Time, codec, timing};
 use transaction::Transaction;
 
+pub use self::demand::Demand;
 use super::Services;
 use crate::client::Signal;
 use crate::failure::Outcome;
 
-/// A pass is earned by this many questions within a [`PERIOD`].
+/// A pass is earned by this many questions of one gateway within a [`PERIOD`].
 pub const QUESTIONS_FOR_A_PASS: u32 = 128;
-/// It is given back after a whole period with less than an eighth of that many statements.
+/// It is given back after a whole period in which its thread has not used it, or its gateway has had less than an eighth
+/// of that many statements.
 const PERIOD: Duration = Duration::from_secs(5);
 /// Further users of one thread, and further objects of one pass, ask every time.
 const MOST_USERS: usize = 256;
@@ -69,8 +72,12 @@ struct Account {
     /// Never used for another account, so nothing that is late can disturb a later pass.
     key: Key,
     period_began: Cell<Time>,
-    /// In this period, whether they asked or not.
-    statements: Cell<u32>,
+    /// It has had a statement in this period.
+    is_used: Cell<bool>,
+    /// The statements that have gone by its pass, and that the [`Demand`] has yet to hear of.
+    uncounted: Cell<u32>,
+    /// What that last said.
+    demand: Cell<u32>,
     /// The objects that those which asked have needed.
     wanted: RefCell<BTreeSet<Oid>>,
     pass: RefCell<Option<Rc<Pass>>>,
@@ -160,14 +167,9 @@ impl Passes {
         pass.last_fit.set((known.version, fits));
         // Other work may have run meanwhile.
         let admits = fits && pass.is_held.get();
-        account.statements.update(|count| count.saturating_add(admits.into()));
+        account.uncounted.update(|count| count.saturating_add(admits.into()));
         self.statements.update(|count| count + u64::from(admits));
         admits.then_some(pass)
-    }
-
-    /// A pass is of no use to a role that keeps losing rights, and only holds up those who take them. So it counts anew.
-    pub(crate) fn note_loss(&self, user: &User) {
-        self.account(user).filter(|it| !it.may_have_row.get()).inspect(|it| it.statements.set(0));
     }
 
     /// Somebody has changed the schema, and may be waiting for a pass.
@@ -206,7 +208,9 @@ impl Services {
                         self.host.random(),
                     ]),
                     period_began: self.database.now().into(),
-                    statements: Cell::new(0),
+                    is_used: Cell::new(false),
+                    uncounted: Cell::new(0),
+                    demand: Cell::new(0),
                     wanted: RefCell::default(),
                     pass: RefCell::default(),
                     may_have_row: Cell::new(false),
@@ -217,10 +221,23 @@ impl Services {
                 account
             }
         };
-        account.statements.update(|count| count.saturating_add(1));
         account.want(needs);
-        if account.statements.get() == holder.questions {
+        let demand_before = account.demand.get();
+        self.count_statements(user, &account, 1);
+        if (demand_before + 1..=account.demand.get()).contains(&holder.questions) {
             passes.has_work.raise();
+        }
+    }
+
+    fn count_statements(&self, user: User, account: &Account, statements: u32) {
+        account.is_used.update(|it| it || statements > 0);
+        account.demand.set(self.demand.add(user, statements, self.host.now_micros()));
+    }
+
+    /// A pass is of no use to a role that keeps losing rights, and only holds up those who take them. So it counts anew.
+    pub(crate) fn note_loss(&self, user: &User) {
+        if self.passes.account(user).is_some_and(|it| !it.may_have_row.get()) {
+            self.demand.forget(user);
         }
     }
 
@@ -270,10 +287,11 @@ impl Services {
 
     async fn tend_account(&self, holder: PassHolder, user: User, account: &Account) {
         let now = self.database.now();
-        let is_earned = account.statements.get() >= holder.questions;
+        self.count_statements(user, account, account.uncounted.take());
+        let is_earned = account.is_used.get() && account.demand.get() >= holder.questions;
         if now - account.period_began.get() >= PERIOD {
             account.period_began.set(now);
-            let is_busy = account.statements.take() >= holder.questions.div_ceil(8);
+            let is_busy = account.is_used.take() && account.demand.get() >= holder.questions.div_ceil(8);
             account.is_closing.update(|it| it || !(is_earned || is_busy && account.may_have_row.get()));
         }
         let is_due = match &*account.pass.borrow() {

@@ -34,11 +34,16 @@ struct SimulatedHost {
     are_surveys_lost: Rc<Cell<bool>>,
     holder: Option<session::PassHolder>,
     are_images_kept: Rc<Cell<bool>>,
+    demand: Option<session::Demand>,
 }
 
 impl Host for SimulatedHost {
     fn holder(&self) -> Option<session::PassHolder> {
         self.holder
+    }
+
+    fn demand_for_passes(&self) -> session::Demand {
+        self.demand.clone().unwrap_or_default()
     }
 
     fn outdate_images(&self, _: u32) -> LocalBoxFuture<'static, ()> {
@@ -244,6 +249,8 @@ pub struct World {
     pub are_surveys_lost: Rc<Cell<bool>>,
     /// In whose name the gateways of later connections take passes.
     pub holder: Option<session::PassHolder>,
+    /// If present, the engines of later connections count their questions together, as the threads of one gateway do.
+    pub demand: Option<session::Demand>,
     /// No gateway gets done with outdating the images of its memory.
     pub are_images_kept: Rc<Cell<bool>>,
     engines: Engines,
@@ -271,6 +278,7 @@ impl World {
             silent_gateways: Rc::default(),
             are_surveys_lost: Rc::default(),
             holder: None,
+            demand: None,
             are_images_kept: Rc::default(),
             engines: Engines::default(),
         }
@@ -309,6 +317,7 @@ impl World {
             silent: self.silent_gateways.clone(),
             are_surveys_lost: self.are_surveys_lost.clone(),
             holder: self.holder,
+            demand: self.demand.clone(),
             are_images_kept: self.are_images_kept.clone(),
         };
         let gateway = self.cluster.add_gateway();
