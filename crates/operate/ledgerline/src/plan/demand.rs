@@ -19,6 +19,7 @@ const READS_PER_STORAGE_CORE: f64 = 10_500.0;
 const COMMITS_PER_CHECKER_CORE: f64 = 3_750.0;
 const COMMITS_PER_PARTITION: f64 = 6_250.0;
 const COMMITS_PER_JOURNAL: f64 = 6_250.0;
+const COMMITS_PER_SHARD: f64 = 50_000.0;
 const READS_PER_COMMIT: u32 = 10;
 /// A router sends each cut to every storage machine of its shard.
 const STORAGE_MACHINES_PER_SHARD: usize = 25;
@@ -101,7 +102,7 @@ impl Demand {
             .subscribers
             .get_or_insert(storage.hosts.max(storage.cores / 2).next_multiple_of(REPLICAS).min(9_999));
         counts.shards.get_or_insert(
-            needs.shards(storage).min(supply(hosts, Role::Router).hosts / ROUTERS_PER_SHARD).max(1),
+            needs.shards(storage).min(supply(hosts, Role::Router).hosts.div_ceil(ROUTERS_PER_SHARD)).max(1),
         );
         let short = LEAST_HOSTS.iter().filter_map(|&(role, _)| {
             let (cores, needed) = (supply(hosts, role).cores, needs.cores(role));
@@ -152,7 +153,7 @@ impl Needs {
         let usual = subscribers
             .div_ceil(SUBSCRIBERS_PER_SHARD)
             .max(storage.hosts.div_ceil(STORAGE_MACHINES_PER_SHARD));
-        self.counts.shards.unwrap_or(usual.min(BUCKETS))
+        self.counts.shards.unwrap_or(at_least(usual, self.commits / COMMITS_PER_SHARD).min(BUCKETS))
     }
 
     /// How much of what it needs a role has, where 1 is all. It is zero while the role cannot do without a further host.
