@@ -70,22 +70,26 @@ EXPLAIN INSERT INTO stock VALUES (1, 1) ON CONFLICT (event) DO UPDATE SET sold =
 EXPLAIN UPDATE stock SET sold = sold + 2 WHERE event = 1 RETURNING sold;
 --> QUERY PLAN:text
 --> Update on stock
+-->   No Delta: RETURNING, a policy or a view's check reads a column that it sets. Leave that column out
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
 EXPLAIN UPDATE stock SET sold = sold + 2 WHERE event = 1 AND sold % 2 = 0;
 --> QUERY PLAN:text
 --> Update on stock
+-->   No Delta: a condition or a CHECK does more than compare the counter with a bound. Write it as n >= x
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
 -->         Filter: ((stock.sold % 2) = 0)
 EXPLAIN UPDATE stock SET sold = sold + 1, capacity = capacity + 1 WHERE event = 1;
 --> QUERY PLAN:text
 --> Update on stock
+-->   No Delta: a condition or a CHECK does more than compare the counter with a bound. Write it as n >= x
 -->   ->  Index Scan using stock_pkey on stock
 -->         Index Cond: event = 1
 EXPLAIN UPDATE orders SET account = account + 1 WHERE id = 1;
 --> QUERY PLAN:text
 --> Update on orders
+-->   No Delta: a column that it sets is in an index, a foreign key, a partition's key or a generated column. Take it out of those
 -->   ->  Index Scan using orders_pkey on orders
 -->         Index Cond: id = 1
 -- A subquery's rows are keys to look up, and a pattern's start is a range.

@@ -8,6 +8,8 @@ use crate::row::Columns;
 pub enum LockMode {
     /// Before `put` or `delete`.
     Write,
+    /// The same for what is left to a statement that can get only some of its rows. It lets others pass.
+    WriteRest,
     /// Goes with a write elsewhere, and any number may hold it at once. As with `Write`, the commit does not depend on it.
     SharedWrite,
     /// `FOR UPDATE`: counts as a write of the row even if none follows.
@@ -31,7 +33,9 @@ impl LockMode {
     /// What to ask the row's checker for.
     pub fn queue_mode(self) -> QueueMode {
         match self {
-            LockMode::Write | LockMode::Update | LockMode::UpdateParent => QueueMode::Exclusive,
+            LockMode::Write | LockMode::WriteRest | LockMode::Update | LockMode::UpdateParent => {
+                QueueMode::Exclusive
+            }
             LockMode::Share | LockMode::ShareAndMark | LockMode::SharedWrite => QueueMode::Share,
             LockMode::SharedUpdate | LockMode::Child | LockMode::ChildAtCommit => QueueMode::Add,
         }

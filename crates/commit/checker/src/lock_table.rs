@@ -1,13 +1,14 @@
 //! Fair queues for contested rows.
 //!
 //! A queue entry is granted when no conflicting entry is ahead of it and no pending attempt could still change the row.
-//! Entries are queued in the order of arrival, with four exceptions: see [`Queue::overtake`],
+//! Entries are queued in the order of arrival, with five exceptions: see [`Queue::overtake`], [`partial_losers`],
 //! [`Queue::put_hints_last`], [`Queue::advance_sharer`] and [`slow_gateways`]. A queue entry goes when its gateway gives it back, or else as
 //! [`lease_id`] says.
 
 mod awaited;
 mod doubts;
 mod lease_id;
+mod partial_losers;
 mod slow_gateways;
 pub mod tables;
 
@@ -83,6 +84,7 @@ pub struct Queue {
     entries: VecDeque<(TransactionId, QueueMode)>,
     /// No more than this many entries lead up to the last that was taken by overtaking.
     overtaken_through: u32,
+    last: partial_losers::Last,
     stirred: bool,
     /// What was known of the key when its history was about to be left behind, by this checker or an earlier one.
     pub unchanged: Option<Box<Unchanged>>,
@@ -127,6 +129,8 @@ struct Requester {
     waiting: Option<Box<(u64, LockRequest, WaitLimit)>>,
     /// It has been told that the lock is its own once the holder commits, which it may see before we do.
     is_heir: bool,
+    /// It has given up its places to go [last](partial_losers), which it does only once.
+    has_gone_last: bool,
     /// See [`doubts`].
     doubted_since: Option<Time>,
 }
@@ -196,7 +200,7 @@ impl Queue {
     /// Whoever is behind another's shared queue entry that it conflicts with has not been told that its lock has
     /// been granted, nor that it is next. So to join those sharers takes nothing from anybody but time.
     fn advance_sharer(&mut self, entry: (TransactionId, QueueMode), precedence: Precedence) {
-        if precedence == Precedence::None || !entry.1.is_shared() {
+        if matches!(precedence, Precedence::None | Precedence::Last) || !entry.1.is_shared() {
             return;
         }
         let sharers = self.entries.iter().take_while(|(_, mode)| *mode == entry.1).count();
@@ -252,6 +256,7 @@ impl Queue {
     }
 
     fn leave(&mut self, transaction: TransactionId) {
+        self.leave_last(transaction);
         let front = self.entries.iter().take(self.overtaken_through as usize);
         self.overtaken_through = front.filter(|(other, _)| *other != transaction).count() as u32;
         self.entries.retain(|(other, _)| *other != transaction);
@@ -446,8 +451,14 @@ impl Requester {
         let mut queue = slot.queue.borrow_mut();
         if queue.join(request.transaction, request.mode) {
             self.add_slot(slot);
-            if request.holds_contested_row {
-                queue.overtake();
+            match request.precedence {
+                Precedence::Last => queue.put_newest_last(),
+                _ if request.holds_contested_row => queue.overtake(),
+                _ => queue.pass_last(),
+            }
+        } else if request.precedence == Precedence::Last {
+            if !self.has_gone_last {
+                self.has_gone_last = queue.go_last(request.transaction);
             }
         } else {
             queue.advance_sharer((request.transaction, request.mode), request.precedence);

@@ -202,6 +202,8 @@ impl Transaction {
         if matches!(mode, LockMode::Child | LockMode::ChildAtCommit) {
             return rarely(|| self.queue_for_existence(keys, mode, wait)).await;
         }
+        self.state().statements.has_lost_part |= mode == LockMode::WriteRest;
+        let mode = if mode == LockMode::WriteRest { LockMode::Write } else { mode };
         match self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
             // The checker may be full of those who wait for the client's transaction that this one serves.
             Err(Error::Unavailable("a checker")) if self.state().is_internal => return Ok(()),
@@ -239,6 +241,7 @@ impl Transaction {
         if !self.state().queue_entries.tables.is_empty() {
             rarely(|| self.catch_up_with_tables(keys)).await?;
         }
+        self.state().statements.note_wanted(keys);
         let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode, is_write, wait).await? {
             // It waits for that row alone, so a cycle that remains is the client's own.
@@ -286,6 +289,7 @@ impl Transaction {
                     Waited::Divided => {}
                     Waited::GaveWay(awaited) => return Ok(Some(awaited)),
                     Waited::Changed(news) => {
+                        self.state().statements.note_contested(statement);
                         rarely(|| self.prepare_rerun(keys, mode, news)).await?;
                         return Err(Error::Rerun);
                     }
@@ -386,7 +390,7 @@ impl Transaction {
             LockMode::Write if self.isolation() == Isolation::ReadCommitted => {
                 self.state().queue_entries.note_row_to_write(key)
             }
-            LockMode::Write | LockMode::SharedWrite => {}
+            LockMode::Write | LockMode::WriteRest | LockMode::SharedWrite => {}
             LockMode::Update => self.state().writes.touch(key),
             LockMode::UpdateParent => {
                 let state = &mut *self.state();

@@ -130,7 +130,8 @@ function findings({ problems, starved, warnings: notices, processes }, { hottest
   const turnedAway = ready.reduce((sum, it) => sum + (it.rates.gateway_admission_refusals_total ?? 0), 0);
   if (turnedAway > 0) warnings.unshift(`The cluster is overloaded: gateways turn away ${show(turnedAway)} transactions a second`);
   if (hottest?.contentions_per_s > HOT_PER_S) {
-    warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second`);
+    const cause = hottest.no_delta ? `. Its update is no delta, because ${hottest.no_delta}` : "";
+    warnings.unshift(`${hottest.row} is hot: transactions wait or lose on it ${show(hottest.contentions_per_s)} times a second${cause}`);
   }
   const all = [...problems.map((text) => element("li", "broken", text)), ...warnings.map((text) => element("li", "", text))];
   const more = all.splice(MAX_FINDINGS).length;
@@ -224,7 +225,7 @@ function draw({ status, activity }) {
   fill("totals", totals(status.processes));
   fill("disks", disks(status.processes));
   fill("rows", ranking(activity.hottest_rows, "Nothing is contended.", (it) =>
-    ({ label: it.row, weight: it.contentions_per_s, figures: [`${show(it.contentions_per_s)}/s`] })));
+    ({ label: it.no_delta ? `${it.row}: no delta, because ${it.no_delta}` : it.row, weight: it.contentions_per_s, figures: [`${show(it.contentions_per_s)}/s`] })));
   fill("statements", ranking(activity.slowest_statements, "No statement has run lately.", (it) =>
     ({ label: it.text, weight: it.mean_ms, figures: [`${show(it.mean_ms)} ms`, `${show(it.calls_per_s)}/s`] })));
 }

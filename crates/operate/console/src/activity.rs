@@ -59,6 +59,8 @@ pub struct Summary {
 struct HotRow {
     row: String,
     contentions_per_s: f64,
+    /// What keeps its updates from being deltas, and what to change.
+    no_delta: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -97,6 +99,14 @@ impl Activity {
         }
     }
 
+    fn cause_of(&self, row: &str) -> Option<String> {
+        let causes = labelled(&self.recent, "gateway_row_contention_causes_total{cause=");
+        let own = causes.filter_map(|(cause, rate)| {
+            Some((cause.strip_prefix(row)?.strip_prefix(": ")?.to_owned(), rate))
+        });
+        own.max_by(|one, other| one.1.total_cmp(&other.1)).map(|(cause, _)| cause)
+    }
+
     pub fn summary(&self) -> Summary {
         let unlabelled =
             |rates: &Rates| rates.clone().into_iter().filter(|(name, _)| !name.contains('{')).collect();
@@ -116,7 +126,11 @@ impl Activity {
             rates: self.nodes.iter().map(|(node, reading)| (node.0, unlabelled(&reading.rates))).collect(),
             waits_ms: stages.map(|(stage, _, mean_ms)| (stage, mean_ms)).collect(),
             hottest_rows: top(
-                rows.map(|(row, contentions_per_s)| HotRow { row, contentions_per_s }),
+                rows.map(|(row, contentions_per_s)| HotRow {
+                    no_delta: self.cause_of(&row),
+                    row,
+                    contentions_per_s,
+                }),
                 |row| row.contentions_per_s,
             ),
             slowest_statements: top(statements, |statement| statement.mean_ms),

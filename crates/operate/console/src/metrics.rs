@@ -7,7 +7,7 @@ use runtime::Exposition;
 use std::collections::BTreeSet;
 
 /// Its label holds the key of a row, which may be a customer's address.
-const HOT_ROWS: &str = "gateway_row_contentions_total";
+const HOT_ROWS: &str = "gateway_row_contention";
 
 impl Monitor {
     /// A node that does not answer shows only as not answering and not ready.

@@ -19,6 +19,7 @@ use std::time::Duration;
 use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
 use futures_util::future::try_join_all;
 use planner::expression::Effect;
+use planner::plan::no_delta::NoDelta;
 use protocol::{Epoch, HashMap, rarely, timing};
 use transaction::Transaction;
 use types::{Error, Field, Type, Value, code};
@@ -84,7 +85,8 @@ pub async fn call(
         return Err(Failure::CounterMatters);
     }
     if shows_order {
-        transaction.lock_rows_of_deltas(context.lock_wait()).await?;
+        let locked = transaction.lock_rows_of_deltas(context.lock_wait()).await?;
+        locked.iter().for_each(|row| context.services.note_no_delta(row, NoDelta::Draw));
     }
     let remember = |value: i64| {
         let values = &mut *context.sequence_values.borrow_mut();

@@ -23,6 +23,8 @@ use std::time::Duration;
 
 use catalog::{Catalog, Oid};
 use futures_util::future::{Either, select};
+use futures_util::lock::Mutex;
+use planner::plan::no_delta::NoDelta;
 use protocol::{Epoch, timing};
 use transaction::{Database, Transaction};
 use types::Value;
@@ -46,6 +48,8 @@ pub struct Services {
     pub host: Rc<dyn Host>,
     pub sequences: SequenceBlocks,
     pub(crate) sequels: RefCell<serials::Sequels>,
+    /// See [`Self::note_no_delta`]. It starts afresh when it is full.
+    no_deltas: RefCell<protocol::HashMap<Option<protocol::TableId>, NoDelta>>,
     pub queues: queues::Queues,
     pub bulk: BulkSizes,
     pub leases: Leases,
@@ -91,6 +95,7 @@ impl Services {
             host,
             sequences: SequenceBlocks::default(),
             sequels: RefCell::default(),
+            no_deltas: RefCell::default(),
             queues: Default::default(),
             samples: Default::default(),
             cached_bytes: Cell::new(0),
@@ -312,5 +317,19 @@ impl Services {
         let time = (self.host.now_micros() << 8).max(last + 1);
         self.row_id.set((time, own));
         [time.to_be_bytes(), own.to_be_bytes()].as_flattened().into()
+    }
+
+    /// Remembers why an update has had to queue for `row`.
+    pub fn note_no_delta(&self, row: &protocol::Key, why: NoDelta) {
+        let no_deltas = &mut *self.no_deltas.borrow_mut();
+        if no_deltas.len() >= protocol::limits::HINTS {
+            no_deltas.clear();
+        }
+        no_deltas.insert(row.table(), why);
+    }
+
+    /// What kept the last update that has queued in the table of `row` from being a delta.
+    pub fn advice_on(&self, row: &protocol::Key) -> Option<&'static str> {
+        self.no_deltas.borrow().get(&row.table()).map(|why| why.advice())
     }
 }

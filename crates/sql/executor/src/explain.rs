@@ -408,6 +408,7 @@ fn describe_write(write: &Write, details: &mut Vec<(&str, String)>) -> String {
         let names = update.assignments.iter().map(|(place, _)| table.columns[*place].name.as_str());
         details.push(("Deltas", names.collect::<Vec<_>>().join(", ")));
     }
+    details.extend(write.update().and_then(|it| it.no_delta).map(|why| ("No Delta", why.advice().into())));
     let verb = match write.action {
         Action::Insert { .. } => "Insert",
         Action::Update(_) => "Update",

@@ -314,6 +314,7 @@ fn without_literals(statement: &str, out: &mut String) {
 pub struct Rankings {
     statements: Ranking,
     rows: Ranking,
+    causes: Ranking,
 }
 
 #[derive(Default)]
@@ -332,6 +333,11 @@ impl Rankings {
         self.rows.add(label(row), count, count);
     }
 
+    /// For those contentions that came of an update which is no delta.
+    pub fn add_cause(&mut self, row: &str, advice: &str, count: u64) {
+        self.causes.add(&format!("{}: {advice}", label(row)), count, count);
+    }
+
     pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
         let statements = self.statements.0.iter().flat_map(|(text, tally)| {
             [("calls", tally.count), ("microseconds", tally.amount)].map(|(unit, value)| {
@@ -341,7 +347,10 @@ impl Rankings {
         let row = |(row, tally): (&String, &Tally)| {
             (format!("gateway_row_contentions_total{{row={}}}", quoted(row)), tally.count)
         };
-        statements.chain(self.rows.0.iter().map(row))
+        let cause = |(cause, tally): (&String, &Tally)| {
+            (format!("gateway_row_contention_causes_total{{cause={}}}", quoted(cause)), tally.count)
+        };
+        statements.chain(self.rows.0.iter().map(row)).chain(self.causes.0.iter().map(cause))
     }
 }
 

@@ -406,13 +406,15 @@ impl Worker {
     fn rank(&self) {
         let mut contended: Vec<_> = self.database.take_contended().into_iter().collect();
         contended.sort_unstable_by_key(|(_, count)| std::cmp::Reverse(*count));
-        let named = contended
-            .iter()
-            .take(crate::metrics::MAX_RANKED)
-            .filter_map(|(key, count)| Some((self.engine.name_row(key)?, *count)));
+        let named = contended.iter().take(crate::metrics::MAX_RANKED).filter_map(|(key, count)| {
+            Some((self.engine.name_row(key)?, *count, self.engine.advice_on(key)))
+        });
         let named: Vec<_> = named.collect();
         let mut rankings = self.crew.rankings();
-        named.iter().for_each(|(row, count)| rankings.add_contention(row, *count));
+        for (row, count, advice) in named {
+            rankings.add_contention(&row, count);
+            advice.inspect(|advice| rankings.add_cause(&row, advice, count));
+        }
         self.timings.collect_into(&mut rankings);
     }
 

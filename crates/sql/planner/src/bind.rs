@@ -320,7 +320,7 @@ fn compile_with(
         let mut query = binder.statement(statement)?;
         has_set_function.set(binder.inlining.has_call);
         let references = binder.references.clone();
-        let made_deltas = allow_deltas && binder.choose_deltas(&mut query);
+        let made_deltas = binder.choose_deltas(&mut query, allow_deltas);
         let tag = match statement {
             Syntax::InsertStmt(_) => "INSERT 0",
             Syntax::UpdateStmt(_) => "UPDATE",
@@ -342,12 +342,7 @@ fn compile_with(
     };
     let (mut program, references, made_deltas) = compile(true)?;
     if made_deltas {
-        let plain = compile(false)?.0;
-        // Giving up on deltas means starting again, which must come before anything has had an effect.
-        if program.nesting.is_interleaved {
-            return Ok((plain, references));
-        }
-        program.without_deltas = Some(Box::new(plain));
+        program.without_deltas = Some(Box::new(compile(false)?.0));
     }
     Ok((program, references))
 }
@@ -448,12 +443,16 @@ impl<'a> Binder<'a> {
         self.require_named_columns().map(|()| query)
     }
 
+    /// See [`Nesting::is_interleaved`].
+    fn is_interleaved(&self) -> bool {
+        self.calls_volatile() || self.has_before_triggers || self.changes_rows && self.may_reach_volatile()
+    }
+
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
         self.require_named_columns()?;
         let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
-        let is_watched = self.changes_rows && self.may_reach_volatile();
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             targets: Vec::new(),
@@ -463,7 +462,7 @@ impl<'a> Binder<'a> {
             fires_stable: self.fires_stable,
             has_effects: self.has_effects,
             asks_for_writers: self.asks_for_writers.get(),
-            is_interleaved: calls_volatile || self.has_before_triggers || is_watched,
+            is_interleaved: self.is_interleaved(),
             changes_row_by_row: false,
             only_routines_write: (calls_volatile || self.notifies)
                 && !self.writes

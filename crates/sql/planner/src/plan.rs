@@ -12,6 +12,7 @@ mod inverted;
 mod key_lock;
 mod layout;
 pub mod lowered;
+pub mod no_delta;
 mod opened;
 mod parts;
 mod pinned;
@@ -683,6 +684,8 @@ pub struct Update {
     pub counters: Vec<Counter>,
     /// With deltas, the columns that the bounds and the rest of the statement depend on.
     pub looked_at: Columns,
+    /// Present if it sets a number without deltas.
+    pub no_delta: Option<no_delta::NoDelta>,
 }
 
 impl Update {

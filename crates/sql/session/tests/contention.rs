@@ -167,3 +167,35 @@ fn a_counter_in_coalesce_gets_deltas_once_it_is_not_null() {
     assert_eq!(world.ask(&mut first, "COMMIT"), "COMMIT");
     assert_eq!(world.ask(&mut first, "SELECT orders FROM users"), "13");
 }
+
+#[test]
+fn a_party_that_has_lost_a_seat_queues_behind_one_that_has_lost_none() {
+    let setup = "CREATE TABLE seats (show int, id int, fan text, PRIMARY KEY (show, id));
+        INSERT INTO seats VALUES (1, 1), (1, 2); CREATE TABLE chairs (show int, id int, PRIMARY KEY (show, id))";
+    for (take, tag) in [
+        ("INSERT INTO chairs SELECT 1, unnest(ARRAY[#]) ON CONFLICT DO NOTHING", "INSERT 0"),
+        ("UPDATE seats SET fan = 'me' WHERE show = 1 AND id IN (#) AND fan IS NULL", "UPDATE"),
+    ] {
+        let [first, second, both] = ["1", "2", "1, 2"].map(|seats| take.replace('#', seats));
+        crate::support::story::tell_at(
+            "REPEATABLE READ",
+            setup,
+            &format!(
+                "
+                a BEGIN; {first}
+                b BEGIN; {second}
+                c BEGIN; {second}   => …
+                d BEGIN; {both}     => …
+                a COMMIT
+                d …                 => …
+                e BEGIN; {second}   => …
+                b ROLLBACK
+                c …                 => BEGIN; {tag} 1
+                c ROLLBACK
+                e …                 => BEGIN; {tag} 1
+                e ROLLBACK
+                d …                 => BEGIN; {tag} 1"
+            ),
+        );
+    }
+}

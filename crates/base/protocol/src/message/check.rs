@@ -433,6 +433,9 @@ pub enum Precedence {
     /// Everybody. Its session has the lock in a durable form, so whoever was granted the key is waiting for that,
     /// and will ask again.
     OverAll,
+    /// Nobody, and in any mode it lets others pass for a while. Its statement has lost some of its rows, and so is likely
+    /// to give these back. From version 10.
+    Last,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

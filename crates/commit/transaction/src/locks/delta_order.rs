@@ -16,13 +16,14 @@ use protocol::{Key, rarely};
 impl Transaction {
     /// Must come before the transaction draws a number that tells its place among others. It never has the statement run
     /// again. If a row has changed, the snapshot follows, and if that cannot be, it fails as the commit would have.
-    pub async fn lock_rows_of_deltas(&self, wait: Wait) -> Result<()> {
+    /// Returns the rows that it has locked.
+    pub async fn lock_rows_of_deltas(&self, wait: Wait) -> Result<Vec<Key>> {
         let rows = self.state().writes.unlocked_deltas();
         if !rows.is_empty() {
             rarely(|| self.await_rows_of_deltas(&rows, wait)).await?;
             rows.iter().for_each(|key| self.note_locked(key, LockMode::Update, Standing::Lock));
         }
-        Ok(())
+        Ok(rows)
     }
 
     /// All take their rows in the order of the keys, so transfers in opposite directions make no cycle.

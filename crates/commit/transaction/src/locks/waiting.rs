@@ -17,7 +17,7 @@ use futures_util::future::select;
 use protocol::message::check::{
     LockLeaseId, LockRequest, News, Precedence, Question, QueueMode, Reply, WaitLimit,
 };
-use protocol::{Key, Node, TableId, TransactionId, limits, rarely};
+use protocol::{ClusterVersion, Key, Node, TableId, TransactionId, limits, rarely};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -366,7 +366,14 @@ impl Transaction {
         let checker = self.database.checker_of(keys[0]).await?;
         let (request, check) =
             (self.enter_queues(checker, keys, mode), self.check_with_lock_request(checker, keys, mode));
-        let precedence = lock_wait.suspicious_from.map_or(Precedence::None, |_| Precedence::OverWaiters);
+        let goes_last = self.state().statements.has_lost_part
+            && mode == QueueMode::Exclusive
+            && self.database.cluster_version() >= ClusterVersion::V10;
+        let precedence = match lock_wait.suspicious_from {
+            Some(_) => Precedence::OverWaiters,
+            None if goes_last => Precedence::Last,
+            None => Precedence::None,
+        };
         lock_wait.passes_hints = lock_wait.is_over();
         let request = LockRequest { passes_hints: lock_wait.passes_hints, precedence, ..request };
         let question = Question::Lock { request, wait, check };

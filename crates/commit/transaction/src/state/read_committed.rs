@@ -61,6 +61,10 @@ pub(crate) struct Statements {
     pub(super) log_excerpts: Seldom<Vec<LogExcerpt>>,
     /// A row that the running statement had found has been given another key.
     pub(crate) has_met_move: bool,
+    /// A few rows that the running statement wanted together, when one of them changed.
+    contested: Seldom<Vec<Key>>,
+    /// It can get only some of the rows that it wants, and so [queues last](protocol::message::check::Precedence::Last).
+    pub(crate) has_lost_part: bool,
     /// See [`Transaction::note_awaited`].
     awaited: Seldom<BTreeSet<Key>>,
     /// See [`Transaction::pass_others_with_deltas`].
@@ -117,7 +121,18 @@ impl Statements {
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
         (self.has_met_move, self.fresh_starts) = (false, 0);
-        (self.awaited, self.log_excerpts) = Default::default();
+        (self.awaited, self.log_excerpts, self.contested, self.has_lost_part) = Default::default();
+    }
+
+    pub(crate) fn note_contested(&mut self, rows: &[Key]) {
+        if (2..=limits::SHORT_LIST).contains(&rows.len()) {
+            *self.contested = rows.to_vec();
+        }
+    }
+
+    pub(crate) fn note_wanted(&mut self, rows: &[Key]) {
+        self.has_lost_part |= (1..self.contested.len()).contains(&rows.len())
+            && rows.iter().all(|row| self.contested.contains(row));
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.

@@ -160,7 +160,8 @@ impl Execution<'_> {
     async fn lock_found(&self, write: &Write, rows: &[Key]) -> Outcome<()> {
         match &write.action {
             Action::Update(update) if !update.counters.is_empty() => Ok(()),
-            _ => self.lock_to_change(rows, self.keeps_out_children(write)).await,
+            _ => (self.lock_to_change(rows, self.keeps_out_children(write)).await)
+                .inspect_err(|_| note_wait_of(self.context, write, rows)),
         }
     }
 
@@ -225,5 +226,13 @@ impl Execution<'_> {
         self.caller.is_none()
             && self.program.ctes.is_empty()
             && scan.filter.iter().chain(bounds).all(is_plain)
+    }
+}
+
+/// For operators, once `write` has waited for these `rows`.
+#[cold]
+pub(crate) fn note_wait_of(context: &context::Context, write: &Write, rows: &[Key]) {
+    if let Some((row, why)) = rows.first().zip(write.update().and_then(|update| update.no_delta)) {
+        context.services.note_no_delta(row, why);
     }
 }

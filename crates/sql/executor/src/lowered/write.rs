@@ -19,6 +19,7 @@ use transaction::{FoundRows, Isolation, LockMode, Transaction};
 use types::Value;
 
 use super::{Flow, Frame, Halt, Output};
+use crate::locking::found_rows::note_wait_of;
 use crate::locking::{MOST_LOCKS, lock_first, lock_rows_to_write};
 use crate::query::by_key::few_keys;
 use crate::query::inverted::in_full;
@@ -251,7 +252,8 @@ impl<'a> Writer<'a> {
         } else if has_several && rows.iter().flatten().any(|row| row.len() > LONGEST_ROW_BYTES) {
             return Err(self.sit_out());
         } else if !has_deltas {
-            pinned(|| self.lock_to_write(&keys)).await?;
+            let locked = pinned(|| self.lock_to_write(&keys)).await;
+            locked.inspect_err(|_| note_wait_of(self.frame.context, write, &keys))?;
         }
         let is_in_place = is_in_place && matches!(self.plan.foreign_keys, ForeignKeys::Nothing);
         let (mut in_place, mut changes) = (Vec::with_capacity(keys.len()), Vec::new());

@@ -68,7 +68,9 @@ pub(crate) async fn find_conflicts(
     }
     if !to_lock.is_empty() {
         let wait = context.lock_wait();
-        uncharged_if_many(&to_lock, pin!(transaction.hint(&to_lock, LockMode::Write, wait))).await?;
+        let is_rest = clause.update.is_none() && to_lock.len() < probes.len();
+        let mode = if is_rest { LockMode::WriteRest } else { LockMode::Write };
+        uncharged_if_many(&to_lock, pin!(transaction.hint(&to_lock, mode, wait))).await?;
         // Unless keys are locked, the turn at one that is absent only spares a rival its failure.
         if !context.locks_keys() {
             to_lock = found.iter().flatten().filter(|_| locks_rows).map(|row| row.0.clone()).collect();

@@ -10,9 +10,10 @@
 use types::Type;
 
 use crate::plan::expression::{Comparison, Expr, Op, Slot};
+use crate::plan::no_delta::NoDelta;
 use crate::plan::{Counter, CounterBound, Layout, Slots, Update};
 
-/// Changes nothing and returns `None` unless it succeeds. Guards on counters move from `filter`
+/// Changes nothing unless it succeeds. Guards on counters move from `filter`
 /// into the update's own condition, so that finding the row does not look at them.
 pub fn make_deltas(
     update: &mut Update,
@@ -20,22 +21,9 @@ pub fn make_deltas(
     layout: &Layout,
     first: Slot,
     observers: &[&Expr],
-) -> Option<()> {
+) -> Result<(), NoDelta> {
     let slots: Vec<Slot> = update.assignments.iter().map(|(place, _)| first + place).collect();
     let reads_assigned = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
-    let indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
-    let forks = layout.family.iter().flat_map(|family| family.root.forks());
-    let routed = forks.flat_map(|fork| &fork.keys).chain(layout.lineage.iter().flat_map(|it| &it.keys));
-    let mut structural = indexed.chain(routed).chain(layout.generated.iter().map(|(_, value)| value));
-    let included = layout.table.indexes.iter().flat_map(|index| index.stored_columns());
-    let mut copied = layout.table.foreign_keys.iter().flat_map(|key| &key.columns).chain(included);
-    if structural.any(|expr| reads_assigned(&expr.shifted(first)))
-        || layout.family.as_ref().is_some_and(|family| !family.allows_deltas())
-        || copied.any(|place| slots.contains(&(first + place)))
-        || observers.iter().any(|observer| reads_assigned(observer))
-    {
-        return None;
-    }
     let (stamps, sums): (Vec<_>, Vec<_>) =
         update.assignments.iter().cloned().partition(|(place, _)| is_time(layout.table.columns[*place].ty));
     let mut read = Slots::new();
@@ -45,14 +33,13 @@ pub fn make_deltas(
         let is_tested =
             filter.iter().chain(&update.condition).any(|it| it.reads(|slot| slot == first + place));
         if is_tested || layout.checks.iter().any(ties_it) || !is_steady(value, &slots) {
-            return None;
+            return Err(NoDelta::Stamp);
         }
         value.add_slots_to(&mut read);
     }
     let summed = Vec::from_iter(sums.iter().map(|(place, _)| first + place));
-    summed.first()?;
     let reads_counter = |expr: &Expr| expr.reads(|slot| summed.contains(&slot));
-    for ((place, value), &slot) in sums.iter().zip(&summed) {
+    let is_sum = |(place, value): &&(usize, Expr)| {
         // The cast back to the column's type becomes part of the bounds. Any other has limits of its own.
         let column = &layout.table.columns[*place];
         let sum = match &value.op {
@@ -61,8 +48,26 @@ pub fn make_deltas(
         };
         let is_exact =
             |ty: Type| ty.is_integer() && value.ty.is_integer() || ty == Type::NUMERIC && value.ty == ty;
-        offsets(sum, slot, &slots).filter(|terms| is_exact(sum.ty) && terms.len() == 1)?;
-        value.add_slots_to(&mut read);
+        offsets(sum, first + place, &slots).is_some_and(|terms| is_exact(sum.ty) && terms.len() == 1)
+    };
+    match sums.iter().filter(is_sum).count() {
+        0 => return Err(NoDelta::NoSum),
+        count if count < sums.len() => return Err(NoDelta::OtherAssignment),
+        _ => sums.iter().for_each(|(_, value)| value.add_slots_to(&mut read)),
+    }
+    let indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
+    let forks = layout.family.iter().flat_map(|family| family.root.forks());
+    let routed = forks.flat_map(|fork| &fork.keys).chain(layout.lineage.iter().flat_map(|it| &it.keys));
+    let mut structural = indexed.chain(routed).chain(layout.generated.iter().map(|(_, value)| value));
+    let included = layout.table.indexes.iter().flat_map(|index| index.stored_columns());
+    let mut copied = layout.table.foreign_keys.iter().flat_map(|key| &key.columns).chain(included);
+    if structural.any(|expr| reads_assigned(&expr.shifted(first)))
+        || layout.family.as_ref().is_some_and(|family| !family.allows_deltas())
+        || copied.any(|place| slots.contains(&(first + place)))
+    {
+        return Err(NoDelta::InKey);
+    } else if observers.iter().any(|observer| reads_assigned(observer)) {
+        return Err(NoDelta::Observed);
     }
     let mut counters = vec![Counter::default(); summed.len()];
     let checks = layout.checks.iter().flat_map(|check| check.shifted(first).into_conjuncts());
@@ -70,7 +75,8 @@ pub fn make_deltas(
     for (test, before) in guards.map(|guard| (guard, true)).chain(checks.map(|check| (check, false))) {
         if reads_counter(&test) {
             let (place, bound) = (0..summed.len())
-                .find_map(|place| Some((place, bound(&test, summed[place], &slots, before)?)))?;
+                .find_map(|place| Some((place, bound(&test, summed[place], &slots, before)?)))
+                .ok_or(NoDelta::Condition)?;
             counters[place].bounds.push(bound);
             for side in &test.arguments {
                 bound_sums(side, summed[place], &slots, before, &mut counters[place].bounds);
@@ -86,7 +92,7 @@ pub fn make_deltas(
     update.condition.extend(filter.extract_if(.., |guard| reads_counter(guard)));
     update.counters = counters;
     update.assignments = [sums, stamps].concat();
-    Some(())
+    Ok(())
 }
 
 /// Reads `counter ± a ± b comparison c` as `counter comparison c ∓ a ∓ b`.

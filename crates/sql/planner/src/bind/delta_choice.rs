@@ -8,12 +8,13 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid};
-use types::Value;
+use types::{Type, Value};
 
 use super::counter::make_deltas;
 use super::{Binder, Query};
 use crate::optimize::{each_operator_of, looked_at};
 use crate::plan::expression::{Effect, Expr, Op, Slot};
+use crate::plan::no_delta::NoDelta;
 use crate::plan::{Action, Cte, Layout, Node, Plan, Slots, Write};
 
 /// An update that may turn out to be of counters.
@@ -47,17 +48,15 @@ struct Survey {
 }
 
 impl Binder<'_> {
-    /// Returns whether it has made any.
-    pub(super) fn choose_deltas(&mut self, query: &mut Query) -> bool {
+    /// Returns whether it has made any. Of each other update it notes what is in the way.
+    pub(super) fn choose_deltas(&mut self, query: &mut Query, is_allowed: bool) -> bool {
         let candidates = std::mem::take(&mut self.possible_deltas);
-        // Giving up on deltas means starting again, which must come before anything has had an effect.
-        let has_effects = self.notifies || self.takes_advisory_lock || self.sets_a_sequence;
-        let has_several_writes = self.ctes.iter().any(|cte| cte.writes);
-        // PostgreSQL's READ COMMITTED lets only a statement with a single write be a delta.
-        let must_lock = has_several_writes && self.context.locks_keys();
-        if candidates.is_empty() || has_effects || must_lock || self.may_reach_a_draw() {
+        if candidates.is_empty() {
             return false;
         }
+        let has_several_writes = self.ctes.iter().any(|cte| cte.writes);
+        let of_statement = self.obstacle_to_all_deltas(has_several_writes);
+        let fallback = if self.context.locks_keys() { NoDelta::Level } else { NoDelta::Fallback };
         let mut outputs = query.values();
         let survey = Survey::of(&mut query.plan, &mut outputs, &mut self.ctes, self.catalog);
         let (main, mut has_made) = (self.ctes.len(), false);
@@ -65,13 +64,14 @@ impl Binder<'_> {
         for (part, (plan, outputs)) in parts.chain([(&mut query.plan, &mut outputs)]).enumerate() {
             let Some((write, input)) = write_of(plan) else { continue };
             let Some(candidate) = candidates.iter().find(|it| it.first == write.first) else { continue };
-            let is_shown = tables_of(&write.layout).any(|table| self.shown_tables.contains(&table));
-            if is_shown
-                || survey.may_draw_after(part, write)
-                || has_several_writes && survey.needs_row_of(write)
-            {
-                continue;
-            }
+            let obstacle = match () {
+                _ if tables_of(&write.layout).any(|table| self.shown_tables.contains(&table)) => {
+                    Some(NoDelta::RowTrigger)
+                }
+                _ if survey.may_draw_after(part, write) => Some(NoDelta::Draw),
+                _ if has_several_writes && survey.needs_row_of(write) => Some(NoDelta::OtherPart),
+                _ => of_statement,
+            };
             let mut returned = outputs.clone();
             for (column, value) in returned.iter_mut().enumerate() {
                 // Anything but a bare column could fail, even if nobody reads it.
@@ -80,11 +80,25 @@ impl Binder<'_> {
                     *value = Expr::null(value.ty);
                 }
             }
-            if make_deltas_of(write, input, returned.iter().chain(&candidate.policy)).is_some() {
+            let observers = returned.iter().chain(&candidate.policy);
+            if make_deltas_of(write, input, observers, obstacle.or((!is_allowed).then_some(fallback))) {
                 (*outputs, has_made) = (returned, true);
             }
         }
         has_made
+    }
+
+    /// Giving up on deltas means starting again, which must come before anything has had an effect.
+    fn obstacle_to_all_deltas(&self, has_several_writes: bool) -> Option<NoDelta> {
+        if self.notifies || self.takes_advisory_lock || self.sets_a_sequence {
+            Some(NoDelta::Effect)
+        } else if self.is_interleaved() {
+            Some(NoDelta::Routine)
+        } else if self.may_reach_a_draw() {
+            Some(NoDelta::Draw)
+        } else {
+            (has_several_writes && self.context.locks_keys()).then_some(NoDelta::Level)
+        }
     }
 }
 
@@ -97,29 +111,40 @@ fn write_of(plan: &mut Plan) -> Option<(&mut Write, &mut Plan)> {
     }
 }
 
-/// `observers` look at the updated row, besides the write's own conditions and the table's constraints.
+/// `observers` look at the updated row, besides the write's own conditions and the table's constraints. With an `obstacle`
+/// it makes none, and blames that unless the update has one of its own.
 fn make_deltas_of<'e>(
     write: &'e mut Write,
     input: &mut Plan,
     observers: impl Iterator<Item = &'e Expr>,
-) -> Option<()> {
+    obstacle: Option<NoDelta>,
+) -> bool {
     let Write { layout, first, action, checks, .. } = write;
     let checks = checks.iter().flat_map(|checks| checks.updated.iter().chain(&checks.in_views));
-    let observers = Vec::from_iter(observers.chain(checks));
-    match (action, &mut input.node) {
-        (Action::Update(update), Node::Filter(filter)) => {
-            make_deltas(update, filter, layout, *first, &observers)?;
-            if filter.is_empty() {
-                *input = input.inputs.remove(0);
-            }
-            Some(())
-        }
-        (Action::Update(update), _) => make_deltas(update, &mut Vec::new(), layout, *first, &observers),
-        (Action::Insert { on_conflict, .. }, _) => {
-            make_deltas(on_conflict.as_mut()?.update.as_mut()?, &mut Vec::new(), layout, *first, &observers)
-        }
-        (Action::Delete | Action::Merge(_), _) => None,
+    let (observers, mut no_filter) = (Vec::from_iter(observers.chain(checks)), Vec::new());
+    let (update, filter) = match (action, &mut input.node) {
+        (Action::Update(update), Node::Filter(filter)) => (update, filter),
+        (Action::Update(update), _) => (update, &mut no_filter),
+        (Action::Insert { on_conflict: Some(clause), .. }, _) => match &mut clause.update {
+            Some(update) => (update, &mut no_filter),
+            None => return false,
+        },
+        _ => return false,
+    };
+    let made = match obstacle {
+        None => make_deltas(update, filter, layout, *first, &observers),
+        Some(obstacle) => make_deltas(&mut update.clone(), &mut filter.clone(), layout, *first, &observers)
+            .and(Err(obstacle)),
+    };
+    let is_number = |(place, _): &(usize, Expr)| {
+        let ty = layout.table.columns[*place].ty;
+        ty.is_integer() || ty == Type::NUMERIC
+    };
+    update.no_delta = made.err().filter(|_| update.assignments.iter().any(is_number));
+    if made.is_ok() && matches!(&input.node, Node::Filter(filter) if filter.is_empty()) {
+        *input = input.inputs.remove(0);
     }
+    made.is_ok()
 }
 
 /// A table and the partitions that have its rows.

@@ -215,7 +215,7 @@ fn never_wait<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
     !exprs.into_iter().any(Expr::waits)
 }
 
-fn is_plain(Update { assignments, condition, counters, looked_at: _ }: &Update) -> bool {
+fn is_plain(Update { assignments, condition, counters, looked_at: _, no_delta: _ }: &Update) -> bool {
     let terms = counters.iter().flat_map(|counter| &counter.bounds).flat_map(|bound| &bound.terms);
     never_wait(assignments.iter().map(|it| &it.1).chain(condition).chain(terms.map(|term| &term.1)))
 }

@@ -67,6 +67,11 @@ impl Engine {
         self.services.name_row(key)
     }
 
+    /// Why updates queue for that row, if that is known.
+    pub fn advice_on(&self, key: &protocol::Key) -> Option<&'static str> {
+        self.services.advice_on(key)
+    }
+
     pub fn sessions(&self) -> &Sessions {
         &self.sessions
     }

@@ -455,7 +455,7 @@ impl<'a> Audited<'a> {
 
     fn note_locked(&self, key: &Key, mode: LockMode) {
         match mode {
-            LockMode::Write | LockMode::SharedWrite => {}
+            LockMode::Write | LockMode::WriteRest | LockMode::SharedWrite => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
             LockMode::UpdateParent | LockMode::Child | LockMode::ChildAtCommit => {
                 unreachable!("only SQL has foreign keys")
