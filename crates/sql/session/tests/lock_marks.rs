@@ -359,8 +359,12 @@ fn carts(ty: &str, [first, second]: [&str; 2]) -> String {
 fn checkouts_that_each_delete_their_own_cart_both_commit() {
     let uuids = ["00000000-0000-0000-0000-000000000001", "00000000-0000-0000-0000-000000000002"];
     for (ty, ids @ [first, second]) in [("int", ["1", "2"]), ("text", ["a", "b"]), ("uuid", uuids)] {
-        tell(
-            &carts(ty, ids),
+        tell_at(
+            "READ COMMITTED",
+            &format!(
+                "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'; {}",
+                carts(ty, ids)
+            ),
             &format!(
                 "
                 a BEGIN; DELETE FROM carts WHERE id = '{first}'
@@ -371,17 +375,4 @@ fn checkouts_that_each_delete_their_own_cart_both_commit() {
             ),
         );
     }
-}
-
-#[test]
-fn whoever_deletes_a_cart_sees_the_commit_of_a_line_that_has_come_and_gone() {
-    tell(
-        &carts("int", ["1", "2"]),
-        "
-        a BEGIN; SELECT FROM carts WHERE id = 2
-        b INSERT INTO lines VALUES (3, 1); INSERT INTO notes VALUES (1)
-        b DELETE FROM lines WHERE id = 3
-        a DELETE FROM carts WHERE id = 1    => DELETE 1
-        a SELECT count(*) FROM notes        => 1",
-    );
 }

@@ -263,7 +263,7 @@ async fn act_at_once(
     let keys: Vec<_> = catalog.references_to(changes.layout.table.oid).collect();
     for (place, &(child, key)) in keys.iter().enumerate() {
         if let Some(wait) = wait {
-            keep_out_children(statement, (child, key), changes, wait).await?;
+            keep_out_children(statement, key, changes, wait).await?;
         }
         match act(statement, child, key, changes, None, wait).await {
             Err(Failure::Sql(error))
@@ -297,8 +297,8 @@ async fn act_row_by_row(
 ) -> Outcome<Vec<Changes>> {
     let mut cascaded = Vec::new();
     if let Some(wait) = wait {
-        for &(child, key) in keys {
-            keep_out_children(statement, (child, key), changes, wait).await?;
+        for (_, key) in keys {
+            keep_out_children(statement, key, changes, wait).await?;
         }
     }
     for change in &changes.rows {
@@ -315,13 +315,13 @@ async fn act_row_by_row(
 /// Waits for those who are adding children to the keys that `changes` remove, and keeps others from doing so.
 async fn keep_out_children(
     statement: &Execution<'_>,
-    (child, key): (&Table, &ForeignKey),
+    key: &ForeignKey,
     changes: &Changes,
     wait: Wait,
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
     if !context.locks_keys() {
-        return sharing::keep_out_unindexed(context, transaction, (child, key), changes, wait).await;
+        return Ok(());
     }
     let removed = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
     let removed: Keys = removed.filter(|values| !values.iter().any(Value::is_null)).collect();
@@ -880,11 +880,8 @@ async fn children(
     let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };
     let columns = key.columns.iter().map(|&place| place as u16).collect();
     scan.reading = Reading::Required(columns);
-    // Without a lock, this read is all that tells of a child which has come and gone, whose transaction the statement must see.
-    if scan.access.index == 0
-        && scan.rivals.is_none()
-        && (context.locks_keys() || sharing::are_kept_out(context, transaction, key, keys)?)
-    {
+    // Elsewhere this read is all that tells of a child which has come and gone, whose transaction the statement must see.
+    if context.locks_keys() && scan.access.index == 0 && scan.rivals.is_none() {
         scan.pushed.extend(bounds_of(child, key, keys));
         scan.reading = Reading::RequiredMatches(columns);
     }

@@ -1,14 +1,13 @@
 //! A new child's lock on its parent, in a database that locks no keys. See [`LockMode::Child`].
 
-use catalog::{ForeignKey, KeySource, Table};
+use catalog::ForeignKey;
 use context::Context;
 use context::failure::Outcome;
 use planner::plan::Layout;
 use protocol::Key;
 use transaction::{LockMode, Transaction, Wait};
 
-use super::{Keys, moves, new_parents, parents_without_nulls, row_test};
-use crate::locking::lock_rows;
+use super::{new_parents, row_test};
 use crate::write::apply::{Changes, MOST_PREFETCHED};
 
 /// Whether the parents of `key` are found by the keys of their rows, and not in another unique index.
@@ -66,39 +65,4 @@ pub(super) async fn lock(
     }
     request(context, transaction, &rows);
     Ok(transaction.lock(&rows, mode, wait).await?)
-}
-
-/// For `changes` of parents whose children can be found only by a scan of their table. It locks the rows that have gone,
-/// so that the scan need not depend on other parents' children.
-pub(super) async fn keep_out_unindexed(
-    context: &Context,
-    transaction: &Transaction,
-    (child, key): (&Table, &ForeignKey),
-    changes: &Changes,
-    wait: Wait,
-) -> Outcome<()> {
-    let mut first_keys = child.indexes.iter().filter_map(|index| index.keys.first());
-    let is_indexed =
-        first_keys.any(|it| matches!(&it.source, KeySource::Column(place) if key.columns.contains(place)));
-    if is_indexed || changes.rows.len() > MOST_PREFETCHED || !names_rows(context, key) {
-        return Ok(());
-    }
-    let gone = moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect();
-    let rows = parents_without_nulls(context, key, gone)?;
-    if !rows.is_empty() {
-        lock_rows(transaction, &rows, LockMode::UpdateParent, wait).await?;
-    }
-    Ok(())
-}
-
-/// Whether the transaction has seen every child that the parents with these `keys` have had, and no more can come.
-pub(super) fn are_kept_out(
-    context: &Context,
-    transaction: &Transaction,
-    key: &ForeignKey,
-    keys: &Keys,
-) -> types::Result<bool> {
-    let parents = parents_without_nulls(context, key, keys.clone())?;
-    Ok(parents.len() == keys.len()
-        && parents.iter().all(|row| transaction.holds_exclusively(&row.parent_lock())))
 }

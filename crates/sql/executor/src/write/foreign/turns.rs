@@ -202,7 +202,7 @@ impl<'a> Rule<'a> {
         let (table, mut broken) = (&changes.layout.table, Vec::new());
         for (child, key) in catalog.references_to(table.oid) {
             if let Some(wait) = wait {
-                keep_out_children(statement, (child, key), changes, wait).await?;
+                keep_out_children(statement, key, changes, wait).await?;
             }
             let rule = Rule { child, key, side: Side::Parent };
             broken.extend(rule.breach(statement, changes, wait).await?.map(|_| rule));
