@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use catalog::{Catalog, Oid};
 use futures_util::future::{Either, select};
-use futures_util::lock::Mutex;
 use planner::plan::no_delta::NoDelta;
 use protocol::{Epoch, timing};
 use transaction::{Database, Transaction};
