@@ -1,7 +1,7 @@
 //! Finds all the rows of an `UPDATE` or a `DELETE`, and locks them.
 
 use context::failure::{Failure, Outcome};
-use planner::expression::Expr;
+use planner::expression::{Expr, Slot};
 use planner::plan::{Action, KeyValues, LockScope, Node, Plan, Write};
 use protocol::{Epoch, HashMap, HashSet, Key};
 use transaction::{FoundRows, LockMode};
@@ -12,6 +12,9 @@ use super::waiting::{Found, Locked};
 use super::{MOST_LOCKS, lock_rows_to_write};
 use crate::Execution;
 use crate::query::memory::Spool;
+
+/// A `DELETE` keeps whole rows until they take one part in this many of what would make it a rewrite.
+const SHARE_OF_WHOLE_ROWS: usize = 16;
 
 /// What goes with the spooled rows that a write has locked.
 #[derive(Default)]
@@ -137,18 +140,47 @@ impl Execution<'_> {
         mut is_kept: impl FnMut(&Key, &Spool) -> bool,
     ) -> Outcome<Vec<Key>> {
         let (mut cursor, mut keys, mut scratch) = (self.open(input), Vec::new(), Vec::new());
+        let (mut needless, whole_bytes) =
+            (None, self.context.services.bulk.changed_bytes / SHARE_OF_WHOLE_ROWS);
         while cursor.next().await? {
+            if needless.is_none() && rows.outgrows(whole_bytes) {
+                needless = Some(self.needless_places(write, input, rows.slots));
+            }
             let key = write.layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
             found.iter_mut().try_for_each(|found| found.note(&key))?;
             if is_kept(&key, rows) {
                 keys.push(key);
-                rows.push()?;
+                rows.push_without(needless.as_deref().unwrap_or_default())?;
             }
             if self.is_too_large(write, |most| rows.outgrows(most)) {
                 return Err(Failure::TooManyRows);
             }
         }
         Ok(keys)
+    }
+
+    /// The places among `slots` of the columns that nothing looks at once a row has been found. A plain `DELETE` needs only
+    /// those from which its keys follow. A recheck takes the others for changed, and so goes by the stored row.
+    #[cold]
+    fn needless_places(&self, write: &Write, input: &Plan, slots: &[Slot]) -> Vec<usize> {
+        let (layout, program) = (&write.layout, self.program);
+        let is_plain = matches!(write.action, Action::Delete)
+            && program.plan.inputs.first().is_some_and(|top| std::ptr::eq(top, input))
+            && program.outputs.is_empty()
+            && layout.table.triggers.is_empty()
+            && layout.table.successor.is_none()
+            && layout.family.is_none()
+            && layout.lineage.is_empty()
+            && !self.context.settings().verifies_rechecks;
+        let is_needed = |column: usize| {
+            let mut parts = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
+            layout.key.contains(&column)
+                || parts.any(|part| part.reads(|place| place == column))
+                || layout.table.foreign_keys.iter().any(|key| key.columns.contains(&column))
+        };
+        let is_needless =
+            |slot: Slot| layout.slots(write.first).contains(&slot) && !is_needed(slot - write.first);
+        (0..slots.len()).filter(|place| is_plain && is_needless(slots[*place])).collect()
     }
 
     /// A join may find a row twice, and two parts of a statement may. It is changed once.

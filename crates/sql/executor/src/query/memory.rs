@@ -107,7 +107,15 @@ impl Spool<'_> {
 
     /// Keeps the row that is in the frame.
     pub fn push(&mut self) -> Result<()> {
+        self.push_without(&[])
+    }
+
+    /// The same, with NULL at these places among its slots.
+    #[inline]
+    pub fn push_without(&mut self, places: &[usize]) -> Result<()> {
+        let start = self.values.len();
         self.execution.save(self.slots, &mut self.values);
+        places.iter().for_each(|place| self.values[start + place] = Value::Null);
         self.length += 1;
         self.memory.add_row(&self.values[self.values.len() - self.slots.len()..])
     }
