@@ -3,7 +3,7 @@
 //! The statement waits on its fiber, so it can be stopped at once. Its helper is then abandoned, and ends at
 //! its next checkpoint or when it is done. So the caller must still bound the work, to some seconds.
 //!
-//! Invariant: a session has one helper at a time, counting one that it has abandoned.
+//! Invariant: a session has the helpers of one call at a time, counting those that it has abandoned.
 
 use std::cell::OnceCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -28,7 +28,8 @@ thread_local! {
 
 /// What a helper knows of the statement that it works for.
 pub(crate) struct Job {
-    has_ended: AtomicBool,
+    /// How many of its helpers have started, and not ended.
+    running: AtomicUsize,
     is_abandoned: AtomicBool,
     is_stoppable: bool,
     /// When the helper started.
@@ -45,12 +46,27 @@ pub fn allow_helper_threads(most: usize) {
 /// Returns what `code` returns, while this thread serves other sessions. That costs some tens of microseconds.
 /// `unseen_bytes` is what the code may take with no checkpoint to see it. That counts as taken while it runs.
 pub fn offload<T: Send + 'static>(unseen_bytes: usize, code: impl FnOnce() -> T + Send + 'static) -> T {
-    if !IS_ALLOWED.load(Ordering::Relaxed) || fiber::with_running(|_| ()).is_none() {
+    if !has_helpers() {
         checkpoint::reserve(unseen_bytes);
         return code();
     }
-    fiber::with_running(|running| run_on_helper(running, unseen_bytes, code))
+    offload_all(unseen_bytes, vec![code]).pop().expect("each piece of code has a result")
+}
+
+/// As [`offload`], for several pieces of code, which run side by side if enough helpers are free. Each may take `unseen_bytes`.
+pub fn offload_all<T: Send + 'static>(
+    unseen_bytes: usize,
+    codes: Vec<impl FnOnce() -> T + Send + 'static>,
+) -> Vec<T> {
+    if !has_helpers() {
+        return codes.into_iter().map(|code| offload(unseen_bytes, code)).collect();
+    }
+    fiber::with_running(|running| run_on_helpers(running, unseen_bytes, codes))
         .expect("it was running just now")
+}
+
+fn has_helpers() -> bool {
+    IS_ALLOWED.load(Ordering::Relaxed) && fiber::with_running(|_| ()).is_some()
 }
 
 /// Drops a value that holds about `bytes`. Freeing has no checkpoints, so a large value is left to a helper if one is
@@ -82,23 +98,18 @@ fn leave_parents_core() {
     _ = cores.and_then(|cores| rustix::thread::sched_setaffinity(None, &cores));
 }
 
-fn run_on_helper<T: Send + 'static>(
+fn run_on_helpers<T: Send + 'static>(
     running: &Running,
     unseen_bytes: usize,
-    code: impl FnOnce() -> T + Send + 'static,
-) -> T {
+    codes: Vec<impl FnOnce() -> T + Send + 'static>,
+) -> Vec<T> {
     let governor = running.governor;
-    let vacancy = loop {
+    while governor.last_job.borrow().upgrade().is_some_and(|job| job.running.load(Ordering::Relaxed) > 0) {
         running.enforce_limits(unseen_bytes);
-        let has_none =
-            governor.last_job.borrow().upgrade().is_none_or(|job| job.has_ended.load(Ordering::Relaxed));
-        match has_none.then(|| Vacancy::take(unseen_bytes)).flatten() {
-            Some(vacancy) => break vacancy,
-            None => running.suspend(fiber::Break::For(WAIT)),
-        }
-    };
+        running.suspend(fiber::Break::For(WAIT));
+    }
     let job = Arc::new(Job {
-        has_ended: AtomicBool::new(false),
+        running: AtomicUsize::new(0),
         is_abandoned: AtomicBool::new(false),
         is_stoppable: governor.is_stoppable.get(),
         usage: governor.account.usage(),
@@ -106,29 +117,54 @@ fn run_on_helper<T: Send + 'static>(
     });
     governor.last_job.replace(Arc::downgrade(&job));
     let _abandon = AbandonOnDrop(job.clone());
-    let ((sender, receiver), waker) = (mpsc::sync_channel(1), running.waker.clone());
+    let receivers =
+        Vec::from_iter(codes.into_iter().map(|code| start_helper(running, &job, unseen_bytes, code)));
+    let await_result = |receiver: Ending<T>| loop {
+        if let Ok((ended, bytes)) = receiver.try_recv() {
+            memory::adopt(bytes);
+            return ended.unwrap_or_else(|payload| resume_unwind(payload));
+        }
+        running.enforce_limits(0);
+        running.suspend(fiber::Break::For(WAIT));
+    };
+    running.suspend(fiber::Break::For(WAIT));
+    receivers.into_iter().map(await_result).collect()
+}
+
+/// How a helper's code has ended, and by how much its memory has grown.
+type Ending<T> = mpsc::Receiver<(std::thread::Result<T>, isize)>;
+
+fn start_helper<T: Send + 'static>(
+    running: &Running,
+    job: &Arc<Job>,
+    unseen_bytes: usize,
+    code: impl FnOnce() -> T + Send + 'static,
+) -> Ending<T> {
+    let vacancy = loop {
+        running.enforce_limits(unseen_bytes);
+        match Vacancy::take(unseen_bytes) {
+            Some(vacancy) => break vacancy,
+            None => running.suspend(fiber::Break::For(WAIT)),
+        }
+    };
+    let ((sender, receiver), waker, own) = (mpsc::sync_channel(1), running.waker.clone(), job.clone());
     let help = move || {
-        JOB.with(|own| drop(own.set(job.clone())));
+        JOB.with(|job| drop(job.set(own.clone())));
         let ended = catch_unwind(AssertUnwindSafe(code));
-        job.has_ended.store(true, Ordering::Relaxed);
+        own.running.fetch_sub(1, Ordering::Relaxed);
         memory::stop_batching();
         // If the statement has gone, the result is freed here.
         drop(sender.send((ended, memory::thread_bytes())));
         drop((sender, vacancy));
         waker.wake();
     };
+    job.running.fetch_add(1, Ordering::Relaxed);
     if spawn_helper(help).is_err() {
-        assert!(governor.is_stoppable.get(), "the system cannot start a thread");
+        job.running.fetch_sub(1, Ordering::Relaxed);
+        assert!(job.is_stoppable, "the system cannot start a thread");
         checkpoint::unwind(Stop::ProcessMemory);
     }
-    loop {
-        running.suspend(fiber::Break::For(WAIT));
-        if let Ok((ended, bytes)) = receiver.try_recv() {
-            memory::adopt(bytes);
-            return ended.unwrap_or_else(|payload| resume_unwind(payload));
-        }
-        running.enforce_limits(0);
-    }
+    receiver
 }
 
 pub(crate) fn is_helping() -> bool {

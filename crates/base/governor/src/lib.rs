@@ -45,7 +45,7 @@ pub use checkpoint::{
     work, work_on_bytes,
 };
 pub use fiber::STACK_BYTES;
-pub use helper::{allow_helper_threads, discard, offload};
+pub use helper::{allow_helper_threads, discard, offload, offload_all};
 pub use memory::{
     Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
     release_free_memory, set_process_limit,

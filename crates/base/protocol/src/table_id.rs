@@ -21,6 +21,8 @@ impl TableId {
     pub const PASSES: TableId = TableId(5);
     /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
     pub const EMPTIED: TableId = TableId(9);
+    /// A load whose rows are attached as files notes them here, in compressed blocks. Only the row log keeps it. From version 10 on.
+    pub const RUNS: TableId = TableId(11);
     /// Each key is one notification, which its transaction touches. Nothing is stored. The row log keeps the order of those
     /// transactions, which they note under one key.
     pub const NOTIFICATIONS: TableId = TableId(12);
@@ -59,6 +61,6 @@ impl TableId {
 
     /// Whether all that the row log has of it are notes, which leave no row.
     pub fn has_only_notes(self) -> bool {
-        matches!(self, TableId::NOTIFICATIONS | TableId::CHANGE_LISTS | TableId::PLACES)
+        matches!(self, TableId::RUNS | TableId::NOTIFICATIONS | TableId::CHANGE_LISTS | TableId::PLACES)
     }
 }

@@ -254,6 +254,14 @@ pub trait SortedFile: Send + 'static {
     fn finish_packed(&mut self) -> Result<()>;
 }
 
+/// Fills `file` with `rows`, and packs it.
+fn pack_rows(
+    mut file: impl SortedFile,
+    mut rows: impl Iterator<Item = (Key, Bytes)>,
+) -> std::io::Result<Bytes> {
+    rows.try_for_each(|row| file.append(&[row])).and_then(|()| file.pack()).map_err(std::io::Error::other)
+}
+
 /// Makes one commit, on any thread.
 pub trait BatchWriter: Send + 'static {
     /// As [`Engine::ingest`], for kept files whose keys do not overlap. They stay kept.

@@ -3,13 +3,16 @@
 //! Invariant: the builder must be able to make the file again until [`Database::is_attached_safely`] has said yes.
 //! The commit alone does not show that, since a replica may have missed the file or lost its disk, and a range may move.
 
-use crate::{Database, Result};
+use crate::{Cost, Database, Error, Result, STORAGE_IS_SLOW};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use protocol::message::probe::{FilePiece, Finding, Question};
 use protocol::{
-    Attachment, ClusterVersion, Epoch, FileId, KeyRange, KeySet, Node, NodeId, REPLICAS, RangeSpec, timing,
+    Attachment, ClusterVersion, Epoch, FileId, Key, KeyRange, KeySet, Node, NodeId, REPLICAS, RangeSpec,
+    timing,
 };
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,37 +28,86 @@ enum Safety {
     Lost,
 }
 
-impl Database {
-    /// Sends a packed file, all of whose rows are among `keys`, to their replicas. `None` if too few have taken it.
-    pub async fn send_file(&self, keys: &KeyRange, packed: &Bytes) -> Option<Attachment> {
-        assert!(self.cluster_version() >= ClusterVersion::V10, "older stores cannot take a file");
-        let (file, checksum, ranges) = (self.new_file_id(), xxh3_64(packed), self.ranges_among(keys));
-        let mut nodes = Vec::from_iter(ranges.iter().flat_map(|(_, range)| range.all_replicas()));
-        nodes.sort();
-        nodes.dedup();
+/// Makes a file for the cluster's stores, of rows whose keys rise. There must be some.
+pub type PackFile = fn(&mut dyn Iterator<Item = (Key, Bytes)>) -> std::io::Result<Bytes>;
+
+/// Sends one builder's files.
+pub struct FileSender<'a> {
+    database: &'a Database,
+    /// The replicas that did not answer for the last file. They get little time, or each file would wait for them.
+    silent: RefCell<BTreeSet<NodeId>>,
+}
+
+impl<'a> FileSender<'a> {
+    pub fn new(database: &'a Database) -> FileSender<'a> {
+        FileSender { database, silent: RefCell::default() }
+    }
+
+    /// Sends a packed file, all of whose rows are among `keys`, to their replicas. Fails unless most of each range's take it.
+    pub async fn send(&self, keys: &KeyRange, packed: &Bytes) -> Result<Attachment> {
+        let database = self.database;
+        assert!(database.cluster_version() >= ClusterVersion::V10, "older stores cannot take a file");
+        let (topology, ranges) = (database.topology(), database.ranges_among(keys));
+        if let Some(machines) =
+            ranges.iter().find_map(|(keys, _)| topology.machines_too_full_for(&keys.start))
+        {
+            return Err(Error::DisksFull(machines.join(", ").into()));
+        }
+        // It takes about three times as long to make the file as to take it in.
+        database.charge_step(Cost::of_writing(0, 4 * packed.len()));
+        let (file, checksum) = (database.new_file_id(), xxh3_64(packed));
+        let nodes = BTreeSet::from_iter(ranges.iter().flat_map(|(_, range)| range.all_replicas()));
         let sent = join_all(nodes.iter().map(|node| self.send_pieces(*node, file, packed, checksum))).await;
-        let has_it = |node: &NodeId| nodes.binary_search(node).is_ok_and(|index| sent[index]);
+        let have_it = BTreeSet::from_iter(nodes.into_iter().zip(sent).filter(|it| it.1).map(|it| it.0));
         let is_enough = |range: &RangeSpec| {
-            2 * range.replicas.iter().filter(|it| has_it(it)).count() > range.replicas.len()
+            2 * range.replicas.iter().filter(|it| have_it.contains(it)).count() > range.replicas.len()
         };
-        ranges
-            .iter()
-            .all(|(_, range)| is_enough(range))
-            .then(|| Attachment { keys: keys.clone(), file: Some(file) })
+        if !ranges.iter().all(|(_, range)| is_enough(range)) {
+            self.silent.take();
+            return Err(STORAGE_IS_SLOW);
+        }
+        Ok(Attachment { keys: keys.clone(), file: Some(file) })
     }
 
     async fn send_pieces(&self, node: NodeId, file: FileId, packed: &Bytes, checksum: u64) -> bool {
+        let database = self.database;
+        // A piece may wait long for the disk. A question that needs none shows sooner whether the node is there at all.
+        let patience =
+            if self.silent.borrow().contains(&node) { timing::JITTER } else { timing::FAILURE_TIMEOUT };
+        if database.probe(node, Epoch(0), Question::Room, patience + 2 * database.distance()).await.is_none()
+        {
+            self.silent.borrow_mut().insert(node);
+            return false;
+        }
+        self.silent.borrow_mut().remove(&node);
         for start in (0..packed.len()).step_by(PIECE_BYTES) {
             let end = packed.len().min(start + PIECE_BYTES);
             let checksum = (end == packed.len()).then_some(checksum);
             let piece = FilePiece { file, offset: start as u64, bytes: packed.slice(start..end), checksum };
-            if self.probe(node, Epoch(0), Question::TakeFile(piece), PIECE_TIMEOUT).await
+            if database.probe(node, Epoch(0), Question::TakeFile(piece), PIECE_TIMEOUT).await
                 != Some(Finding::Received)
             {
                 return false;
             }
         }
         true
+    }
+}
+
+impl Database {
+    /// Those of `keys` that no replica holds, of those that answer. Only another attachment can mend them.
+    pub async fn lost_among(&self, keys: &KeySet) -> KeySet {
+        let (topology, timeout) = (self.topology(), timing::STALL + 2 * self.distance());
+        let ranges = topology.ranges.pieces().iter().filter(|(range, _)| keys.overlaps(range));
+        let lost = ranges.map(async |(range, spec)| {
+            let ask = |node| self.probe(node, Epoch(0), Question::Holds(range.clone()), timeout);
+            let findings = join_all(spec.all_replicas().map(ask)).await.into_iter().flatten();
+            let held =
+                findings.filter_map(|it| if let Finding::Durable(held) = it { Some(held) } else { None });
+            let held = held.reduce(|some, others| [some, others].concat());
+            held.map(|held| keys.within(Some(range.clone())).without(&KeySet::from_iter(held)))
+        });
+        join_all(lost).await.iter().flatten().flat_map(KeySet::ranges).cloned().collect()
     }
 
     /// Waits until the `keys` that were attached by `epoch` would outlast the loss of any machine. False if they must be attached again.

@@ -6,6 +6,7 @@
 
 pub mod admission;
 mod cadence;
+mod changed_keys;
 mod commit;
 mod database;
 mod files;
@@ -15,6 +16,7 @@ mod oneshot;
 mod poison;
 mod predict;
 mod read;
+pub mod runs;
 mod sequences;
 mod slots;
 mod state;
@@ -27,10 +29,12 @@ pub use admission::background::Cost;
 pub use admission::limiter::{Limiter, Permit};
 pub use admission::traffic::Traffic;
 pub use cadence::Cadence;
+pub use changed_keys::ChangedKeys;
 pub use commit::Stop;
 pub use commit::outcome::Outcome;
 pub use commit::read_write_set::Expected;
 pub use database::{Config, Database};
+pub use files::{FileSender, PackFile};
 pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;
 pub use locks::loaded_parents::parents_guard;

@@ -106,6 +106,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 // The switch has the first.
                 first_core: pins.then_some(1),
                 transactions,
+                pack_file: storage::rocks::pack_file,
             })
         }
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),

@@ -37,6 +37,11 @@ pub trait Host {
         Ok(std::sync::Arc::new(InMemory::default()))
     }
 
+    /// How to make a sorted file for the cluster's stores. Without that, loads commit their rows as they are.
+    fn file_packer(&self) -> Option<transaction::PackFile> {
+        None
+    }
+
     /// Puts a question to every engine of the cluster, this one included. A host whose sessions never log in,
     /// as in the simulator, has nobody to ask.
     fn survey(&self, _question: &Question) -> LocalBoxFuture<'static, Survey> {
@@ -83,6 +88,10 @@ pub struct BulkSizes {
     pub gentle_stride: Stride,
     /// How much a load gathers, in order to make each batch of keys that lie close together.
     pub buffer_bytes: usize,
+    /// A load that has gathered this much when it first sends any makes sorted files.
+    pub least_bytes_for_files: usize,
+    /// How many threads may sort its rows and make those files.
+    pub threads: usize,
     /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
     pub shared_table_bytes: usize,
     /// An UPDATE or a DELETE whose rows take more memory than this rewrites its table, if it can. A transaction
@@ -110,6 +119,8 @@ impl Default for BulkSizes {
             stride: Stride { batch_bytes: 512 << 10, batches_in_flight: 12 },
             gentle_stride: Stride { batch_bytes: 64 << 10, batches_in_flight: 8 },
             buffer_bytes: 32 << 20,
+            least_bytes_for_files: 32 << 20,
+            threads: 1,
             shared_table_bytes: 200 << 20,
             changed_bytes: 255 << 20,
             filter_bytes: 32 << 20,

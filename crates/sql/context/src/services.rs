@@ -248,7 +248,8 @@ impl Services {
         self.aside_noting_doubt(work, &mut false).await
     }
 
-    async fn aside_noting_doubt<T>(
+    /// The same, and it sets `is_in_doubt` if it fails and may have committed all the same.
+    pub async fn aside_noting_doubt<T>(
         &self,
         mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
         is_in_doubt: &mut bool,

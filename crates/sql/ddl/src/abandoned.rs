@@ -7,16 +7,18 @@
 use std::future::poll_fn;
 use std::pin::pin;
 
-use catalog::{FIRST_DATABASE, LEASES};
+use catalog::{FIRST_DATABASE, LEASES, Oid};
 use context::catalog_store::{retire, scan_first_rows};
 use context::failure::{Failure, Outcome};
 use context::services::Services;
 use context::services::leases::{self, Part, Terms};
 use context::survey::{Answer, Question};
 use futures_util::future::{Either, select};
-use protocol::{Epoch, Key};
+use protocol::{Attachment, ClusterVersion, Epoch, Key};
 use transaction::{Reading, Transaction};
 use types::code;
+
+use crate::stage::keys_of;
 
 /// The most leases that one look for abandoned ones reads.
 const MOST_LEASES: u32 = 4096;
@@ -79,6 +81,7 @@ async fn reclaim(services: &Services, key: &Key, is_over: impl Fn(&Terms, Epoch)
         let terms = Terms::read(transaction, key).await?.filter(|terms| is_over(terms, now));
         let Some(terms) = terms else { return Ok(false) };
         terms.storages.iter().try_for_each(|&storage| retire(transaction, storage))?;
+        mend_lost_files(services, transaction, &terms.storages).await?;
         if let Some(part) = terms.purpose.part() {
             remove_if_unfinished(services, transaction, part).await?;
         }
@@ -86,6 +89,17 @@ async fn reclaim(services: &Services, key: &Key, is_over: impl Fn(&Terms, Epoch)
     };
     if services.aside(reclaim).await? {
         services.untidy.raise();
+    }
+    Ok(())
+}
+
+/// If all replicas have lost a file of these storages, its range is stuck until something else is attached there.
+async fn mend_lost_files(services: &Services, transaction: &Transaction, storages: &[Oid]) -> Outcome<()> {
+    if services.database.cluster_version() >= ClusterVersion::V10 {
+        let keys = (0..=u8::MAX).flat_map(|bucket| keys_of(storages, bucket).ranges().to_vec());
+        for keys in services.database.lost_among(&keys.collect()).await.ranges() {
+            transaction.delete(Attachment { keys: keys.clone(), file: None }.key())?;
+        }
     }
     Ok(())
 }

@@ -24,7 +24,7 @@ enum Found {
 impl Unfinished {
     /// Deals with the old rows. It may be interrupted.
     pub async fn scan(&self, context: &Context) -> Outcome<Premise> {
-        let premise = self.task.run_online(context).await?;
+        let premise = self.task.run_online(context, self.is_concurrent).await?;
         if self.is_concurrent && self.task.has_noticed_end(&context.catalog()) {
             writers::await_writers(context, &[self.task.table()]).await?;
         }

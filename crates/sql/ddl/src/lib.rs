@@ -37,6 +37,7 @@ mod role;
 mod routine;
 mod sequence;
 mod share;
+mod snapshot_index;
 pub mod stage;
 mod storage;
 mod table;

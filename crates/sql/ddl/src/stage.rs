@@ -4,13 +4,18 @@
 //! it in many small transactions, under a lease. They are hidden because only the client's uncommitted catalog
 //! names their storage, so they appear all at once with its commit, or never.
 //!
+//! Very many are sorted in a [spool], and reach storage as [files]. The rest of such a load is committed as rows if the
+//! spool's disk fills up, or a row is too long for a block.
+//!
 //! Invariant: storage is staged by one statement, which also gave it its id. So a rollback to any savepoint
 //! either keeps all of its rows or forgets the storage. Only a spill changes it later.
 
 mod buffer;
+mod files;
 mod loss;
 mod pipeline;
 mod seen;
+mod spool;
 mod steps;
 
 use std::future::poll_fn;
@@ -25,14 +30,18 @@ use context::services::leases::{Lease, Purpose};
 use context::{Context, pace};
 use executor::{change_list, duplicate_in_new_index, duplicate_key};
 use planner::plan::Layout;
-use protocol::{Epoch, Key, TableId, limits};
+use protocol::{ClusterVersion, Epoch, Key, TableId, limits};
+use transaction::runs::Record;
 use transaction::{Reading, Transaction};
 use types::Value;
 
 use self::buffer::Batch;
-pub use self::buffer::{Buffer, Record};
+pub use self::buffer::Buffer;
+use self::files::Builder;
+pub use self::files::keys_of;
 pub use self::loss::{LONGEST_REPEATED, age, explain_loss};
 use self::pipeline::{Fault, Pipeline};
+use self::spool::Spool;
 pub use self::steps::StagedSteps;
 
 /// While rows keep coming, the commits in flight take their next steps after this many.
@@ -61,6 +70,8 @@ pub struct Stage<'a> {
     unwatched_bytes: usize,
     /// Present once anything is staged.
     pipeline: Option<Pipeline<'a>>,
+    /// The rows that are to become files. While it is there, no batch of rows has been sent.
+    spool: Option<Spool>,
     scratch: Vec<u8>,
 }
 
@@ -85,6 +96,7 @@ impl<'a> Stage<'a> {
             source: None,
             unwatched_bytes: 0,
             pipeline: None,
+            spool: None,
             scratch: Vec::new(),
         }
     }
@@ -167,7 +179,7 @@ impl<'a> Stage<'a> {
         .await
     }
 
-    /// Stages the rows so far. Returns an epoch that has them all, and none that is pushed afterwards.
+    /// Returns an epoch that has every batch of the rows so far, and none of those that are pushed afterwards.
     pub async fn settle(&mut self) -> Outcome<Epoch> {
         self.send_all_but(0).await?;
         let settled = self.pipeline.as_mut().expect("something has been staged").settle().await;
@@ -192,12 +204,19 @@ impl<'a> Stage<'a> {
     }
 
     /// As [`Self::finish`], but the rows are staged however few they are.
-    pub async fn finish_staged(mut self) -> Outcome<()> {
-        self.send_all_but(0).await?;
-        let pipeline = self.pipeline.take().expect("something has been staged");
-        let lease = pipeline.finish(self.transaction).await.map_err(|fault| self.explain(fault))?;
-        self.context.state.borrow_mut().staged.leases.push(lease);
+    pub async fn finish_staged(self) -> Outcome<()> {
+        let context = self.context;
+        let lease = self.finish_leased().await?;
+        context.state.borrow_mut().staged.leases.push(lease);
         Ok(())
+    }
+
+    /// The same, and it is for the caller to end the lease.
+    pub async fn finish_leased(mut self) -> Outcome<Rc<Lease>> {
+        self.send_all_but(0).await?;
+        self.attach_spooled().await?;
+        let pipeline = self.pipeline.take().expect("something has been staged");
+        pipeline.finish(self.transaction).await.map_err(|fault| self.explain(fault))
     }
 
     /// Gives back the encoded new rows in their order. None may have been staged.
@@ -206,7 +225,19 @@ impl<'a> Stage<'a> {
         self.buffer.into_rows()
     }
 
-    /// Starts to commit batches, until no more than `kept_bytes` are left in the buffer.
+    /// Whether the rows in the buffer may become files.
+    fn may_spool(&self) -> bool {
+        self.buffer.longest_bytes <= self.context.services.bulk.stride.batch_bytes
+    }
+
+    /// Ends the spool, if there is one.
+    async fn attach_spooled(&mut self) -> Outcome<()> {
+        let Some((spool, pipeline)) = self.spool.take().zip(self.pipeline.as_mut()) else { return Ok(()) };
+        let attached = Box::pin(Builder::new(self.context, pipeline, spool).run()).await;
+        attached.map_err(|fault| self.explain(fault))
+    }
+
+    /// Spools the buffer or starts to commit batches, until no more than `kept_bytes` are left in the buffer.
     async fn send_all_but(&mut self, kept_bytes: usize) -> Outcome<()> {
         let services = &*self.context.services;
         if self.pipeline.is_none() {
@@ -219,7 +250,17 @@ impl<'a> Stage<'a> {
             let lease =
                 services.lease(storages.collect(), self.context.catalog().wraparound, purpose).await?;
             self.pipeline = Some(Pipeline::new(services, lease, self.frees_room));
+            // Full disks refuse files.
+            let takes_files = !self.frees_room
+                && services.database.cluster_version() >= ClusterVersion::V10
+                && services.host.file_packer().is_some();
+            let is_worth_it = self.buffer.bytes() >= services.bulk.least_bytes_for_files && self.may_spool();
+            self.spool = (takes_files && is_worth_it).then(|| Spool::new(self.context));
         }
+        if self.spool.as_ref().is_some_and(|spool| spool.is_full() || !self.may_spool()) {
+            self.attach_spooled().await?;
+        }
+        let kept_bytes = if self.spool.is_some() { 0 } else { kept_bytes };
         self.unwatched_bytes +=
             self.buffer.bytes().saturating_sub(kept_bytes).max(services.stride().batch_bytes);
         if let Some(source) = self.source.filter(|_| self.unwatched_bytes > services.bulk.buffer_bytes) {
@@ -232,6 +273,11 @@ impl<'a> Stage<'a> {
                 }
             };
             self.alongside(check).await?;
+        }
+        if let Some((spool, pipeline)) = self.spool.as_mut().zip(self.pipeline.as_mut()) {
+            pipeline.note_keys(self.buffer.records().filter(|it| it.is_unique).map(|it| it.key));
+            let added = spool.add(self.context, &mut self.buffer);
+            return added.map_err(|trouble| self.explain(trouble.into()));
         }
         while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
             let sent = match self.buffer.take_batch(services.stride().batch_bytes) {

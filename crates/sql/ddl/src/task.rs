@@ -26,11 +26,13 @@ use planner::optimize;
 use planner::plan::{Layout, Node, Plan, Program};
 use protocol::row::Columns;
 use protocol::{HashSet, KeyRange, Node as _, TableId, timing};
+use transaction::runs::Record;
 use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
 use super::reindex::Replaced;
-use crate::stage::{Buffer, Record, Stage};
+use crate::snapshot_index::SnapshotIndex;
+use crate::stage::{Buffer, Stage};
 
 /// How many parts of a table an online task scans at once.
 const PARALLEL_SCANS: usize = 8;
@@ -126,7 +128,7 @@ struct Progress {
 
 /// How a batch of an online index build is kept from adding the entry of a row that has changed meanwhile.
 #[derive(Clone, Copy, PartialEq)]
-enum Protection {
+pub(super) enum Protection {
     /// Checkers judge each entry, which the row's writer deletes. It disturbs nobody else, and costs more than all the rest.
     Entries,
     /// The batch requires all the keys that it has scanned to stay unchanged, and checkers never see its entries.
@@ -180,7 +182,7 @@ impl Task {
     }
 
     /// A reader of the columns that the task looks at.
-    fn reader(&self, layout: &Layout, reading: Reading) -> TableReader {
+    pub(super) fn reader(&self, layout: &Layout, reading: Reading) -> TableReader {
         let mut places = layout.key.clone();
         match *self {
             Task::Fill { index, .. } => {
@@ -252,8 +254,17 @@ impl Task {
 
     /// After the change has committed, a transaction for each batch. These need not require the rows
     /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
-    pub async fn run_online(&self, context: &Context) -> Outcome<Premise> {
+    pub async fn run_online(&self, context: &Context, is_concurrent: bool) -> Outcome<Premise> {
         let _shown = self.show(context, true);
+        // A copy's storage is named in the statement's task.
+        if let Task::Fill { table, index, replaces: None } = *self
+            && let Some(premise) = self.premise(&context.catalog())
+        {
+            let build = SnapshotIndex { context, task: self, table, index, is_concurrent };
+            if Box::pin(build.fill(premise.storage)).await.map_err(|failure| self.locate(context, failure))? {
+                return Ok(premise);
+            }
+        }
         loop {
             let first = self.commit_batch(context, None, &mut 0).await?;
             let buckets_each = first.unscanned.len().div_ceil(PARALLEL_SCANS).max(1);
@@ -532,7 +543,7 @@ fn rows_for_one_commit(
 
 /// Adds entries to an index that is not unique. The transaction requires either the `rows` or the entries to stay
 /// unchanged. Checkers see no write, so a writer that commits later does not fail.
-fn load_entries(
+pub(super) fn load_entries(
     context: &Context,
     transaction: &Transaction,
     layout: &Layout,
@@ -627,7 +638,7 @@ pub(super) async fn copy_rows(
     validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), false).await.map(|()| count)
 }
 
-fn place_of_index(table: &Table, index: Oid) -> usize {
+pub(super) fn place_of_index(table: &Table, index: Oid) -> usize {
     table.indexes.iter().position(|known| known.oid == index).expect("it has just been added")
 }
 

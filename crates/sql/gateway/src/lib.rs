@@ -64,6 +64,7 @@ pub struct Config {
     /// How much of that the cache of rows may take, if not its usual share.
     pub cache_bytes: Option<usize>,
     pub transactions: transaction::Config,
+    pub pack_file: transaction::PackFile,
     /// If set, clients must use TLS and give a password.
     pub guard: Option<Guard>,
 }

@@ -35,6 +35,8 @@ use crate::{Config, Guard};
 
 /// When a worker's queue is full, whoever has a command for it waits.
 const QUEUED_COMMANDS: usize = limits::SHORT_QUEUE;
+/// More would only wait for the one thread that reads a load's rows.
+const MOST_LOAD_THREADS: usize = 8;
 pub const PUBLISH_EVERY: Duration = timing::REVIEW_INTERVAL;
 /// A statement whose client has hung up is cancelled after one to two of these.
 const SWEEP_EVERY: Duration = timing::FAILURE_TIMEOUT;
@@ -65,6 +67,9 @@ pub struct Crew {
     rankings: Mutex<Rankings>,
     /// Each worker's part of the gateway's memory.
     thread_bytes: usize,
+    pack_file: transaction::PackFile,
+    /// How many helpers one load may use: up to half the cores.
+    load_threads: usize,
     pub guard: Option<Guard>,
     pub gateway: NodeId,
     /// See [`session::PassHolder`].
@@ -121,6 +126,10 @@ impl Crew {
         let crew = Arc::new(Crew {
             members,
             thread_bytes: config.memory_bytes / config.workers,
+            pack_file: config.pack_file,
+            load_threads: std::thread::available_parallelism()
+                .map_or(1, |it| it.get().div_ceil(2))
+                .min(MOST_LOAD_THREADS),
             stopping: AtomicBool::new(false),
             rankings: Mutex::default(),
             snapshot_requests: RequestCount::default(),
@@ -485,6 +494,14 @@ impl session::Host for Machine {
 
     fn thread_bytes(&self) -> usize {
         self.0.thread_bytes
+    }
+
+    fn file_packer(&self) -> Option<transaction::PackFile> {
+        Some(self.0.pack_file)
+    }
+
+    fn bulk_sizes(&self) -> session::BulkSizes {
+        session::BulkSizes { threads: self.0.load_threads, ..Default::default() }
     }
 
     fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {

@@ -16,6 +16,7 @@ mod command;
 mod decoder;
 mod lens;
 mod link;
+mod logged_load;
 mod output;
 mod overflow;
 mod sender;

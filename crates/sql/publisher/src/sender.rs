@@ -10,7 +10,7 @@ use catalog::{Catalog, ColumnState, PublishedAction, Table};
 use context::Context;
 use context::failure::{Failure, Outcome};
 use context::replication::{HeldSlot, OpenLoad, Past, epoch_before, lsn_after};
-use protocol::{Epoch, HashMap, HashSet, KeyRange, TableId, Time, codec};
+use protocol::{Epoch, HashSet, KeyRange, TableId, Time};
 use transaction::{Database, LogQuery, RowChange, Tables};
 use types::{Lsn, Result, Value, calendar};
 
@@ -18,6 +18,7 @@ use crate::command::Start;
 use crate::decoder::{Change, Commit, Decoder, Event, Events, Gathered};
 use crate::lens::Lens;
 use crate::link::{Duplex, Link, Stop};
+use crate::logged_load::LoggedLoad;
 use crate::output::{self, Output, Row};
 use crate::overflow::{Image, Overflow};
 use crate::sorter::Sorter;
@@ -195,9 +196,9 @@ impl<'a> Sender<'a> {
                     self.output.truncate(&truncated, *how, Lsn(lsns.start), &mut self.link)?
                 }
                 Event::Load { table, began, copied_after, .. } => {
-                    let through = copied_after.unwrap_or(Epoch(commit.epoch.0 - 1));
-                    assert!(through < commit.epoch, "a load's rows are staged before its commit");
-                    self.send_load(table, lens.former(table), [*began, through], lsns).await?
+                    assert!(*copied_after < Some(commit.epoch), "a load's rows are staged before its commit");
+                    let epochs = [*began, Epoch(commit.epoch.0 - 1)];
+                    self.send_load(table, lens.former(table), (epochs, *copied_after), lsns).await?
                 }
                 Event::Row(change) => {
                     self.send_row(change, lens.former(&change.table), Lsn(lsns.start), events.overflow())?
@@ -218,7 +219,7 @@ impl<'a> Sender<'a> {
         &mut self,
         tables: Vec<TableId>,
         [began, through]: [Epoch; 2],
-        mut take: impl FnMut(Vec<RowChange>),
+        mut take: impl FnMut(Epoch, Vec<RowChange>),
     ) -> Result<(), Stop> {
         // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
         let slot = self.slot.slot.clone();
@@ -228,14 +229,14 @@ impl<'a> Sender<'a> {
         let mut reader = self.database().read_log(query, began.max(kept_after));
         while reader.position() < through {
             let batch = self.persist(async || Ok(reader.next(through).await?)).await?;
-            batch.epochs.into_iter().for_each(|(_, changes)| take(changes));
+            batch.epochs.into_iter().for_each(|(epoch, changes)| take(epoch, changes));
         }
         Ok(())
     }
 
     async fn fetch_staged_steps(&mut self, epoch: Epoch, gathered: &mut Gathered<'_>) -> Result<(), Stop> {
         for OpenLoad { began, storages, .. } in gathered.staged_change_lists(self.context.database)? {
-            let add = |changes: Vec<RowChange>| {
+            let add = |_, changes: Vec<RowChange>| {
                 for (key, row) in changes.into_iter().filter_map(|it| Some((it.key, it.after?))) {
                     gathered.add_staged(&key, Bytes::copy_from_slice(&row));
                 }
@@ -252,7 +253,7 @@ impl<'a> Sender<'a> {
         &mut self,
         table: &Rc<Table>,
         former: Option<&Definition>,
-        epochs: [Epoch; 2],
+        epochs: ([Epoch; 2], Option<Epoch>),
         mut lsns: Range<u64>,
     ) -> Result<(), Stop> {
         let mut next = Some((0, 0));
@@ -262,13 +263,13 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    /// The log has each batch of a load by key, after a note of its rows' places. A row without one comes last.
+    /// A row without a place comes last.
     /// `first` is a row's place, and its number in the log. Returns the same of the first row that is left to send.
     async fn send_part_of_load(
         &mut self,
         table: &Rc<Table>,
         former: Option<&Definition>,
-        epochs: [Epoch; 2],
+        (epochs, copied_after): ([Epoch; 2], Option<Epoch>),
         first: (u64, u64),
         lsns: &mut Range<u64>,
     ) -> Result<Option<(u64, u64)>, Stop> {
@@ -276,27 +277,22 @@ impl<'a> Sender<'a> {
             (table.indexes[0].storage, Rc::new(Overflow::new(&*self.context.services.host)));
         let (mut rows, mut arrival, mut end) = (Sorter::new(&overflow), 0u64, None);
         let held_bytes = |sides: &[Option<Image>; 2]| sides.iter().flatten().map(Image::held_bytes).sum();
-        let sort = |changes: Vec<RowChange>| {
-            let (notes, changes): (Vec<_>, Vec<_>) =
-                changes.into_iter().partition(|it| it.key.table() == Some(TableId::PLACES));
-            let mut places: HashMap<_, _> =
-                notes.iter().filter_map(|it| Some((it.attempt, it.after.as_deref()?))).collect();
-            for RowChange { attempt, before, after, .. } in governor::paced(changes) {
-                let place = places.get_mut(&attempt).and_then(|it| codec::take_varint(it).ok());
+        let mut load = LoggedLoad::new(TableId(storage), copied_after);
+        let tables = load.tables();
+        let sort = |epoch, changes| {
+            load.take(epoch, changes, |place, sides| {
                 arrival += 1;
                 let rank = (place.unwrap_or(u64::MAX), arrival);
-                // A batch whose outcome was unknown has been committed a second time.
-                if before != after && rank >= first && end.is_none_or(|end| rank < end) {
+                if rank >= first && end.is_none_or(|end| rank < end) {
                     // A slice would keep a whole page in memory.
-                    let keep = |row: Bytes| overflow.take(Bytes::copy_from_slice(&row));
-                    let sides = [before, after].map(|row| row.map(keep));
+                    let sides = sides.map(|row| row.map(|row| overflow.take(Bytes::copy_from_slice(row))));
                     let bytes = held_bytes(&sides);
                     rows.push(rank, sides, bytes);
                     end = rows.give_up_greatest(held_bytes).or(end);
                 }
-            }
+            })
         };
-        self.read_again(vec![TableId(storage), TableId::PLACES], epochs, sort).await?;
+        self.read_again(tables, epochs, sort).await?;
         assert!(end.is_none_or(|end| end > first), "each part of a load has a row");
         let mut rows = rows.finish()?;
         while let Some((_, [before, after])) = rows.next_if(|rank| end.is_none_or(|end| *rank < end))? {

@@ -14,6 +14,8 @@ pub const SIZES: BulkSizes = BulkSizes {
     stride: Stride { batch_bytes: 4 << 10, batches_in_flight: 3 },
     gentle_stride: Stride { batch_bytes: 1 << 10, batches_in_flight: 1 },
     buffer_bytes: 8 << 10,
+    least_bytes_for_files: usize::MAX,
+    threads: 1,
     shared_table_bytes: 32 << 10,
     changed_bytes: 16 << 10,
     filter_bytes: 256,
@@ -450,6 +452,25 @@ fn a_large_update_or_delete_rewrites_its_table() {
     world.tidy(&[&writer], 1);
     check(&mut world, &mut other, &[(sums, "200 | 200 | 400 | 1000 | 7")]);
     assert!(count_keys(&mut world) < 420);
+}
+
+#[test]
+fn a_delete_of_wide_rows_keeps_only_their_keys_and_so_passes_other_writers() {
+    let (mut world, mut deleter, mut other) = start();
+    let table = "CREATE TABLE wide (id int PRIMARY KEY, code int, hall int REFERENCES t, note text);
+                 CREATE INDEX ON wide (abs(code)) WHERE hall = 1; INSERT INTO t VALUES (1);
+                 INSERT INTO wide SELECT n, n, 1, repeat('x', 1000) FROM generate_series(1, 60) n";
+    run(&mut world, &mut deleter, table);
+    check(
+        &mut world,
+        &mut deleter,
+        &[("BEGIN; DELETE FROM wide WHERE note > '' AND id <= 50", "BEGIN; DELETE 50")],
+    );
+    check(&mut world, &mut other, &[("INSERT INTO wide VALUES (0, 0, 1)", "INSERT 0 1")]);
+    let by_index = "SELECT count(*) FROM wide WHERE abs(code) >= 0 AND hall = 1";
+    let returning = "WITH gone AS (DELETE FROM wide RETURNING note) SELECT sum(length(note)) FROM gone";
+    check(&mut world, &mut deleter, &[("COMMIT", "COMMIT"), (by_index, "11"), (returning, "10000")]);
+    assert!(count_keys(&mut world) < 20);
 }
 
 #[test]

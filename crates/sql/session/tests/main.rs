@@ -49,6 +49,7 @@ mod set_functions;
 mod shares;
 mod sizes;
 mod snapshot_moves;
+mod sorted_files;
 mod statement_costs;
 mod support;
 mod tenants;

@@ -44,4 +44,5 @@ pub use plan::Settings;
 pub use run::{Scenario, Summary, simulate, simulate_like};
 pub use sessions::Gateways;
 pub use sessions::contention::Contention;
+pub use storage::memory::pack_file;
 pub use trace::Verbosity;

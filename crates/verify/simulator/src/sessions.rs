@@ -45,6 +45,10 @@ impl session::Host for Host {
         Some(PassHolder { gateway: NodeId(0), seat: process, process, clears_seat: false, questions: 1 })
     }
 
+    fn file_packer(&self) -> Option<transaction::PackFile> {
+        Some(crate::pack_file)
+    }
+
     fn bulk_sizes(&self) -> BulkSizes {
         self.bulk_sizes
     }

@@ -457,6 +457,11 @@ impl Scratch for MemoryScratch {
     }
 }
 
+/// Makes a file for these engines.
+pub fn pack_file(rows: &mut dyn Iterator<Item = (Key, Bytes)>) -> std::io::Result<Bytes> {
+    super::pack_rows(MemoryFile::default(), rows)
+}
+
 #[derive(Default)]
 pub struct MemoryFile {
     rows: Vec<(Key, Bytes)>,

@@ -26,7 +26,7 @@ use crate::bisect::boundary;
 use batch::RocksWriter;
 use bytes::Bytes;
 use compaction::{Compaction, Settings};
-pub use file::RocksFile;
+pub use file::{RocksFile, pack_file};
 use kept::KeptFiles;
 use long::{Family, STAND_IN, Staged};
 use pool::Pool;
@@ -68,7 +68,7 @@ const COLD_COMPRESSION: [(&str, &str); 3] = [
     ("bottommost_compression", "kZSTD"),
     (
         "bottommost_compression_opts",
-        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=262144;use_zstd_dict_trainer=false;max_dict_buffer_bytes=4194304}",
+        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=32768;use_zstd_dict_trainer=false;max_dict_buffer_bytes=4194304}",
     ),
     ("block_based_table_factory", "{block_size=8192}"),
 ];

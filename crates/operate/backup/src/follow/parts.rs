@@ -1,9 +1,10 @@
-//! Keeps the row log as storage sent it, so that the thread which reads it does no work for each row.
+//! Keeps the row log as storage sent it, so that the thread which reads it does little for each row.
 
 use crate::format::Change;
 use bytes::Bytes;
-use protocol::{Changes, Epoch, TableId};
+use protocol::{Changes, Epoch, Operation, TableId};
 use std::cell::RefCell;
+use transaction::runs::{self, Record};
 use transaction::{Arrival, Gather, GatherParts, RowChange, resolve};
 
 /// An epoch may be of any size, and a segment too large for one thread. So changes are stored in pieces of this size.
@@ -67,8 +68,13 @@ impl<'a> EpochParts<'a> {
 
 impl GatherParts for EpochParts<'_> {
     fn add_part(&mut self, part: Changes) {
-        self.all_bytes += part.as_bytes().len();
-        self.last_parts.bytes += part.as_bytes().len();
+        let unpacked = part.iter().filter_map(|change| match change.operation {
+            Operation::Note(block) => runs::load_of(change.key).map(|_| runs::unpacked_bytes(block)),
+            _ => None,
+        });
+        let bytes = part.as_bytes().len() + unpacked.sum::<usize>();
+        self.all_bytes += bytes;
+        self.last_parts.bytes += bytes;
         self.last_parts.parts.push((self.epoch, part));
         if self.last_parts.is_full() {
             self.overflow.borrow_mut().push(std::mem::take(&mut self.last_parts));
@@ -91,8 +97,31 @@ impl Gather for NewRows {
     }
 
     fn add(&mut self, RowChange { key, after, .. }: RowChange) {
-        if !key.table().is_some_and(TableId::has_only_notes) {
+        if let Some(block) = runs::load_of(&key).and(after.as_ref()) {
+            let records = runs::unpack(block).expect("the row log has checksums");
+            let row = |it: Record| (self.epoch, it.key.into(), Some(records.slice_ref(it.value)));
+            self.changes.extend(Record::all_in(&records).map(row));
+        } else if !key.table().is_some_and(TableId::has_only_notes) {
             self.changes.push((self.epoch, key, after));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{AttemptId, Key, NodeId};
+
+    #[test]
+    fn a_block_is_stored_as_its_rows_and_counts_as_much() {
+        let (key, row, mut records) =
+            (Key::new(7, TableId::FIRST_FOR_USERS, b"a"), vec![1; PIECE_BYTES], Vec::new());
+        Record { key: &key, value: &row, is_unique: true, place: Some(0) }.write(&mut records);
+        let (name, block) = (runs::key_of(7, TableId::FIRST_FOR_USERS, 0), runs::pack(&records));
+        let attempt = AttemptId { gateway: NodeId(1), number: 1 };
+        let note = protocol::Change { key: &name, attempt, operation: Operation::Note(&block) };
+        let overflow = Overflow::default();
+        EpochParts::new(Epoch(5), &overflow).add_part(Changes::from_iter([note]));
+        assert!(overflow.take().remove(0).into_changes() == [(Epoch(5), key, Some(row.into()))]);
     }
 }

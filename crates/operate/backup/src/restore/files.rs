@@ -14,7 +14,7 @@ use bytes::Bytes;
 use protocol::{Attachment, Epoch, Key, KeyRange, Node};
 use std::time::Duration;
 use storage::engine::{self, SortedFile};
-use transaction::{Database, Isolation};
+use transaction::{Database, Error, FileSender, Isolation};
 
 /// The rows of some keys of one bucket, in order. It gives the same rows whenever it is opened.
 pub(crate) trait Source {
@@ -41,17 +41,19 @@ impl<F: SortedFile> Builder<F> {
         mut run: Rows,
         source: &mut impl Source,
     ) -> Result<bool> {
-        let end = keys_of(cursor.bucket()).end;
+        let (end, sender) = (keys_of(cursor.bucket()).end, FileSender::new(database));
         while cursor < end {
             let start = cursor.clone().max(Key::unfinished_restore().successor());
             let limit = database.topology().ranges.get(&start).0.end.clone().min(end.clone());
             let (keys, packed) =
                 self.build(database, KeyRange { start, end: limit }, &mut run, source).await?;
             let attachment = match packed {
-                Some(packed) => database.send_file(&keys, &packed).await,
-                None => Some(Attachment { keys: keys.clone(), file: None }),
+                Some(packed) => match sender.send(&keys, &packed).await {
+                    Err(Error::Unavailable(_)) => return Ok(false),
+                    sent => sent?,
+                },
+                None => Attachment { keys: keys.clone(), file: None },
             };
-            let Some(attachment) = attachment else { return Ok(false) };
             let Some(epoch) = attach(database, &cursor, &attachment).await? else { return Ok(false) };
             let is_safe = persist(database, async || database.is_attached_safely(&keys, epoch).await).await?;
             if !is_safe || !advance(database, &attachment).await? {

@@ -6,8 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use protocol::codec::{put_bytes, put_varint, take_bytes, take_varint};
+use protocol::codec::{put_varint, take_varint};
 use protocol::{AttemptId, BUCKETS, Change, Changes, ChangesBuilder, Key, Operation, TableId};
+use transaction::runs::Record;
 
 /// What a transaction counts for a write, beside its key and its value.
 const RECORD_OVERHEAD_BYTES: usize = 32;
@@ -16,45 +17,40 @@ const MEMORY_PER_WRITE: usize = 192;
 /// A longer key takes memory of its own, in each of its copies.
 const INLINE_KEY_BYTES: usize = 24;
 
-/// A row or an index entry.
-#[derive(Clone, Copy)]
-pub struct Record<'a> {
-    pub key: &'a [u8],
-    pub value: &'a [u8],
-    pub is_unique: bool,
-    /// How many rows of its load came before it. Only a new row has one.
-    pub place: Option<u64>,
+/// What a transaction would count for it.
+fn bytes_of(record: &Record) -> usize {
+    RECORD_OVERHEAD_BYTES + record.key.len() + record.value.len()
 }
 
-impl<'a> Record<'a> {
-    fn bytes(&self) -> usize {
-        RECORD_OVERHEAD_BYTES + self.key.len() + self.value.len()
-    }
+fn memory_of(record: &Record) -> usize {
+    let of_key = if record.key.len() > INLINE_KEY_BYTES { 3 * record.key.len() } else { 0 };
+    MEMORY_PER_WRITE + of_key + record.value.len()
+}
 
-    fn memory(&self) -> usize {
-        let of_key = if self.key.len() > INLINE_KEY_BYTES { 3 * self.key.len() } else { 0 };
-        MEMORY_PER_WRITE + of_key + self.value.len()
-    }
-
-    fn write(&self, out: &mut Vec<u8>) {
-        out.push(self.is_unique.into());
-        put_varint(out, self.place.map_or(0, |place| place + 1));
-        put_bytes(out, self.key);
-        put_bytes(out, self.value);
-    }
-
-    fn take(input: &mut &'a [u8]) -> Option<Record<'a>> {
-        let is_unique = *input.split_off_first()? != 0;
-        let place = take_varint(input).ok()?.checked_sub(1);
-        Some(Record { key: take_bytes(input).ok()?, value: take_bytes(input).ok()?, is_unique, place })
-    }
-
-    /// Orders nearly all records without a look at their keys.
-    fn abbreviated_key(&self) -> u128 {
+/// By their keys, and each key once. Fails with a unique key that is there twice.
+pub(super) fn in_order<'a>(records: &'a [Record<'a>]) -> Result<Vec<&'a Record<'a>>, Key> {
+    // That orders nearly all records without a look at their keys.
+    let abbreviated = |key: &[u8]| {
         let mut prefix = [0; 16];
-        prefix.iter_mut().zip(self.key).for_each(|(place, byte)| *place = *byte);
+        prefix.iter_mut().zip(key).for_each(|(place, byte)| *place = *byte);
         u128::from_be_bytes(prefix)
+    };
+    let mut order: Vec<_> = records.iter().map(|record| (abbreviated(record.key), record)).collect();
+    order.sort_unstable_by(|left, right| {
+        governor::work(1);
+        left.0.cmp(&right.0).then_with(|| left.1.key.cmp(right.1.key))
+    });
+    let mut distinct: Vec<&Record> = Vec::with_capacity(order.len());
+    for (_, record) in governor::paced(order) {
+        match distinct.last().is_some_and(|last| last.key == record.key) {
+            true if record.is_unique => return Err(record.key.into()),
+            // These are the entries of two rows with one primary key, which will be reported later.
+            // Until then the stream has to be well formed: no commit writes a key twice.
+            true => {}
+            false => distinct.push(record),
+        }
     }
+    Ok(distinct)
 }
 
 /// The records of one commit, in the order of their keys.
@@ -70,33 +66,17 @@ pub struct Batch {
 impl Batch {
     /// Fails with a unique key that is there twice.
     fn of(records: &[Record], bytes: usize) -> Result<Batch, Key> {
-        let mut order: Vec<_> = records.iter().map(|record| (record.abbreviated_key(), record)).collect();
-        order.sort_unstable_by(|left, right| {
-            governor::work(1);
-            left.0.cmp(&right.0).then_with(|| left.1.key.cmp(right.1.key))
-        });
+        let order = in_order(records)?;
         let (mut builder, mut unique_offsets) = (ChangesBuilder::with_capacity(bytes), Vec::new());
-        if let Some((key, places)) = note_of_places(order.iter().map(|it| it.1)) {
+        if let Some((key, places)) = note_of_places(order.iter().copied()) {
             builder.push(Change {
                 key: &key,
                 attempt: AttemptId::default(),
                 operation: Operation::Note(&places),
             });
         }
-        let mut last = None;
-        for (_, &Record { key, value, is_unique, .. }) in governor::paced(order) {
-            let is_repeated = last.replace(key) == Some(key);
-            if is_repeated && !is_unique {
-                // These are the entries of two rows with one primary key, which some other batch will report.
-                // Until then the stream has to be well formed: no commit writes a key twice.
-                continue;
-            }
-            if is_unique {
-                if is_repeated {
-                    return Err(key.into());
-                }
-                unique_offsets.push(builder.offset());
-            }
+        for &Record { key, value, is_unique, .. } in governor::paced(order) {
+            unique_offsets.extend(is_unique.then(|| builder.offset()));
             builder.push(Change { key, attempt: AttemptId::default(), operation: Operation::Load(value) });
         }
         Ok(Batch { rows: builder.finish(), deleted: Vec::new(), unique_offsets })
@@ -115,6 +95,11 @@ impl Batch {
             }
         }
         Batch { rows: builder.finish(), deleted, unique_offsets: Vec::new() }
+    }
+
+    /// For a commit that only notes something.
+    pub fn of_notes(notes: Changes) -> Batch {
+        Batch { rows: notes, ..Batch::default() }
     }
 
     pub fn unique_keys(&self) -> impl Iterator<Item = &[u8]> {
@@ -191,6 +176,8 @@ pub struct Buffer {
     pub memory_as_writes: usize,
     /// What the new rows among them would add to a change list.
     pub step_bytes: usize,
+    /// Of any value so far.
+    pub longest_bytes: usize,
 }
 
 impl Default for Buffer {
@@ -201,6 +188,7 @@ impl Default for Buffer {
             bytes: 0,
             memory_as_writes: 0,
             step_bytes: 0,
+            longest_bytes: 0,
         }
     }
 }
@@ -215,18 +203,27 @@ impl Buffer {
         self.buckets.iter().map(|bucket| bucket.packed.capacity()).sum()
     }
 
+    /// Bucket by bucket.
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.buckets.iter().flat_map(|bucket| Record::all_in(&bucket.packed[bucket.taken..]))
+    }
+
     /// The new rows, bucket by bucket.
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
-        let records = self.buckets.iter().flat_map(|bucket| {
-            let mut rest = &bucket.packed[bucket.taken..];
-            std::iter::from_fn(move || Record::take(&mut rest))
-        });
-        records.filter(|record| record.place.is_some()).map(|record| record.value)
+        self.records().filter(|record| record.place.is_some()).map(|record| record.value)
+    }
+
+    /// Takes out the written records of each bucket. No batch may have been taken.
+    pub fn take_buckets(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        assert!(self.buckets.iter().all(|bucket| bucket.taken == 0), "a batch has been taken");
+        self.bytes = 0;
+        self.buckets.iter_mut().map(|bucket| std::mem::take(&mut bucket.packed))
     }
 
     pub fn push(&mut self, record: Record) {
-        self.bytes += record.bytes();
-        self.memory_as_writes += record.memory();
+        self.bytes += bytes_of(&record);
+        self.longest_bytes = self.longest_bytes.max(record.value.len());
+        self.memory_as_writes += memory_of(&record);
         self.step_bytes += record.place.map_or(0, |_| transaction::Step::bytes_of_insert(record.key));
         record.write(&mut self.buckets[usize::from(record.key[0])].packed);
     }
@@ -241,7 +238,7 @@ impl Buffer {
                 && let Some(record) = Record::take(&mut rest)
             {
                 governor::work(1);
-                gathered += record.bytes();
+                gathered += bytes_of(&record);
                 records.push(record);
             }
             lengths.push(bucket.packed.len() - rest.len());

@@ -29,6 +29,12 @@ pub enum Fault {
     Other(Failure),
 }
 
+impl<T: Into<Failure>> From<T> for Fault {
+    fn from(failure: T) -> Fault {
+        Fault::Other(failure.into())
+    }
+}
+
 impl Fault {
     /// For batches that were made [of writes](Batch::of_writes).
     pub fn of_writes(self) -> Failure {
@@ -42,8 +48,8 @@ impl Fault {
 }
 
 pub struct Pipeline<'a> {
-    services: &'a Services,
-    lease: Rc<Lease>,
+    pub services: &'a Services,
+    pub lease: Rc<Lease>,
     seen: Seen,
     /// By number.
     in_flight: BTreeMap<u64, Rc<Batch>>,
@@ -65,6 +71,11 @@ impl<'a> Pipeline<'a> {
     pub fn of_writes(services: &'a Services, lease: Rc<Lease>) -> Pipeline<'a> {
         let (in_flight, commits) = Default::default();
         Pipeline { services, lease, seen: Seen::new(1), in_flight, commits, sent: 0, frees_room: false }
+    }
+
+    /// Notes unique keys that reach storage in another way, before any later batch is sent.
+    pub fn note_keys<'b>(&mut self, keys: impl Iterator<Item = &'b [u8]>) {
+        governor::paced(keys).for_each(|key| _ = self.seen.insert(&key.into()));
     }
 
     /// Starts to commit `batch`, once there is room for it.
@@ -89,7 +100,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Waits until no more than `most` batches are in flight.
-    async fn drain_to(&mut self, most: usize) -> Result<(), Fault> {
+    pub async fn drain_to(&mut self, most: usize) -> Result<(), Fault> {
         poll_fn(|task| {
             self.advance(task)?;
             if self.in_flight.len() <= most { Poll::Ready(Ok(())) } else { Poll::Pending }

@@ -68,6 +68,10 @@ impl Host for SimulatedHost {
         self.thread_bytes
     }
 
+    fn file_packer(&self) -> Option<transaction::PackFile> {
+        Some(simulator::pack_file)
+    }
+
     fn bulk_sizes(&self) -> BulkSizes {
         self.bulk_sizes
     }

@@ -5,9 +5,7 @@
 use super::Client;
 use super::stories::{TRUNCATED_TABLES, guard_of_truncated, meeting_place, truncated_buckets};
 use protocol::{Attachment, Key, KeyRange, TableId};
-use storage::engine::SortedFile;
-use storage::memory::MemoryFile;
-use transaction::{Isolation, Result};
+use transaction::{FileSender, Isolation, Result};
 
 impl Client {
     /// Works until the stage closes.
@@ -38,10 +36,8 @@ impl Client {
         let rows = Vec::from_iter(ids.filter(|_| self.percent(60)).map(row));
         let mut attachment = Attachment { keys: keys.clone(), file: None };
         if !rows.is_empty() {
-            let mut file = MemoryFile::default();
-            let packed = file.append(&rows).and_then(|()| file.pack()).expect("memory does not fail");
-            let Some(sent) = self.database.send_file(keys, &packed).await else { return Ok(false) };
-            attachment = sent;
+            let packed = storage::memory::pack_file(&mut rows.into_iter()).expect("memory does not fail");
+            attachment = FileSender::new(&self.database).send(keys, &packed).await?;
         }
         self.dawdle().await;
         let transaction = self.database.begin(Isolation::Snapshot);

@@ -7,8 +7,10 @@ use crate::engine::{Error, Result, SortedFile};
 use bytes::Bytes;
 use protocol::Key;
 use rocksdb::{Options, SstFileWriter};
+use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 self_cell::self_cell! {
@@ -27,8 +29,8 @@ pub struct RocksFile {
     short_bytes_left: Option<u64>,
     /// Where its first table goes once those have all come.
     pub(super) kept_as: Option<PathBuf>,
-    /// Where its tables are, if no store has a place for them.
-    _directory: Option<tempfile::TempDir>,
+    /// The files in memory that have its tables, if no store has a place for them.
+    _memory: Vec<OwnedFd>,
 }
 
 /// It is removed when it is dropped. Once it has been ingested, the store has it under another name.
@@ -36,6 +38,11 @@ pub(super) struct Table {
     pub path: PathBuf,
     writer: Writer,
     pub is_open: bool,
+}
+
+/// Makes a file for these engines.
+pub fn pack_file(rows: &mut dyn Iterator<Item = (Key, Bytes)>) -> std::io::Result<Bytes> {
+    crate::engine::pack_rows(RocksFile::for_sending().map_err(std::io::Error::other)?, rows)
 }
 
 impl RocksFile {
@@ -46,16 +53,17 @@ impl RocksFile {
             long,
             short_bytes_left: None,
             kept_as: None,
-            _directory: None,
+            _memory: Vec::new(),
         }
     }
 
     /// A file that is to be [packed](SortedFile::pack). It is compressed as for the last level, which it will seldom leave.
     pub fn for_sending() -> Result<RocksFile> {
-        let directory = tempfile::tempdir()?;
-        let options = super::cold(&mut super::options(0))?;
-        let file = RocksFile::new(directory.path().join("rows.sst"), options);
-        Ok(RocksFile { _directory: Some(directory), ..file })
+        let new = || memfd_create("rows", MemfdFlags::CLOEXEC).map_err(std::io::Error::from);
+        let (memory, options) = (vec![new()?, new()?], super::cold(&mut super::options(0))?);
+        let path = |place: usize| PathBuf::from(format!("/proc/self/fd/{}", memory[place].as_raw_fd()));
+        let (long, short) = (Table::new(path(0), long::options(&options)), Table::new(path(1), options));
+        Ok(RocksFile { short, long, short_bytes_left: None, kept_as: None, _memory: memory })
     }
 
     fn begun_tables(&self) -> impl Iterator<Item = &Table> {

@@ -76,7 +76,7 @@ fn durable_copies(cluster: &Cluster, nodes: &[NodeId]) -> usize {
 async fn send_all(database: &Database) -> Attachment {
     let mut file = MemoryFile::default();
     file.append(&rows()).unwrap();
-    database.send_file(&span(), &file.pack().unwrap()).await.unwrap()
+    FileSender::new(database).send(&span(), &file.pack().unwrap()).await.unwrap()
 }
 
 #[test]

@@ -101,6 +101,8 @@ pub fn sizes(dice: &mut Dice) -> BulkSizes {
         shared_table_bytes: dice.between(0..=1000),
         changed_bytes: dice.between(1000..=2500),
         filter_bytes: dice.pick(&[8, 1024]),
+        least_bytes_for_files: dice.pick(&[0, usize::MAX]),
+        threads: dice.between(1..=3),
         lease: LEASE,
         ..BulkSizes::default()
     }
