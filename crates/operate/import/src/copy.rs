@@ -1,4 +1,6 @@
 //! Copies the tables at one snapshot, in pieces of a few thousand pages at most, several at once.
+//!
+//! Each piece is a transaction. But all pieces of a table of middling size go in one, whose rows the target sorts into files.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -10,11 +12,14 @@ use futures_util::future::try_join_all;
 
 use crate::source::Table;
 use crate::state::State;
-use crate::target::Columns;
+use crate::target::{Columns, with_ending};
 use crate::{Arguments, PROGRESS_EVERY, RETRY_PAUSE, sql, state};
 
 /// A piece that keeps failing for a reason that should pass is left to the import's own timeout.
 const MOST_TRIES: u32 = 5;
+/// The target would take a smaller table as ordinary writes anyway. A larger one is worth many gateways, and too much to begin again.
+const WHOLE_TABLE_BYTES: Range<u64> = 256 << 20..32 << 30;
+const UNIQUE_VIOLATION: &str = "23505";
 
 /// Some pages of a table or of one of its partitions.
 pub struct Piece<'a> {
@@ -80,6 +85,13 @@ impl<'a> Queue<'a> {
         self.pieces.borrow_mut().next()
     }
 
+    /// Those of `table` that come next.
+    fn take_rest_of(&self, table: &Table) -> Vec<Piece<'a>> {
+        let mut pieces = self.pieces.borrow_mut();
+        let count = pieces.as_slice().iter().take_while(|piece| piece.table.name == table.name).count();
+        pieces.by_ref().take(count).collect()
+    }
+
     pub fn count(&self, bytes: usize) {
         self.bytes.update(|sum| sum + bytes);
         if self.shown.get().elapsed() >= PROGRESS_EVERY {
@@ -108,22 +120,64 @@ pub async fn copy(
             (arguments.connect_to_source().await?, arguments.connect_to_target(turn).await?);
         sql::read_at(&mut source, snapshot).await?;
         let mut lines = Vec::new();
-        while let Some(piece) = queue.take() {
-            lines.clear();
-            piece
-                .read(&mut source, &sql::list(&piece.table.columns), |line| lines.extend_from_slice(line))
-                .await?;
-            let written = write(&mut target, &piece, &lines).await;
-            written.with_context(|| format!("copying pages {:?} of {}", piece.pages, piece.part))?;
-            queue.count(lines.len());
+        while let Some(first) = queue.take() {
+            let (table, is_begun) = (first.table, copied.iter().any(|(part, _)| part == first.part));
+            let mut pieces = vec![first];
+            if table.parts.len() == 1 && !is_begun && WHOLE_TABLE_BYTES.contains(&table.bytes) {
+                pieces.extend(queue.take_rest_of(table));
+                let whole = copy_whole(&mut source, &mut target, &pieces, queue).await;
+                if whole.with_context(|| format!("copying {}", table.name))? {
+                    continue;
+                }
+            }
+            for piece in pieces {
+                lines.clear();
+                piece
+                    .read(&mut source, &sql::list(&table.columns), |line| lines.extend_from_slice(line))
+                    .await?;
+                let written = write(&mut target, &piece, &lines).await;
+                written.with_context(|| format!("copying pages {:?} of {}", piece.pages, piece.part))?;
+                queue.count(lines.len());
+            }
         }
         anyhow::Ok(())
     };
     try_join_all((0..workers).map(work)).await.map(drop)
 }
 
+/// Copies all `pieces` of a table in one transaction. Returns false if they have to be tried one by one.
+async fn copy_whole(
+    source: &mut Connection,
+    target: &mut Connection,
+    pieces: &[Piece<'_>],
+    queue: &Queue<'_>,
+) -> Result<bool> {
+    let (table, mut lines) = (pieces[0].table, Vec::new());
+    let (copy, ending) = Columns::of(target, &table.name).await?.statement(target, &table.columns).await?;
+    let notes = Vec::from_iter(pieces.iter().map(|piece| state::note_copied(piece.part, piece.pages.start)));
+    let mut outcome = target.run(&format!("BEGIN; {}", notes.join("; "))).await;
+    // The last commit of an importer that was killed has come through after all.
+    let is_begun = outcome.as_ref().is_err_and(|error| error.code() == UNIQUE_VIOLATION);
+    if outcome.is_ok() {
+        target.begin_copy(&copy)?;
+        for piece in pieces {
+            lines.clear();
+            piece.read(source, &sql::list(&table.columns), |line| lines.extend_from_slice(line)).await?;
+            target.send_copy_data(&with_ending(&lines, &ending)).await?;
+            queue.count(lines.len());
+        }
+        outcome = target.end_copy().await;
+    }
+    if outcome.is_ok() {
+        outcome = target.run("COMMIT").await;
+    }
+    match outcome {
+        Err(error) if is_begun || error.is_retryable() => Ok(target.roll_back().await.map(|()| false)?),
+        outcome => Ok(outcome.map(|_| true)?),
+    }
+}
+
 async fn write(target: &mut Connection, piece: &Piece<'_>, lines: &[u8]) -> Result<()> {
-    const UNIQUE_VIOLATION: &str = "23505";
     let (copy, lines) =
         Columns::of(target, &piece.table.name).await?.copy(target, &piece.table.columns, lines).await?;
     let mut tries = 0;

@@ -9,7 +9,7 @@ use client::Connection;
 
 use crate::sql::{self, IS_USERS, identifier, literal, qualified};
 
-pub use self::columns::Columns;
+pub use self::columns::{Columns, with_ending};
 
 /// Each table and partition, with its parent if it has one. Names are quoted.
 pub async fn tables(target: &mut Connection) -> Result<BTreeMap<String, Option<String>>> {

@@ -61,6 +61,11 @@ impl History {
         self.orders > 0 && self.details_bytes > 0
     }
 
+    /// About how long all its lines are.
+    pub fn bytes(&self) -> u64 {
+        self.orders as u64 * (LINE_BYTES + self.details_bytes) as u64
+    }
+
     /// The numbers of the orders in each batch.
     pub fn batches(&self) -> impl Iterator<Item = Range<i64>> {
         let rows = BATCH_ROWS.min(MOST_BATCH_BYTES / (LINE_BYTES + self.details_bytes));

@@ -18,6 +18,10 @@ const SCHEMA: &str = include_str!("../../../../benchmarks/onsale/schema.sql");
 const COVERING_INDEX: &str = "orders_of_account";
 /// The sequence from which all parts draw the history's batches. So a slow part takes fewer, and the rows arrive nearly in order.
 const NEXT_BATCH: &str = "bench_next_batch";
+const COPY_ORDERS: &str = "COPY orders FROM STDIN";
+/// A history of this size goes in one `COPY`, whose rows Ledgerline sorts into files. A larger one is worth many gateways.
+const ONE_COPY_BYTES: Range<u64> = 256 << 20..32 << 30;
+const ONE_COPY_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
 const LOOKUPS_PER_QUERY: usize = 500;
 const WALLETS_PER_BATCH: i64 = 50_000;
 pub const OPENING_BALANCE: i64 = 100_000_000;
@@ -47,7 +51,7 @@ fn wallets(first: i64, accounts: i64) -> Batch {
 }
 
 fn past_orders(history: &History, numbers: Range<i64>) -> Batch {
-    let (rows, statements) = (numbers.end - numbers.start, vec!["COPY orders FROM STDIN".into()]);
+    let (rows, statements) = (numbers.end - numbers.start, vec![COPY_ORDERS.into()]);
     Batch { statements, lines: Some(history.lines(numbers)), rows }
 }
 
@@ -73,7 +77,18 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
         .take_while(|_| !load.resume);
     let mut rows = loader.insert_share(part.of(stock)).await?;
 
-    if first.finds(&format!("SELECT 1 WHERE to_regclass('{NEXT_BATCH}') IS NOT NULL")).await? {
+    if load.company.part.count == 1 && !load.resume && ONE_COPY_BYTES.contains(&history.bytes()) {
+        // If it fails, the batches follow one by one.
+        let copy = async |connection: &mut client::Connection| {
+            connection.begin_copy(COPY_ORDERS)?;
+            for numbers in &batches {
+                loader.show(stock_rows + numbers.start);
+                connection.send_copy_data(history.lines(numbers.clone()).as_bytes()).await?;
+            }
+            connection.end_copy().await
+        };
+        rows += first.persist_for(ONE_COPY_TIMEOUT, copy).await.map_or(0, |rows| rows as i64);
+    } else if first.finds(&format!("SELECT 1 WHERE to_regclass('{NEXT_BATCH}') IS NOT NULL")).await? {
         let draw = async |session: &mut Session<'_>| {
             let numbers = batches.get(draw_batch(session).await?);
             numbers.inspect(|numbers| loader.show(stock_rows + numbers.start));

@@ -64,10 +64,29 @@ impl Connection {
 
     /// Runs a `COPY … FROM STDIN` in one round trip. A server that refuses the statement ignores the data.
     pub async fn copy_in(&mut self, sql: &str, data: &[u8]) -> Result<u64> {
-        frontend::query(sql, &mut self.wire.outgoing)?;
+        self.begin_copy(sql)?;
+        self.add_copy_data(data)?;
+        self.end_copy().await
+    }
+
+    /// Begins such a `COPY`, whose data is to be [sent](Self::send_copy_data) in parts.
+    pub fn begin_copy(&mut self, sql: &str) -> Result<()> {
+        Ok(frontend::query(sql, &mut self.wire.outgoing)?)
+    }
+
+    pub async fn send_copy_data(&mut self, data: &[u8]) -> Result<()> {
+        self.add_copy_data(data)?;
+        self.wire.flush().await
+    }
+
+    fn add_copy_data(&mut self, data: &[u8]) -> Result<()> {
         for piece in data.chunks(COPY_MESSAGE_BYTES) {
             frontend::CopyData::new(piece)?.write(&mut self.wire.outgoing);
         }
+        Ok(())
+    }
+
+    pub async fn end_copy(&mut self) -> Result<u64> {
         frontend::copy_done(&mut self.wire.outgoing);
         self.exchange(b'D', |_| {}).await
     }

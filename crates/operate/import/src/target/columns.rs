@@ -87,6 +87,12 @@ impl<'a> Columns<'a> {
         given: &[String],
         lines: &'l [u8],
     ) -> Result<(String, Cow<'l, [u8]>)> {
+        let (statement, ending) = self.statement(target, given).await?;
+        Ok((statement, with_ending(lines, &ending)))
+    }
+
+    /// That statement, and what each line must end with.
+    pub async fn statement(&self, target: &mut Connection, given: &[String]) -> Result<(String, String)> {
         let mut nulled = Vec::new();
         if self.stored().any(|name| !given.contains(name)) {
             nulled = self.with_risky_defaults(target).await?;
@@ -94,11 +100,7 @@ impl<'a> Columns<'a> {
         }
         let statement =
             format!("COPY {} ({}) FROM STDIN", self.table, sql::list(given.iter().chain(&nulled)));
-        if nulled.is_empty() {
-            return Ok((statement, lines.into()));
-        }
-        let ending = "\t\\N".repeat(nulled.len()) + "\n";
-        Ok((statement, Vec::from_iter(lines.split(|&byte| byte == b'\n')).join(ending.as_bytes()).into()))
+        Ok((statement, "\t\\N".repeat(nulled.len()) + "\n"))
     }
 
     async fn with_risky_defaults(&self, target: &mut Connection) -> Result<Vec<String>> {
@@ -110,6 +112,13 @@ impl<'a> Columns<'a> {
         );
         let rows = sql::rows(target, &query).await?.into_iter();
         Ok(rows.filter(|[_, default]| !is_harmless(default)).map(|[name, _]| identifier(&name)).collect())
+    }
+}
+
+pub fn with_ending<'l>(lines: &'l [u8], ending: &str) -> Cow<'l, [u8]> {
+    match ending {
+        "\n" => lines.into(),
+        _ => Vec::from_iter(lines.split(|&byte| byte == b'\n')).join(ending.as_bytes()).into(),
     }
 }
 
