@@ -79,3 +79,18 @@ SELECT o.id FROM orders o JOIN fans f ON f.id = o.fan_id OR f.id = o.id WHERE f.
 SELECT * FROM orders WHERE false OR fan_id = 77
 SELECT * FROM orders WHERE 1 = 0
 SELECT * FROM orders WHERE current_date < '2000-01-01' AND total > 0
+SELECT sum(total) FROM orders WHERE id = ANY (ARRAY(SELECT generate_series(1, 40000, 2)))
+SELECT count(*) FROM orders WHERE id <= 20000 AND (fan_id, id) IN (SELECT fan_id, max(id) FROM orders WHERE id <= 20000 GROUP BY fan_id)
+SELECT count(e.slug) FROM fans f CROSS JOIN unnest(ARRAY[f.id % 1000, 7]) item (id) JOIN events e ON e.id = item.id WHERE f.id <= 2000
+SELECT count(sum) FROM (SELECT sum(total) OVER (ORDER BY created_at RANGE interval '3 days' PRECEDING) FROM orders WHERE id <= 20000) totals
+SELECT id, sum(total) OVER (ORDER BY id), lag(total) OVER (ORDER BY id) FROM orders ORDER BY id LIMIT 20
+SELECT id FROM orders o WHERE NOT EXISTS (SELECT FROM orders earlier WHERE earlier.fan_id = o.fan_id AND earlier.created_at < o.created_at) ORDER BY id LIMIT 5
+SELECT o.id, p.day FROM orders o LEFT JOIN payments p ON p.order_id = o.id ORDER BY o.id DESC LIMIT 10
+SELECT max(id) FROM payments
+SELECT id FROM (SELECT id FROM orders UNION ALL SELECT id FROM jobs) everything ORDER BY id DESC LIMIT 20
+SELECT count(*) FROM orders o LEFT JOIN fans f ON f.id = o.fan_id WHERE o.event_id = 7
+SELECT hour, sum(total) FROM generate_series(timestamp '2020-01-09 08:00', '2020-01-09 19:00', '1 hour') hour LEFT JOIN orders ON created_at >= hour AND created_at < hour + interval '1 hour' GROUP BY hour
+WITH paid AS NOT MATERIALIZED (SELECT * FROM orders WHERE total > 0) SELECT id FROM paid WHERE id = 7 UNION ALL SELECT id FROM paid WHERE id = 8
+SELECT id FROM paid_orders() WHERE id = 93
+SELECT id FROM orders WHERE fan_id = me() OR event_id = me() + 2000 ORDER BY created_at DESC LIMIT 5
+UPDATE orders SET total = total WHERE id = 7 AND id IN (SELECT order_id FROM tickets WHERE seat > 0) RETURNING id

@@ -6,6 +6,11 @@ CREATE TABLE orders (id bigint PRIMARY KEY, fan_id bigint NOT NULL, event_id int
 CREATE TABLE tickets (order_id bigint, line int, seat int NOT NULL, PRIMARY KEY (order_id, line));
 CREATE TABLE jobs (id bigint PRIMARY KEY, queue varchar NOT NULL, priority int NOT NULL, run_at timestamp NOT NULL, locked_at timestamp);
 CREATE TABLE seats (event_id int, block int, seat int, order_id bigint, PRIMARY KEY (event_id, block, seat));
+CREATE TABLE payments (id bigint, day date, order_id bigint, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE payments_2025 PARTITION OF payments FOR VALUES FROM ('2025-01-01') TO ('2026-01-01');
+CREATE TABLE payments_2026 PARTITION OF payments FOR VALUES FROM ('2026-01-01') TO ('2027-01-01');
+CREATE FUNCTION paid_orders() RETURNS SETOF orders LANGUAGE sql STABLE AS $$SELECT * FROM orders WHERE status = 'paid'$$;
+CREATE FUNCTION me() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN 77; END';
 
 INSERT INTO fans SELECT n, n || '@example.com', 'Fan ' || n, n % 5000 = 0, date '1950-01-01' + n % 20000 FROM generate_series(1, :orders / 10) n;
 INSERT INTO events SELECT n, 'event-' || n, nullif(n / 10, 0), timestamp '2026-01-01' + n * interval '1 day' FROM generate_series(1, 1000) n;
@@ -17,7 +22,9 @@ INSERT INTO tickets SELECT (n + 1) / 2, n % 2, n FROM generate_series(1, :orders
 INSERT INTO jobs SELECT n, 'default', n % 3 * 10, timestamp '2020-01-01' + n * interval '1 s' + (n % 3 < 2)::int * interval '100 years'
   FROM generate_series(1, :orders / 2) n;
 INSERT INTO seats SELECT 1, n % 5, n / 5, NULL FROM generate_series(1, :orders / 2) n;
+INSERT INTO payments SELECT n, date '2025-01-01' + n % 730, 2 * n FROM generate_series(1, :orders / 2) n;
 
+CREATE INDEX ON payments (order_id);
 CREATE INDEX ON fans (lower(email));
 CREATE INDEX ON fans (name text_pattern_ops);
 CREATE INDEX ON fans (is_staff);

@@ -154,7 +154,7 @@ impl<'a> Execution<'a> {
             emitted: Cell::new(false),
             memory_bytes: Cell::new(0),
             spilled_bytes: Cell::new(0),
-            answers: RefCell::default(),
+            answers: Answers::default(),
             all_answers: RefCell::default(),
             ctes: OnDemand::default(),
             system_rows: OnDemand::default(),

@@ -260,6 +260,7 @@ impl<'a> Printer<'a> {
             Node::Distinct(_) => "Distinct".into(),
             Node::Limit(_) => "Limit".into(),
             Node::Partitions(node) if !node.order.is_empty() => "Merge Append".into(),
+            Node::Append(union) if !union.order.is_empty() => "Merge Append".into(),
             Node::Append(_) | Node::Partitions(_) => "Append".into(),
             Node::Compare { keep_matches, .. } => if *keep_matches { "Intersect" } else { "Except" }.into(),
             Node::Lock(_) => "Lock Rows".into(),
@@ -378,7 +379,7 @@ impl<'a> Printer<'a> {
             Op::Broken(_) => "(broken)".into(),
             Op::Inline(inline) => format!("{}({})", inline.routine.name, self.list(&expr.arguments, ", ")),
             Op::Domain(test) => format!("{}::{}", self.expr(&expr.arguments[0]), test.name),
-            Op::Collate(_) => self.expr(&expr.arguments[0]),
+            Op::Collate(_) | Op::Once(_) => self.expr(&expr.arguments[0]),
             Op::SortKey(collation) => {
                 format!("{} COLLATE \"{}\"", self.expr(&expr.arguments[0]), collation.name())
             }

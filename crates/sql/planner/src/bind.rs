@@ -334,8 +334,8 @@ fn compile_with(
     };
     let compile = |allow_deltas| {
         let compiled = compile_inlining(allow_deltas, 0)?;
-        let may_inline =
-            has_set_function.get() && !compiled.0.nesting.targets.is_empty() && context.locks_keys();
+        let is_rechecked = !compiled.0.nesting.targets.is_empty() && context.locks_keys();
+        let may_inline = has_set_function.get() && (is_rechecked || !compiled.0.writes && scope.is_none());
         // It may become too complex, or lack a right that only a call may ask for.
         let inlined = may_inline.then(|| compile_inlining(allow_deltas, MOST_INLINED).ok());
         Ok::<_, Error>(inlined.flatten().unwrap_or(compiled))

@@ -11,6 +11,7 @@ mod estimate;
 mod grouping;
 mod implied;
 mod join;
+mod lists;
 mod liveness;
 mod order;
 mod outer_join;
@@ -23,6 +24,8 @@ mod recheck;
 mod rivals;
 mod row_by_row;
 mod semi_join;
+mod union;
+mod unused_join;
 mod window;
 
 use std::rc::Rc;
@@ -83,6 +86,9 @@ pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Ca
 pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
     program.nesting.locks_pass_over_changes = own_changes::are_passed_over(program);
     liveness::prune(program);
+    while unused_join::drop_all(program) {
+        liveness::prune(program);
+    }
     let (mut may_join, only_reads) = (false, !program.writes);
     each_operator(program, &mut |plan| {
         if let Node::Scan(scan) = &mut plan.node {
@@ -125,6 +131,7 @@ pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Optio
     }
     row_by_row::arrange(program);
     read_in_part::mark(program);
+    lists::compute_once(program);
     liveness::annotate(program);
 }
 
@@ -286,6 +293,7 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
     let own = if conjuncts.is_empty() { Slots::new() } else { plan.written() };
     let is_at_lock = !conjuncts.is_empty() && leads_to_lock(&plan);
     let for_groups = grouping::wish_for_sorted_groups(&mut plan, wish);
+    let for_merge = union::orders_of_branches(&mut plan, wish);
     let inputs = std::mem::take(&mut plan.inputs);
     let mut pushed = vec![Vec::new(); inputs.len()];
     conjuncts.retain(|conjunct| {
@@ -297,6 +305,14 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
         pushed.iter_mut().zip(below).for_each(|(pushed, conjunct)| pushed.push(conjunct));
         false
     });
+    if let Some(orders) = for_merge.filter(|_| conjuncts.iter().all(|it| !it.is_volatile()))
+        && let Node::Append(branches) = plan.node
+    {
+        return union::merged(branches, inputs.into_iter().zip(pushed).zip(orders), wish).filter(conjuncts);
+    }
+    if let Node::Window(windows) = &mut plan.node {
+        windows[0].may_be_read_in_part = wish.limit.is_some();
+    }
     let (inner_wish, keeps_order) = for_groups.map_or_else(|| wish_below(&plan.node, wish), |it| (it, true));
     let (mut rows, mut ordered) = (0.0, keeps_order);
     for (input, conjuncts) in inputs.into_iter().zip(pushed) {

@@ -5,6 +5,7 @@
 
 mod arbiters;
 mod barrier;
+mod copy;
 pub mod expression;
 mod family;
 pub(crate) mod implication;
@@ -285,6 +286,8 @@ pub enum Node {
 pub struct Union {
     pub branches: Vec<Vec<Expr>>,
     pub slots: Vec<Slot>,
+    /// Unless it is empty, each input comes in this order of those slots, and they are merged.
+    pub order: Vec<SortKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -456,7 +459,7 @@ pub enum JoinMethod {
         /// The order of the left input matters, so it must be kept even if the join spills.
         keeps_order: bool,
     },
-    /// The right input is a scan with keys from the left, and many are read at once.
+    /// The right input is a scan, or one for each partition, with keys from the left, and many are read at once.
     Lookup,
 }
 
@@ -480,9 +483,32 @@ pub struct Window {
     pub arguments: Vec<Expr>,
     pub filter: Option<Expr>,
     pub slot: Slot,
+    /// Only the first rows are likely to be wanted. The first window of an operator says so for all.
+    pub may_be_read_in_part: bool,
 }
 
 impl Window {
+    /// How many rows beyond a row and those that tie with it decide its value. `None` if the whole partition may.
+    pub fn rows_ahead(&self) -> Option<usize> {
+        let count = |expr: &Expr| match expr.as_constant()? {
+            Value::Int(count) => usize::try_from(*count).ok(),
+            _ => None,
+        };
+        match (&self.function, &self.frame.end) {
+            _ if self.is_volatile() => None,
+            _ if self.is_running_rank() => Some(0),
+            (
+                WindowFunction::PercentRank | WindowFunction::CumulativeDistribution | WindowFunction::Ntile,
+                _,
+            ) => None,
+            (WindowFunction::Lag, _) => self.arguments.get(1).map_or(Some(1), count).map(|_| 0),
+            (WindowFunction::Lead, _) => self.arguments.get(1).map_or(Some(1), count),
+            (_, FrameEdge::Current | FrameEdge::Offset { preceding: true, .. }) => Some(0),
+            (_, FrameEdge::Offset { offset, .. }) if self.frame.unit == FrameUnit::Rows => count(offset),
+            _ => None,
+        }
+    }
+
     pub fn is_volatile(&self) -> bool {
         self.arguments.iter().chain(&self.filter).any(Expr::is_volatile)
     }
@@ -817,6 +843,16 @@ impl Plan {
 
     pub fn join(self, kind: JoinKind, right: Plan, condition: Vec<Expr>) -> Plan {
         Plan::new(Node::Join(Join::new(kind, condition, JoinMethod::Loop)), vec![self, right])
+    }
+
+    /// For the right input of a lookup join: its scan, or those of its leaves.
+    pub fn looked_up(&self) -> impl Iterator<Item = &Scan> {
+        let plans =
+            if let Node::Partitions(_) = self.node { &self.inputs[..] } else { std::slice::from_ref(self) };
+        plans.iter().map(|plan| match &plan.node {
+            Node::Scan(scan) => &**scan,
+            other => unreachable!("a lookup is of a scan, and not of {other:?}"),
+        })
     }
 
     /// Visits every operator, inputs first, but not those of subqueries.

@@ -10,6 +10,7 @@
 use bytes::Bytes;
 use context::failure::Outcome;
 use context::pace;
+use planner::expression::{Expr, Op};
 use planner::plan::{Access, Path, Rivals, Scan};
 use protocol::Key;
 use smallvec::SmallVec;
@@ -219,7 +220,14 @@ impl Execution<'_> {
     async fn may_pass(&self, scan: &Scan, stored: &[u8]) -> Outcome<bool> {
         pace(1);
         self.decode(scan, stored)?;
-        for conjunct in scan.filter.iter().take_while(|it| !it.waits() || it.sought_in_subquery().is_some()) {
+        let depends_on_row = |part: &Expr| part.reads(|slot| scan.slots().contains(&slot));
+        let waits_for_row = |part: &Expr| match part.op {
+            Op::Subquery(_) | Op::Routine(_) => depends_on_row(part) || part.is_volatile(),
+            _ => matches!(part.op, Op::Effect(_)),
+        };
+        let is_cheap =
+            |it: &&Expr| it.sought_in_subquery().is_some() || !it.any(&mut |part| waits_for_row(part));
+        for conjunct in scan.filter.iter().take_while(is_cheap) {
             if !self.passes(std::slice::from_ref(conjunct)).await? {
                 self.measure(scan, |measures| {
                     (measures.read, measures.removed) = (measures.read + 1, measures.removed + 1)

@@ -2,6 +2,7 @@
 
 use context::failure::Outcome;
 use planner::plan::{Join, JoinKind, Node, Plan};
+use smallvec::{SmallVec, smallvec};
 
 use super::contest::favoured_access;
 use super::reader::{fetch, fetch_put_off};
@@ -41,8 +42,13 @@ impl Execution<'_> {
         Ok(())
     }
 
+    /// The right input is a scan, or a partitioned table with a scan for each leaf.
     pub(crate) async fn lookup_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
-        let Node::Scan(scan) = &inputs[1].node else { unreachable!("a lookup is of a scan") };
+        let right = &inputs[1];
+        let family = if let Node::Partitions(node) = &right.node { Some(&**node) } else { None };
+        family.inspect(|node| self.use_definitions(&node.layout));
+        let mut tables =
+            SmallVec::<[_; 1]>::from_iter(right.looked_up().map(|scan| (scan, scan.rivals.as_deref())));
         let (mut left, mut rows) = (self.open(&inputs[0]), self.spool(&inputs[0].live));
         let most = if self.locks_as_asked(&inputs[0]) {
             1
@@ -51,44 +57,73 @@ impl Execution<'_> {
         };
         let (mut batch, mut piece) = (most.min(32), None);
         loop {
-            let mut readers = Vec::new();
-            let (mut ranges, mut rivals) = (0, scan.rivals.as_deref());
-            let access = if rivals.is_some() { favoured_access(scan) } else { &scan.access };
+            // For each reader, the places of its left row and of its table.
+            let (mut readers, mut places, mut ranges) = (Vec::new(), Vec::new(), 0);
+            let accesses = SmallVec::<[_; 1]>::from_iter(tables.iter_mut().map(|(scan, rivals)| {
+                *rivals = scan.rivals.as_deref();
+                favoured_access(scan)
+            }));
             while ranges < batch && left.next().await? {
+                let wanted: SmallVec<[usize; 1]> = match family {
+                    Some(node) => Box::pin(self.prune(node)).await?.into(),
+                    None => smallvec![0],
+                };
+                ranges += usize::from(wanted.is_empty());
+                for table in wanted {
+                    let mut reader = self.reader_through(tables[table].0, accesses[table], batch).await?;
+                    self.measure(tables[table].0, |measures| measures.loops += 1);
+                    reader.piece = piece.unwrap_or(reader.piece);
+                    ranges += reader.lookups().max(1);
+                    readers.push(reader);
+                    places.push((rows.len(), table));
+                }
                 rows.push()?;
-                let mut reader = self.reader_through(scan, access, batch).await?;
-                self.measure(scan, |measures| measures.loops += 1);
-                reader.piece = piece.unwrap_or(reader.piece);
-                ranges += reader.lookups().max(1);
-                readers.push(reader);
             }
-            if readers.is_empty() {
+            if rows.len() == 0 {
                 return Ok(());
             }
-            fetch(self.transaction, &mut readers).await?;
-            piece = Some(readers[0].piece);
-            let mut readers = readers.into_iter();
+            if !readers.is_empty() {
+                fetch(self.transaction, &mut readers).await?;
+                piece = Some(readers[0].piece);
+            }
+            let (mut readers, mut places) = (readers.into_iter(), places.into_iter().peekable());
             // The last row restored is the last that the left input gave, as that input expects.
-            for place in 0..readers.len() {
-                if readers.as_slice()[0].has_put_off() {
-                    Box::pin(fetch_put_off(self.transaction, readers.as_mut_slice())).await?;
-                }
-                let mut reader = readers.next().expect("each left row has a reader");
+            for place in 0..rows.len() {
                 rows.restore(place);
-                // A key that leads to many rows puts its index in doubt, until that has won a contest.
-                let has_many = reader.waiting().len() > 4;
-                if let Some(paths) = rivals.filter(|it| reader.lookups() > 0 || has_many && it.count_run()) {
-                    reader = Box::pin(self.contest(scan, paths)).await?;
-                    let winner = &paths.paths[paths.favourite.get()];
-                    rivals
-                        .take_if(|_| winner.asks_every_bucket(scan) || winner.parts[0].index == access.index);
-                }
                 let (mut any, mut more) = (false, true);
-                while more && self.next_match(scan, &mut reader).await? {
-                    (any, more) = (true, self.matched(join.kind).await);
+                while let Some((_, table)) = places.next_if(|it| it.0 == place) {
+                    if more && readers.as_slice()[0].has_put_off() {
+                        Box::pin(fetch_put_off(self.transaction, readers.as_mut_slice())).await?;
+                    }
+                    let mut reader = readers.next().expect("each place has a reader");
+                    let (scan, rivals) = &mut tables[table];
+                    // A key that leads to many rows puts its index in doubt, until that has won a contest.
+                    let has_many = reader.waiting().len() > 4;
+                    if let Some(paths) =
+                        rivals.filter(|it| more && (reader.lookups() > 0 || has_many && it.count_run()))
+                    {
+                        reader = Box::pin(self.contest(scan, paths)).await?;
+                        let winner = &paths.paths[paths.favourite.get()];
+                        rivals.take_if(|_| {
+                            winner.asks_every_bucket(scan) || winner.parts[0].index == accesses[table].index
+                        });
+                    }
+                    while more {
+                        let next = self.next_match(scan, &mut reader);
+                        let has_match = match family {
+                            Some(node) => {
+                                Box::pin(self.within_leaf(node, &node.family.leaves[table], next)).await?
+                            }
+                            None => next.await?,
+                        };
+                        if !has_match {
+                            break;
+                        }
+                        (any, more) = (true, self.matched(join.kind).await);
+                    }
                 }
                 if !any {
-                    self.unmatched(join.kind, &inputs[1]).await;
+                    self.unmatched(join.kind, right).await;
                 }
             }
             rows.clear();

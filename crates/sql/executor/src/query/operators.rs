@@ -6,10 +6,11 @@ use catalog::system::SystemTable;
 use context::failure::Outcome;
 use context::pace;
 use planner::expression::{Expr, Op, Slot};
-use planner::plan::{Limit, Node, Plan, SetCall, Union};
+use planner::plan::{Limit, Node, Plan, SetCall, SortKey, Union};
 use protocol::{HashMap, HashSet};
 use types::{Kind, Type, Value};
 
+use super::sort::compare_by;
 use crate::{Cursor, Execution};
 
 /// What is compared in place of a `row`, which holds text `queries` in these places.
@@ -291,7 +292,31 @@ impl Execution<'_> {
         Ok(())
     }
 
+    async fn merge_branches(&self, union: &Union, inputs: &[Plan]) -> Outcome<()> {
+        let order = SortKey::among(&union.order, &union.slots);
+        let mut unread =
+            Vec::from_iter(inputs.iter().map(|input| self.open(input)).zip(&union.branches).rev());
+        // The next row of each branch. The first in order is last.
+        let mut heads = Vec::<(Vec<Value>, _)>::new();
+        loop {
+            while let Some((mut cursor, branch)) = unread.pop() {
+                if cursor.next().await? {
+                    let mut row = Vec::new();
+                    self.evaluate_all(branch, &mut row).await?;
+                    let place = heads.partition_point(|head| compare_by(&order, &head.0, &row).is_gt());
+                    heads.insert(place, (row, (cursor, branch)));
+                }
+            }
+            let Some((row, source)) = heads.pop() else { return Ok(()) };
+            self.emit_row(&union.slots, &row).await;
+            unread.push(source);
+        }
+    }
+
     pub(crate) async fn append(&self, union: &Union, inputs: &[Plan]) -> Outcome<()> {
+        if !union.order.is_empty() {
+            return Box::pin(self.merge_branches(union, inputs)).await;
+        }
         let mut row = Vec::new();
         for (input, branch) in inputs.iter().zip(&union.branches) {
             let mut cursor = self.open(input);

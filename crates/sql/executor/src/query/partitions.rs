@@ -49,9 +49,19 @@ impl Execution<'_> {
 
     /// Leaves the row in the frame, in the family's shape.
     async fn next_in_leaf(&self, node: &Partitions, leaf: &Leaf, cursor: &mut Cursor<'_>) -> Outcome<bool> {
+        self.within_leaf(node, leaf, cursor.next()).await
+    }
+
+    /// The same for any way to get the `next` row of a leaf.
+    pub(super) async fn within_leaf(
+        &self,
+        node: &Partitions,
+        leaf: &Leaf,
+        next: impl Future<Output = Outcome<bool>>,
+    ) -> Outcome<bool> {
         // The leaf's own conditions may read it.
         self.set(node.first + node.family.oid_place, leaf.layout.table.oid.into());
-        let has_row = cursor.next().await?;
+        let has_row = next.await?;
         let moved = Vec::from_iter(leaf.moves().map(|(shared, own)| (shared, self.get(node.first + own))));
         moved.into_iter().for_each(|(shared, value)| self.set(node.first + shared, value));
         Ok(has_row)

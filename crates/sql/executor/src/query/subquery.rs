@@ -143,7 +143,7 @@ impl Execution<'_> {
             matches!(value, Value::Null | Value::Bool(_) | Value::Int(_) | Value::Text(_) | Value::Bytes(_))
         };
         if outer.is_empty() || subquery.keeps_answer || !subquery.volatile && outer.iter().all(is_exact) {
-            self.answers.borrow_mut().insert(subquery.id, (outer, answer.clone()));
+            self.answers.of_subqueries.borrow_mut().insert(subquery.id, (outer, answer.clone()));
         }
         Ok(answer)
     }

@@ -26,9 +26,18 @@ struct Partition<'a> {
 
 /// The states of a window's aggregates, and the frame that those have taken in.
 struct Totals<'a> {
-    accumulators: Vec<Accumulator<'a>>,
     frame: Range<usize>,
+    /// For each of the frame's first rows, the states from there to the last of them. The very first row's come last.
+    ///
+    /// So a frame whose start moves takes each row in twice in all, and never has to take one out again.
+    earlier: Vec<Vec<Accumulator<'a>>>,
+    /// The states of its other rows.
+    accumulators: Vec<Accumulator<'a>>,
 }
+
+/// A partition of which only the first rows are wanted is computed at this length, and again at each multiple by `GROWTH`.
+const FIRST_ROWS: usize = 32;
+const GROWTH: usize = 4;
 
 /// Where a function other than an aggregate gets its value.
 enum Source {
@@ -57,16 +66,28 @@ impl Execution<'_> {
         if windows.iter().all(Window::is_running_rank) {
             return Box::pin(self.rank(windows, &keys, cursor, rows)).await;
         }
+        let ahead = windows.iter().try_fold(0, |most, window| Some(window.rows_ahead()?.max(most)));
+        let ahead = ahead.filter(|_| windows[0].may_be_read_in_part);
+        let order = SortKey::among(&windows[0].order, rows.slots);
+        let (mut given, mut due) = (0, FIRST_ROWS);
         while cursor.next().await? {
             rows.push()?;
             let last = rows.len() - 1;
             if compare_by(&keys, rows.row(0), rows.row(last)).is_ne() {
-                self.emit_partition(windows, &rows, last).await?;
+                self.emit_partition(windows, &rows, last, given..last).await?;
                 rows.restore(last);
                 rows.retain(&[last])?;
+                (given, due) = (0, FIRST_ROWS);
+            } else if let Some(ahead) = ahead.filter(|_| last >= due)
+                && compare_by(&order, rows.row(last - 1), rows.row(last)).is_ne()
+            {
+                let settled = last.saturating_sub(ahead);
+                self.emit_partition(windows, &rows, last, given..settled).await?;
+                rows.restore(last);
+                (given, due) = (settled, last * GROWTH);
             }
         }
-        self.emit_partition(windows, &rows, rows.len()).await
+        self.emit_partition(windows, &rows, rows.len(), given..rows.len()).await
     }
 
     /// Ranks need only the row before, so each row is given as soon as it has been read.
@@ -104,7 +125,14 @@ impl Execution<'_> {
         Ok(())
     }
 
-    async fn emit_partition(&self, windows: &[Window], rows: &Spool<'_>, length: usize) -> Outcome<()> {
+    /// Emits the rows at these `places` of a partition that has the first `length` rows.
+    async fn emit_partition(
+        &self,
+        windows: &[Window],
+        rows: &Spool<'_>,
+        length: usize,
+        places: Range<usize>,
+    ) -> Outcome<()> {
         let mut partitions = Vec::new();
         for window in windows {
             partitions.push(self.take_in(window, rows, length).await?);
@@ -112,7 +140,7 @@ impl Execution<'_> {
         let (others, aggregates) = partitions.split_at_mut(windows.partition_point(|it| !it.is_aggregate()));
         let slots: Vec<_> = windows.iter().map(|window| window.slot).collect();
         let (mut values, mut running) = (Vec::new(), None);
-        for place in 0..length {
+        for place in places {
             values.clear();
             for partition in others.iter_mut() {
                 values.push(match partition.is_lazy {
@@ -122,8 +150,12 @@ impl Execution<'_> {
             }
             if !aggregates.is_empty() {
                 let totals = self.add_up(aggregates, rows, place, running.take()).await?;
-                for accumulator in &mut running.insert(totals).accumulators {
-                    values.push(accumulator.finish(self.context)?);
+                let Totals { earlier, accumulators, .. } = running.insert(totals);
+                for (which, later) in accumulators.iter().enumerate() {
+                    values.push(match earlier.last() {
+                        Some(first) => first[which].followed_by(later, self.context)?.finish(self.context)?,
+                        None => later.finish(self.context)?,
+                    });
                 }
             }
             rows.restore(place);
@@ -170,7 +202,7 @@ impl Execution<'_> {
         Ok(partition)
     }
 
-    /// The totals for the row at `place`. A frame that only grows at its end carries on from the `last`.
+    /// The totals for the row at `place`. A frame that only moves on carries on from the `last`.
     async fn add_up<'w>(
         &self,
         aggregates: &mut [Partition<'w>],
@@ -180,11 +212,40 @@ impl Execution<'_> {
     ) -> Outcome<Totals<'w>> {
         let (window, frame) = (aggregates[0].window, aggregates[0].frame(place)?);
         let has_gaps = window.frame.excludes_own_row || window.frame.excludes_peers;
-        let grown = last.filter(|it| !has_gaps && it.frame.start == frame.start && it.frame.end <= frame.end);
-        let Totals { mut accumulators, frame: done } = grown.unwrap_or_else(|| Totals {
-            accumulators: aggregates.iter().map(Partition::accumulator).collect(),
-            frame: frame.start..frame.start,
-        });
+        let last = last.filter(|it| !has_gaps && it.frame.start <= frame.start && it.frame.end <= frame.end);
+        let has_moved = last.as_ref().is_some_and(|it| it.frame.start < frame.start);
+        let Totals { frame: done, mut earlier, mut accumulators } = match last {
+            Some(mut last)
+                if let Some(left) = last.earlier.len().checked_sub(frame.start - last.frame.start) =>
+            {
+                last.earlier.truncate(left);
+                last
+            }
+            _ => Totals {
+                frame: frame.start..frame.start,
+                earlier: Vec::new(),
+                accumulators: aggregates.iter().map(Partition::accumulator).collect(),
+            },
+        };
+        if has_moved
+            && done.is_empty()
+            && aggregates.iter().all(|it| !it.is_lazy && it.accumulator().can_be_joined())
+        {
+            for other in frame.clone().rev() {
+                let mut states = accumulators.clone();
+                for (which, (partition, state)) in aggregates.iter().zip(&mut states).enumerate() {
+                    if partition.rows[other].passes_filter {
+                        state.add(&partition.rows[other].arguments, self.context)?;
+                    }
+                    if let Some(next) = earlier.last() {
+                        *state = state.followed_by(&next[which], self.context)?;
+                    }
+                    pace(1);
+                }
+                earlier.push(states);
+            }
+            return Ok(Totals { frame, earlier, accumulators });
+        }
         for other in aggregates[0].without_excluded(place, done.end..frame.end) {
             for (partition, accumulator) in aggregates.iter_mut().zip(&mut accumulators) {
                 let row = &mut partition.rows[other];
@@ -198,7 +259,7 @@ impl Execution<'_> {
                 pace(1);
             }
         }
-        Ok(Totals { accumulators, frame })
+        Ok(Totals { frame, earlier, accumulators })
     }
 
     /// Computes the arguments for the row in the frame. False if it fails the filter.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use catalog::{Oid, Table};
 use context::failure::Outcome;
-use planner::plan::{JoinMethod, Layout, Node, Plan, Program};
+use planner::plan::{JoinMethod, Layout, Node, Plan, Program, Scan};
 use protocol::Key;
 use protocol::row::Columns;
 use types::{Error, Result, Value, code};
@@ -172,11 +172,21 @@ impl<'a> Execution<'a> {
 
     /// Applies this module's first rule to an operator.
     pub(crate) async fn keep_apart(&self, plan: &Plan, mut cursor: Cursor<'_>) -> Outcome<()> {
-        let (layout, scan) = match (&plan.node, plan.inputs.get(1).map(|right| &right.node)) {
-            (Node::Scan(scan), _) | (_, Some(Node::Scan(scan))) => (&scan.layout, Some(scan)),
-            (Node::Write(write), _) => (&write.layout, None),
-            (other, _) => unreachable!("{other:?} touches no table"),
-        };
+        if let Node::Write(write) = &plan.node {
+            self.prepare_to_touch(&write.layout, None).await?;
+        } else {
+            for scan in plan.inputs.get(1).unwrap_or(plan).looked_up() {
+                self.prepare_to_touch(&scan.layout, Some(scan)).await?;
+            }
+        }
+        while cursor.next().await? {
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// For a `scan` of a table, or else a write to it.
+    async fn prepare_to_touch(&self, layout: &Layout, scan: Option<&Scan>) -> Outcome<()> {
         // A stable function sees what its caller does.
         if let Some(caller) = self.lineage().filter_map(|it| it.caller).find(|caller| caller.is_volatile) {
             let may_touch_others = scan.is_none() && (layout.is_in_foreign_key() || layout.family.is_some());
@@ -188,9 +198,6 @@ impl<'a> Execution<'a> {
             let what =
                 format!("a stable trigger that reads \"{}\" after another has changed it", layout.table.name);
             return Err(Error::unsupported(what).into());
-        }
-        while cursor.next().await? {
-            self.emit().await;
         }
         Ok(())
     }

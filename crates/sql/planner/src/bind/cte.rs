@@ -1,5 +1,7 @@
 //! WITH.
 
+use std::ops::Range;
+
 use parser::{Name, Syntax, ast, refuse, required, unpack};
 use types::{Error, NO_MODIFIER, Result, Text, code};
 
@@ -17,6 +19,8 @@ pub struct CteName {
     pub is_fixed: bool,
     /// `None` for a write without RETURNING.
     columns: Option<Vec<Output>>,
+    /// Present if it is NOT MATERIALIZED: the slots of its query. Each reader but the first then gets a copy.
+    own_slots: Option<Range<Slot>>,
 }
 
 impl Binder<'_> {
@@ -30,7 +34,14 @@ impl Binder<'_> {
         // Under RECURSIVE, a name means its query even before that is defined.
         for definition in clause.ctes.iter().filter(|_| clause.recursive) {
             let name = unpack!(definition, CommonTableExpr)?.ctename.as_str().into();
-            self.cte_names.push(CteName { name, cte: 0, generation: 0, is_fixed: false, columns: None });
+            self.cte_names.push(CteName {
+                name,
+                cte: 0,
+                generation: 0,
+                is_fixed: false,
+                columns: None,
+                own_slots: None,
+            });
         }
         let (own, mut scopes) = (self.cte_names.len(), Vec::new());
         for definition in &clause.ctes {
@@ -60,6 +71,7 @@ impl Binder<'_> {
             (matches!(statement, Syntax::MergeStmt(_)), "MERGE in a WITH query"),
             (writes && !is_top, "a WITH that writes below the top level"),
         ])?;
+        let first_slot = self.slots.len();
         let mut query = match statement {
             Syntax::SelectStmt(select) if recursive && select.op() == ast::SetOperation::SetopUnion => {
                 self.with(&select.with_clause, |binder| binder.recursive_union(definition, select))?
@@ -78,7 +90,11 @@ impl Binder<'_> {
             Cte { plan: query.plan, outputs, references: 0, writes, may_inline, is_read_in_part: false },
             columns,
         );
-        self.cte_names.last_mut().expect("it has just been named").is_fixed = reads.is_empty();
+        let name = self.cte_names.last_mut().expect("it has just been named");
+        name.is_fixed = reads.is_empty();
+        if may_inline && definition.ctematerialized() == ast::CteMaterialize::Never {
+            name.own_slots = Some(first_slot..generation);
+        }
         Ok(Node::With { cte, generation, volatile: volatile && !reads.is_empty(), reads })
     }
 
@@ -92,7 +108,7 @@ impl Binder<'_> {
         self.note_anywhere(catalog::Meaning::WithQuery(definition.ctename.clone()));
         let (cte, generation) = (self.ctes.len(), self.new_slot(name.clone()));
         self.ctes.push(body);
-        self.cte_names.push(CteName { name, cte, generation, is_fixed: false, columns });
+        self.cte_names.push(CteName { name, cte, generation, is_fixed: false, columns, own_slots: None });
         (cte, generation)
     }
 
@@ -185,7 +201,10 @@ impl Binder<'_> {
     pub(super) fn cte_reference(&mut self, name: Name) -> Result<Option<Query>> {
         governor::work(self.cte_names.len());
         let found = self.cte_names.iter().rfind(|known| name.schema.is_none() && known.name == name.name);
-        let Some(&CteName { cte, generation, ref columns, .. }) = found else { return Ok(None) };
+        let Some(&CteName { mut cte, generation, ref columns, ref own_slots, .. }) = found else {
+            return Ok(None);
+        };
+        let own_slots = own_slots.clone();
         let mut outputs = columns.clone().ok_or_else(|| {
             Error::unsupported("reading a WITH query that comes later, or has no RETURNING,")
         })?;
@@ -194,6 +213,15 @@ impl Binder<'_> {
             let slot = self.slot_like(output);
             output.value = Expr::slot(slot, output.value.ty);
             slots.push(slot);
+        }
+        if let Some(own) = own_slots.filter(|_| self.ctes[cte].references > 0)
+            && let Cte { plan, outputs, .. } = &self.ctes[cte]
+            && let Some((plan, outputs)) = plan.copied_to(outputs, own.clone(), self.slots.len())
+        {
+            self.slots.extend_from_within(own);
+            self.check_size()?;
+            cte = self.ctes.len();
+            self.ctes.push(Cte { plan, outputs, may_inline: true, ..Cte::default() });
         }
         self.ctes[cte].references += 1;
         self.level().is_recursive |= self.recursing.contains(&cte);

@@ -70,7 +70,8 @@ impl Binder<'_> {
             excludes_peers: false,
         };
         let (function, slot) = (WindowFunction::RowNumber, self.new_slot("row"));
-        let window = Window { partition, order, frame, function, arguments, filter, slot };
+        let window =
+            Window { partition, order, frame, function, arguments, filter, slot, may_be_read_in_part: false };
         *plan = std::mem::take(plan).then(Node::Window(vec![window]));
         slot
     }

@@ -582,7 +582,7 @@ impl Binder<'_> {
             slots.push(slot);
             outputs.push(Output { name: name.clone(), value: Expr::slot(slot, ty) });
         }
-        Ok((Union { branches: vec![first, second], slots }, outputs))
+        Ok((Union { branches: vec![first, second], slots, order: Vec::new() }, outputs))
     }
 }
 

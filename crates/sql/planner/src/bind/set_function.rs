@@ -1,8 +1,8 @@
 //! A set-returning function in SQL, bound in FROM as the `LATERAL` subquery that PostgreSQL makes of it.
 //!
-//! The rows are the same as those of a call. The difference shows only after a wait for a locked row, when the conditions
-//! and the outputs of a subquery are tested again. So it is done only for a statement that locks or changes rows, at
-//! PostgreSQL's READ COMMITTED.
+//! The rows are the same as those of a call. But the query's conditions then reach the function's tables, and after a wait for
+//! a locked row its conditions and outputs are tested again. It is done for a client's statement that only reads, and at
+//! PostgreSQL's READ COMMITTED for one that locks or changes rows.
 //!
 //! Invariant: the body is bound with the rights, the search path and the rules that a call would give it, and sees nothing
 //! of the statement but its arguments.

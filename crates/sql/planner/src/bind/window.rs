@@ -91,7 +91,16 @@ impl Binder<'_> {
             {
                 binder.slots[slot].domain = binder.domain_of(&arguments[0]);
             }
-            let window = Window { partition, order, frame, function, arguments, filter, slot };
+            let window = Window {
+                partition,
+                order,
+                frame,
+                function,
+                arguments,
+                filter,
+                slot,
+                may_be_read_in_part: false,
+            };
             binder.level().windows.push(PendingWindow { window, keys, identity });
             Ok(Expr::slot(slot, ty))
         })

@@ -13,10 +13,9 @@ const MANY_GROUPS: f64 = 500.0;
 pub(super) fn rows_for_extremes(plan: &Plan) -> Option<Plan> {
     let Node::Aggregate { keys, calls, .. } = &plan.node else { return None };
     let input = &plan.inputs[0];
-    let source = if let Node::Filter(_) = input.node { &input.inputs[0] } else { input };
     let is_extreme =
         |call: &AggregateCall| call.filter.is_none() && matches!(call.function.name, "min" | "max");
-    if !keys.is_empty() || !matches!(source.node, Node::Scan(_)) || !calls.iter().all(is_extreme) {
+    if !keys.is_empty() || !has_only_tables(input) || !calls.iter().all(is_extreme) {
         return None;
     }
     let mut firsts = calls.iter().map(|call| first_row(call, input)).collect::<Option<Vec<_>>>()?;
@@ -24,8 +23,18 @@ pub(super) fn rows_for_extremes(plan: &Plan) -> Option<Plan> {
         return firsts.pop();
     }
     // The branches leave their rows in the table's own slots, one after another.
-    let union = Union { branches: vec![Vec::new(); firsts.len()], slots: Vec::new() };
+    let union = Union { branches: vec![Vec::new(); firsts.len()], slots: Vec::new(), order: Vec::new() };
     (!firsts[0].is_volatile()).then(|| Plan::new(Node::Append(union), firsts))
+}
+
+/// Whether each row of `plan` is made from one row of some table.
+fn has_only_tables(plan: &Plan) -> bool {
+    governor::work(1);
+    match plan.node {
+        Node::Scan(_) | Node::Partitions(_) => true,
+        Node::Filter(_) | Node::Project(_) | Node::Append(_) => plan.inputs.iter().all(has_only_tables),
+        _ => false,
+    }
 }
 
 fn first_row(call: &AggregateCall, input: &Plan) -> Option<Plan> {

@@ -97,6 +97,8 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
     doubt_start(&mut inputs, &conjuncts, &waiting, wish);
     let (mut joined, mut done) = (None::<Optimized>, Slots::new());
     let slots = waiting.clone();
+    let has_laterals =
+        inputs.len() <= order::MOST_INPUTS && inputs.iter().any(|it| !it.needs.is_disjoint(&slots));
     while !inputs.is_empty() {
         let first_call =
             inputs.iter_mut().position(|it| !it.needs.is_disjoint(&slots) && it.plan.is_volatile());
@@ -111,7 +113,9 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
             let is_connected =
                 !input.needs.is_disjoint(&done) || own.iter().any(|conjunct| reads(conjunct, &done));
             let rows = guess(&input.plan, &own, wish, done.is_empty());
-            (!is_connected && rows > 1.0, rows)
+            let is_dead_end =
+                has_laterals && done.is_empty() && !leads_to_all(input, &inputs, &conjuncts, &slots);
+            ((!is_connected && rows > 1.0, is_dead_end && rows > 1.0), rows)
         };
         // A volatile lateral input runs for each row before it. So it waits for all that are written before it, and a
         // later one may go ahead only if that adds no rows.
@@ -140,6 +144,20 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
         done.extend(input.writes);
     }
     joined.expect("a join has inputs").filter(volatile)
+}
+
+/// Whether a join that begins at `first` needs no cross product. A lateral input leads on only once it has what it needs.
+fn leads_to_all(first: &Input, inputs: &[Input], conjuncts: &[Expr], slots: &Slots) -> bool {
+    let mut reached = first.writes.clone();
+    let mut others = Vec::from_iter(inputs.iter().filter(|input| !std::ptr::eq(*input, first)));
+    while let Some(place) = others.iter().position(|input| {
+        let links = |conjunct: &Expr| reads(conjunct, &input.writes) && reads(conjunct, &reached);
+        input.needs.intersection(slots).all(|slot| reached.contains(slot))
+            && (!input.needs.is_disjoint(&reached) || conjuncts.iter().any(links))
+    }) {
+        reached.extend(&others.remove(place).writes);
+    }
+    others.is_empty()
 }
 
 /// Whether an input of one row says what to look up in an inverted index. The rules put that input first, while costs
@@ -267,26 +285,36 @@ pub(super) fn attach(
         .iter()
         .cloned()
         .partition(|conjunct| reads(conjunct, &left_slots) || conjunct.is_volatile());
+    let stops_early = wish.limit.is_some() && (left.ordered || wish.order.is_empty());
+    // How many left rows are looked up, if this share of them has a partner.
+    let reached = |share: f64| match kind {
+        JoinKind::Left | JoinKind::Anti if stops_early => left.rows.min(FEW_ROWS),
+        JoinKind::Inner | JoinKind::Semi if stops_early => left.rows.min(FEW_ROWS / share),
+        _ => left.rows,
+    };
+    if let Node::Partitions(_) = right.node
+        && !correlated.iter().any(Expr::is_volatile)
+        && let Some(looked_up) = partition::looked_up(&right, &condition, &local, &left_slots, reached(1.0))
+    {
+        return combine(Join::new(kind, Vec::new(), JoinMethod::Lookup), left, looked_up);
+    }
     let method = match &right.node {
         Node::Scan(scan) => {
-            let stops_early = wish.limit.is_some() && (left.ordered || wish.order.is_empty());
-            // How many left rows are looked up, if this share of them has a partner.
-            let reached = |share: f64| match kind {
-                JoinKind::Left if stops_early => left.rows.min(FEW_ROWS),
-                JoinKind::Inner | JoinKind::Semi if stops_early => left.rows.min(FEW_ROWS / share),
-                _ => left.rows,
-            };
+            // Without a key, a hash join tries every pair.
+            let has_key = correlated.iter().any(|it| it.op == Op::Compare(Comparison::Equal));
+            let passes = |reached: f64| if has_key { 1.0 } else { reached.max(1.0) };
             let pays = match &scan.statistics {
                 Some(statistics) => lookup_cost(scan, &condition, &left_slots).is_some_and(|each| {
                     let passing = estimate::rows(scan, statistics, &local);
                     let reached = reached(passing / statistics.rows);
-                    let hashing = estimate::hash_cost(reached, passing);
+                    let hashing = estimate::hash_cost(reached, passing * passes(reached));
                     each * reached <= estimate::table_cost(scan, statistics, &local) + hashing
                 }),
                 None => access::cheapest(keyed_accesses(scan, &condition, &left_slots).into_iter())
                     .is_some_and(|keyed| {
                         let reached = if local.is_empty() { reached(1.0) } else { left.rows };
-                        reached * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0)
+                        let whole = access::choose(scan, &local, &anything).rows;
+                        reached * keyed.rows <= (whole * passes(reached)).max(1000.0)
                     }),
             };
             // A lookup join reads one index, so an OR that needs several takes a loop.
@@ -307,7 +335,7 @@ pub(super) fn attach(
 }
 
 /// True only if unique keys ensure that.
-fn has_one_row_at_most(plan: &Plan) -> bool {
+pub(super) fn has_one_row_at_most(plan: &Plan) -> bool {
     match &plan.node {
         Node::Scan(scan) => {
             let ([range], index) = (&scan.access.ranges[..], scan.access.index) else { return false };
@@ -322,7 +350,7 @@ fn has_one_row_at_most(plan: &Plan) -> bool {
 }
 
 /// The accesses to a table whose keys come from the left row.
-fn keyed_accesses(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Vec<access::Choice> {
+pub(super) fn keyed_accesses(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Vec<access::Choice> {
     let mut choices = Vec::from_iter(access::choices(scan, condition, &Wish::default()));
     // Where the table's own conditions name its rows, it is better read once.
     let best = choices.iter().filter(|it| it.rows <= 1.0).map(|it| it.cost).fold(f64::INFINITY, f64::min);

@@ -4,7 +4,9 @@ use protocol::{LockMode, Reading};
 
 use super::{each_operator, each_subquery};
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Action, Cte, JoinMethod, KeyBounds, Lock, LockWait, Node, Plan, Program, Slots, recheck};
+use crate::plan::{
+    Action, Cte, JoinMethod, KeyBounds, Limit, Lock, LockWait, Node, Plan, Program, Slots, recheck,
+};
 
 pub(super) fn annotate(program: &mut Program) {
     let looked_at = looked_at(&mut program.plan, &mut program.outputs, &mut program.ctes);
@@ -129,11 +131,7 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
             }
         }
         Node::Recursive { .. } => mark_repeated(&mut plan.inputs[1]),
-        Node::Limit(limit) if limit.is_plain() => {
-            if let Node::Sort { keep, .. } = &mut plan.inputs[0].node {
-                *keep = Some(limit.clone());
-            }
-        }
+        Node::Limit(limit) if limit.is_plain() => keep_first_rows(&mut plan.inputs[0], limit),
         _ => {}
     }
     plan.inputs.iter_mut().for_each(|input| mark(input, &below, looked_at));
@@ -152,6 +150,18 @@ fn mark(plan: &mut Plan, needed: &Slots, looked_at: &Slots) {
             }
             _ => {}
         });
+    }
+}
+
+/// Tells the sorts from which `plan` takes its rows that no more are wanted than its `limit` takes.
+fn keep_first_rows(plan: &mut Plan, limit: &Limit) {
+    governor::work(1);
+    match &mut plan.node {
+        Node::Sort { keep, .. } => *keep = Some(limit.clone()),
+        Node::Append(union) if !union.order.is_empty() => {
+            plan.inputs.iter_mut().for_each(|input| keep_first_rows(input, limit))
+        }
+        _ => {}
     }
 }
 

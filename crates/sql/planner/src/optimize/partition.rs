@@ -2,9 +2,9 @@
 //!
 //! Leaves are ruled out as the plan runs, so one plan serves any parameters, and a join prunes for each outer row.
 
-use super::{Optimized, Wish, each_operator, optimize};
-use crate::plan::expression::{Expr, Op};
-use crate::plan::{KeyTest, Leaf, Node, Partitions, Plan, Program, SortKey};
+use super::{Optimized, Wish, access, each_operator, estimate, join, optimize};
+use crate::plan::expression::{Comparison, Expr, Op};
+use crate::plan::{KeyTest, Leaf, Node, Partitions, Plan, Program, Slots, SortKey};
 
 pub fn expand_partitions(program: &mut Program) {
     each_operator(program, &mut |plan| {
@@ -54,6 +54,37 @@ pub(super) fn optimize_partitions(
     }
     Optimized { plan: Plan::new(Node::Partitions(node), scans), ordered, rows: f64::max(rows, 1.0) }
         .filter(above)
+}
+
+/// The partitioned table in `plan` as the right side of a lookup join, if that costs less for so many `left_rows` than to
+/// read what its `local` conditions leave.
+pub(super) fn looked_up(
+    plan: &Plan,
+    condition: &[Expr],
+    local: &[Expr],
+    left_slots: &Slots,
+    left_rows: f64,
+) -> Option<Optimized> {
+    let Node::Partitions(node) = &plan.node else { return None };
+    let (mut each, mut whole) = (0.0, 0.0);
+    for (input, leaf) in plan.inputs.iter().zip(&node.family.leaves) {
+        let Node::Scan(scan) = &input.node else { return None };
+        let (condition, local) = (moved_to(leaf, node, condition), moved_to(leaf, node, local));
+        if let Some(statistics) = &scan.statistics {
+            each += join::lookup_cost(scan, &condition, left_slots)?;
+            whole += estimate::table_cost(scan, statistics, &local);
+        } else {
+            each += access::cheapest(join::keyed_accesses(scan, &condition, left_slots).into_iter())?.rows;
+            whole += access::choose(scan, &local, &Wish::default()).rows;
+        }
+    }
+    let is_pruned = condition
+        .iter()
+        .any(|it| key_test(node, it).is_some_and(|it| it.comparison == Some(Comparison::Equal)));
+    let leaves = if is_pruned { plan.inputs.len() as f64 } else { 1.0 };
+    let pays = !plan.inputs.is_empty() && left_rows * each / leaves <= whole;
+    let right = pays.then(|| optimize(plan.clone(), condition.to_vec(), &Wish::default()))?;
+    matches!(right.plan.node, Node::Partitions(_)).then_some(right)
 }
 
 /// Conditions on the whole table, as conditions on a leaf, which may have its columns in other places.

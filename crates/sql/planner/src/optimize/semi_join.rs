@@ -63,14 +63,23 @@ pub(super) fn sought_keys(left: &mut Plan, conjuncts: &[Expr], right: &Plan, id:
 }
 
 /// Optimizes a scan. One `IN (SELECT …)` among its conditions becomes a semi-join, if that reads far fewer rows.
+/// Where it has to stay a bare scan, and names its row by a key, the `IN` becomes an `EXISTS`.
 pub(super) fn scan_with_sets(mut scan: Box<Scan>, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     // What a join looks up has to stay a bare scan.
     let is_own = |it: &Expr| !it.reads(|slot| !scan.slots().contains(&slot)) && !it.is_volatile();
-    if scan.may_join_sets && conjuncts.iter().any(Expr::waits) && conjuncts.iter().all(is_own) {
+    if conjuncts.iter().any(Expr::waits) && conjuncts.iter().all(is_own) {
         for place in 0..conjuncts.len() {
             let Some(set) = Set::of(&conjuncts[place]) else { continue };
             let conjunct = conjuncts.remove(place);
-            if set.is_better_looked_up(&mut scan, &conjuncts, wish) {
+            if !scan.may_join_sets {
+                let is_few = || {
+                    let chosen = access::choose(&scan, &conjuncts, wish);
+                    chosen.rows <= 1.0 && access::is_settled(&scan, &chosen.access)
+                };
+                let exists = (!set.is_settled() && is_few()).then(|| set.into_exists(&conjunct)).flatten();
+                conjuncts.insert(place, exists.unwrap_or(conjunct));
+                continue;
+            } else if set.is_better_looked_up(&mut scan, &conjuncts, wish) {
                 let left = scan_with_sets(scan, conjuncts, wish);
                 return join::attach(JoinKind::Semi, left, set.table.filter(set.local), vec![set.link], wish);
             }
@@ -110,12 +119,28 @@ impl Set {
         })
     }
 
+    /// Whether its own conditions name its rows.
+    fn is_settled(&self) -> bool {
+        let Node::Scan(inner) = &self.table.node else { return true };
+        access::is_settled(inner, &access::choose(inner, &self.local, &Wish::default()).access)
+    }
+
+    /// What is true wherever its `conjunct` is. The copies of a subquery share their answers, which are told apart only by
+    /// the values of their slots. So `None` if the value that is sought is computed.
+    fn into_exists(mut self, conjunct: &Expr) -> Option<Expr> {
+        let [value, Expr { op: Op::Subquery(set), .. }] = &conjunct.arguments[..] else { return None };
+        value.as_slot()?;
+        self.local.push(self.link);
+        let (plan, output) = (self.table.filter(self.local), Expr::constant(true, types::Type::BOOL));
+        let exists = Subquery { kind: SubqueryKind::Exists, plan, output, ..(**set).clone() };
+        Some(Expr::test(Op::Subquery(Box::new(exists)), vec![value.clone()]))
+    }
+
     /// For an `outer` scan with these other `conjuncts`. Asks for statistics if they could show that it is.
     fn is_better_looked_up(&self, outer: &mut Scan, conjuncts: &[Expr], wish: &Wish) -> bool {
         let Node::Scan(inner) = &self.table.node else { return false };
-        let (own, chosen) =
-            (access::choose(inner, &self.local, &Wish::default()), access::choose(outer, conjuncts, wish));
-        if access::is_settled(inner, &own.access) {
+        let chosen = access::choose(outer, conjuncts, wish);
+        if self.is_settled() {
             return false;
         } else if chosen.rows <= 1.0 && access::is_settled(outer, &chosen.access) {
             return true;

@@ -8,10 +8,10 @@ use super::{Optimized, Wish, guess_rows, optimize};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Limit, Node, Plan, SortKey, Window, WindowFunction};
 
-/// Whether the operator gives each row as soon as it has read it, and is given them in this `order` anyway.
+/// Whether the operator can give each row soon after it has read it, and is given them in this `order` anyway.
 pub(super) fn streams_in(windows: &[Window], order: &[SortKey]) -> bool {
     let partition = windows[0].partition.iter().copied().map(SortKey::ascending);
-    windows.iter().all(Window::is_running_rank)
+    windows.iter().all(|window| window.rows_ahead().is_some())
         && Vec::from_iter(partition.chain(windows[0].order.iter().copied())).starts_with(order)
 }
 

@@ -4,6 +4,7 @@
 //! outer slots that it uses as its arguments, so nothing has to look inside its plan.
 
 mod evaluate;
+mod lists;
 
 use std::cmp::Ordering;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use std::rc::Rc;
 use types::{Cast, Collation, Error, Function, Text, Type, Value, Volatility, code};
 
 pub use self::evaluate::{Answers, Inputs, Notes, Suspended, require_alike};
+pub(crate) use self::lists::SHORTEST_SORTED;
 use crate::plan::{Callee, Plan};
 
 /// A place in the one frame of values that all operators of a statement share.
@@ -68,6 +70,8 @@ pub enum Op {
         sorted: bool,
     },
     Subquery(Box<Subquery>),
+    /// Its argument, which each run of the statement computes once and remembers by this number. Only the optimizer makes these.
+    Once(usize),
     Effect(Effect),
     /// A call of a user's function or procedure.
     Routine(Rc<Callee>),

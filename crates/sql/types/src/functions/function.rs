@@ -269,6 +269,35 @@ impl Accumulator<'_> {
         }
     }
 
+    /// Whether [`Self::followed_by`] gives exactly what one state would that had taken in all the rows.
+    pub fn can_be_joined(&self) -> bool {
+        self.keeps_one_value() || self.keeps_exact_sums()
+    }
+
+    fn keeps_one_value(&self) -> bool {
+        matches!(
+            self.function.name,
+            "min" | "max" | "bool_and" | "bool_or" | "every" | "bit_and" | "bit_or" | "bit_xor"
+        )
+    }
+
+    fn keeps_exact_sums(&self) -> bool {
+        let Function { name, result, .. } = *self.function;
+        (matches!(name, "count" | "sum" | "avg") || name.starts_with("var") || name.starts_with("stddev"))
+            && matches!(result, Type::INT8 | Type::NUMERIC | Type::INTERVAL)
+    }
+
+    /// The state after its own rows, and then those of `later`.
+    pub fn followed_by(&self, later: &Self, environment: &dyn Environment) -> Result<Self> {
+        let mut both = self.clone();
+        if self.keeps_exact_sums() {
+            super::aggregates::add_totals(&mut both.state, &later.state)?;
+        } else if !later.state.is_empty() {
+            both.add(&later.state, environment)?;
+        }
+        Ok(both)
+    }
+
     /// The aggregate of the rows so far. More may be added afterwards, as a window grows.
     pub fn finish(&self, environment: &dyn Environment) -> Result<Value> {
         self.body().1(&self.state, &Call { function: self.function, environment })

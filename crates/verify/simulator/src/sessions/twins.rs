@@ -4,6 +4,7 @@
 //! wrapped so that no rewrite can see into it. Both get the same writes, often still uncommitted.
 
 mod alternatives;
+mod shapes;
 
 use super::{Connection, Rows, engine};
 use crate::dice::Dice;
@@ -299,6 +300,7 @@ impl Run {
                 connection.compare(&statement, is_ordered, stage).await;
             }
             author.question_alternatives(&mut connection, stage).await;
+            author.question_shapes(&mut connection, stage).await;
         });
     }
 }
@@ -314,11 +316,14 @@ impl Connection {
     }
 
     async fn compare(&mut self, statement: &str, is_ordered: bool, stage: &Stage) {
-        let [keyed, plain] = for_both(statement);
+        self.compare_texts(for_both(statement), is_ordered, stage).await
+    }
+
+    async fn compare_texts(&mut self, [keyed, plain]: [String; 2], is_ordered: bool, stage: &Stage) {
         let Ok(mut given) = self.tell(&keyed, stage).await else { return stage.count("sql_refusals_total") };
         // The plain twin looks at more rows, so a value out of range may stop it alone.
         let mut expected = match self.tell(&plain, stage).await {
-            Err(_) if statement.starts_with("SELECT") => return stage.count("sql_refusals_total"),
+            Err(_) if keyed.starts_with("SELECT") => return stage.count("sql_refusals_total"),
             result => result
                 .unwrap_or_else(|error| panic!("wrong answer: {keyed} works, but its twin says {error:?}")),
         };

@@ -11,10 +11,18 @@ use protocol::HashMap;
 use smallvec::SmallVec;
 use types::{Environment, Error, Field, Result, Value, Volatility};
 
+use super::lists::{Lists, SHORTEST_SORTED, is_partial_row};
 use super::{Comparison, DomainTest, Expr, Op, domain_violation};
 
-/// For each subquery, the outer values of its last run and its answer.
-pub type Answers = RefCell<HashMap<usize, (Vec<Value>, Value)>>;
+/// What one run of a statement remembers from row to row.
+#[derive(Default)]
+pub struct Answers {
+    /// For each subquery, the outer values of its last run and its answer.
+    pub of_subqueries: RefCell<HashMap<usize, (Vec<Value>, Value)>>,
+    /// By the number of each [`Op::Once`].
+    computed: RefCell<HashMap<usize, Value>>,
+    lists: RefCell<Lists>,
+}
 
 /// All that an expression may read without waiting.
 pub struct Inputs<'a> {
@@ -196,6 +204,7 @@ impl<'e> Evaluator<'_, 'e> {
                 self.operand = outer;
                 value?
             }
+            Op::Once(number) => self.once(*number, &arguments[0])?,
             Op::Broken(error) => return Err(Some(error.clone())),
             Op::Operand => self.operand.clone(),
             Op::Collate(_) => self.value(&arguments[0])?,
@@ -230,6 +239,16 @@ impl<'e> Evaluator<'_, 'e> {
         })
     }
 
+    fn once(&mut self, number: usize, expr: &'e Expr) -> Step<Value> {
+        let Some(Answers { computed, .. }) = self.answers else { return self.value(expr) };
+        if let Some(value) = computed.borrow().get(&number) {
+            return Ok(value.clone());
+        }
+        let value = self.value(expr)?;
+        computed.borrow_mut().insert(number, value.clone());
+        Ok(value)
+    }
+
     fn noted(&mut self, expr: &'e Expr) -> Step<Value> {
         governor::work(self.notes.len());
         if let Some((_, value)) = self.notes.iter().rfind(|(node, _)| std::ptr::eq(*node, expr)) {
@@ -244,7 +263,7 @@ impl<'e> Evaluator<'_, 'e> {
             }
             (Op::Subquery(subquery), Some(answers)) => {
                 if let Some((_, answer)) =
-                    answers.borrow().get(&subquery.id).filter(|last| last.0 == arguments[..])
+                    answers.of_subqueries.borrow().get(&subquery.id).filter(|last| last.0 == arguments[..])
                 {
                     return Ok(answer.clone());
                 }
@@ -258,22 +277,38 @@ impl<'e> Evaluator<'_, 'e> {
     fn quantified(&self, test: &Op, all: bool, sorted: bool, value: &Value, array: &Value) -> Result<Value> {
         let Value::Array(items) = array else { return Ok(Value::Null) };
         let membership = if all { Comparison::NotEqual } else { Comparison::Equal };
-        if sorted && !items.is_empty() && !value.is_null() {
-            let is_whole = |row: &Value| row.record().iter().all(|field| !field.value.is_null());
-            match test {
-                Op::Compare(comparison) if *comparison == membership => {
-                    let found = items.binary_search(value).is_ok();
-                    return Ok((found || !items[items.len() - 1].is_null()).then_some(found != all).into());
+        let is_flat = sorted || !matches!(items.first(), Some(Value::Array(_)));
+        let met = || {
+            let answers = self.answers.filter(|_| is_flat && items.len() >= SHORTEST_SORTED)?;
+            answers.lists.borrow_mut().sorted(items, sorted)
+        };
+        let among = |items: &[Value]| {
+            let found = items.binary_search(value).is_ok();
+            (found || !items[items.len() - 1].is_null()).then_some(found != all).into()
+        };
+        match *test {
+            _ if items.is_empty() => {}
+            Op::Compare(_) if value.is_null() => return Ok(Value::Null),
+            Op::Compare(comparison) if comparison == membership => {
+                if sorted {
+                    return Ok(among(items));
+                } else if let Some(list) = met() {
+                    return Ok(among(&list.items));
                 }
-                Op::CompareRows(comparison)
-                    if *comparison == membership && is_whole(value) && items.binary_search(value).is_ok() =>
-                {
-                    return Ok((!all).into());
-                }
-                _ => {}
             }
+            Op::CompareRows(comparison)
+                if comparison == membership && sorted && !value.is_null() && !is_partial_row(value) =>
+            {
+                if items.binary_search(value).is_ok() {
+                    return Ok((!all).into());
+                } else if let Some(list) = met() {
+                    let rows = governor::paced(&list.partial_rows);
+                    return decide(!all, rows.map(|row| Ok(compare_rows(comparison, value, row))));
+                }
+            }
+            _ => {}
         }
-        let flattened = (!sorted && matches!(items.first(), Some(Value::Array(_)))).then(|| array.elements());
+        let flattened = (!is_flat).then(|| array.elements());
         let results = governor::paced(flattened.as_deref().unwrap_or(items)).map(|item| match test {
             Op::Compare(comparison) => Ok(compare(*comparison, value, item)),
             Op::CompareRows(comparison) => Ok(compare_rows(*comparison, value, item)),
