@@ -32,6 +32,8 @@ pub struct Habits {
     lasting: Vec<Setting>,
     /// A session has these only while it fills materialized views.
     of_views: Vec<Setting>,
+    /// Its transactions are at READ COMMITTED unless they ask for more.
+    reads_committed: bool,
 }
 
 impl Habits {
@@ -43,7 +45,9 @@ impl Habits {
         let mut of_views = vec![["search_path".into(), sql::value(source, "SHOW search_path").await?]];
         source.run("SET search_path = pg_catalog; SET standard_conforming_strings = on; SET statement_timeout = 0").await?;
         of_views.extend(sql::rows(source, OF_VIEWS).await?);
-        Ok(Habits { lasting: sql::rows(source, LASTING).await?, of_views })
+        let reads_committed =
+            sql::value(source, "SHOW default_transaction_isolation").await?.starts_with("read ");
+        Ok(Habits { lasting: sql::rows(source, LASTING).await?, of_views, reads_committed })
     }
 
     /// Gives a new session those of the lasting ones that the target takes.
@@ -63,6 +67,21 @@ impl Habits {
             };
             [set(setting), undoing]
         })
+    }
+
+    /// Says how to keep the source's READ COMMITTED, if the target would run it as snapshot isolation.
+    pub async fn advice_on_isolation(&self, target: &mut Connection) -> Result<Vec<String>> {
+        if !self.reads_committed
+            || sql::value(target, "SHOW ledgerline.read_committed").await? == "postgresql"
+        {
+            return Ok(Vec::new());
+        }
+        let database = identifier(&sql::value(target, "SELECT current_database()").await?);
+        Ok(vec![format!(
+            "The source runs at READ COMMITTED, which is snapshot isolation in the target, so a conflict there gives 40001. \
+             Unless your application retries such transactions, run this first: \
+             ALTER DATABASE {database} SET ledgerline.read_committed = 'postgresql'"
+        )])
     }
 
     /// A sentence for each that the target refuses. It leaves the target's transaction as it was.

@@ -318,6 +318,7 @@ impl<'a> Import<'a> {
             unplaced.map(|name| format!("The partition {name} is refused, so its rows would have no place.")),
         );
         let remarks = [
+            arguments.habits.advice_on_isolation(target).await?,
             source::remarks(source).await?,
             collations::remarks(source, target).await?,
             if arguments.follow { publication::remarks(source).await? } else { Vec::new() },
