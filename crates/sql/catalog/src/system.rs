@@ -110,6 +110,23 @@ impl SystemTable {
         self.fallbacks[place] == Fallback::Unknown
     }
 
+    /// Whether it costs little to make only the rows that have some value in the column in this place.
+    pub fn is_sought_by(&self, place: usize) -> bool {
+        matches!(
+            (self.name, self.columns[place].0),
+            ("pg_class", "oid" | "relname")
+                | ("pg_attribute", "attrelid")
+                | ("pg_attrdef", "adrelid")
+                | ("pg_index", "indrelid" | "indexrelid")
+                | ("pg_constraint", "oid" | "conname" | "conrelid")
+                | ("pg_trigger", "tgrelid")
+                | ("pg_type", "oid")
+                | ("pg_tables" | "pg_indexes", "tablename")
+                | ("tables" | "views" | "columns", "table_name")
+                | ("table_constraints" | "key_column_usage" | "constraint_column_usage", "table_name")
+        )
+    }
+
     pub fn schema(&self) -> Oid {
         if self.name.starts_with("pg_") { PG_CATALOG } else { INFORMATION_SCHEMA }
     }

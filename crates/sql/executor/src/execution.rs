@@ -52,8 +52,7 @@ pub struct Execution<'a> {
     /// By the id of each subquery that keeps all of its answers.
     pub(crate) all_answers: RefCell<HashMap<usize, crate::query::AnswersOfRun>>,
     pub(crate) ctes: OnDemand<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
-    /// Computed once, since tools read them again for each row of another.
-    pub(crate) system_rows: OnDemand<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
+    pub(crate) system_rows: OnDemand<HashMap<&'static str, crate::query::system::SystemRows>>,
     /// For `pg_blocking_pids`, which is as a rule called for every session.
     pub(crate) waits: std::cell::OnceCell<Box<context::activity::Waits>>,
     /// By the oid of the function.
@@ -273,7 +272,7 @@ impl<'a> Execution<'a> {
                 pinned(|| self.scan_by_key(scan))
             }
             Node::Scan(scan) => pinned(|| self.scan(scan, None)),
-            Node::System { table, first } => Box::pin(self.system(table, *first)),
+            Node::System { table, first, sought } => Box::pin(self.system(table, *first, sought)),
             Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
             Node::With { cte, generation, reads, .. } => {
                 Box::pin(self.with(*cte, *generation, reads, input()))

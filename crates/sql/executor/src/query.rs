@@ -22,6 +22,7 @@ mod skip;
 pub(crate) mod sort;
 mod sorter;
 mod subquery;
+pub(crate) mod system;
 mod term;
 mod window;
 pub(crate) use subquery::AnswersOfRun;

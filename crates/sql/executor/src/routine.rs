@@ -4,6 +4,7 @@
 //! limits, and when the statement is run again, so is the call, from its start.
 
 mod activation;
+mod arrays;
 mod check_schema;
 mod code;
 mod dry_run;

@@ -29,9 +29,11 @@ impl CatalogView<'_> {
                     row!(rows; catalog_name: database, schema_name: name, schema_owner: self.role_name(self.owner(oid)));
                 }
             }
-            "tables" => self.shown_relations().for_each(|it| self.describe_table(it, rows)),
-            "views" => self.shown_relations().for_each(|it| self.describe_view(it, rows)),
-            "columns" => self.shown_relations().for_each(|it| self.describe_columns(it, rows)),
+            "tables" => self.sought_relations(rows).into_iter().for_each(|it| self.describe_table(it, rows)),
+            "views" => self.sought_relations(rows).into_iter().for_each(|it| self.describe_view(it, rows)),
+            "columns" => {
+                self.sought_relations(rows).into_iter().for_each(|it| self.describe_columns(it, rows))
+            }
             "sequences" => self.describe_sequences(rows),
             "character_sets" => row!(rows; default_collate_catalog: database),
             "collations" | "collation_character_set_applicability" => {
@@ -95,7 +97,17 @@ impl CatalogView<'_> {
     }
 
     fn shown_relations(&self) -> impl Iterator<Item = Relation<'_>> {
-        self.standard_relations().filter(|it| it.is_public() || self.may_use(it.oid(), Privileges::NONE))
+        self.standard_relations().filter(|it| self.is_shown(*it))
+    }
+
+    fn is_shown(&self, relation: Relation) -> bool {
+        relation.is_public() || self.may_use(relation.oid(), Privileges::NONE)
+    }
+
+    /// Those that are shown, and whose names `rows` wants.
+    fn sought_relations(&self, rows: &Rows) -> Vec<Relation<'_>> {
+        let is_wanted = |it: &Relation| rows.wants_name("table_name", it.identity().2) && self.is_shown(*it);
+        self.standard_relations().filter(is_wanted).collect()
     }
 
     /// Those of its columns to which the role has some right, each with its number.

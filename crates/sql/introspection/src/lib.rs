@@ -47,8 +47,10 @@ pub const TABLESPACE: (Oid, &str) = (1663, "pg_default");
 
 /// The rows of `table` as this session sees them under `catalog`. The statement has `time_left` to wait.
 /// If it `needs_all_writers`, `pg_locks` fails sooner than leave out those of a silent gateway.
+/// It may leave out those that lack the value which is `sought` in the column at some place.
 pub async fn rows(
     table: &SystemTable,
+    sought: Option<(usize, Value)>,
     context: &Context,
     catalog: Rc<Catalog>,
     time_left: Duration,
@@ -58,6 +60,7 @@ pub async fn rows(
         return Ok(Vec::new());
     }
     let mut rows = Rows::new(table)?;
+    rows.sought = sought.map(|(place, value)| (table.columns[place].0, value));
     // A view may decide by these rows what its reader sees.
     let tells_rights = table.schema() == INFORMATION_SCHEMA
         || matches!(table.name, "pg_roles" | "pg_user" | "pg_auth_members" | "pg_group");

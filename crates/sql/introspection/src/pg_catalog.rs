@@ -113,6 +113,9 @@ impl CatalogView<'_> {
 
     fn pg_attrdef(&self, rows: &mut Rows) {
         for (oid, table, place) in self.defaults() {
+            if !rows.wants_oid("adrelid", table.oid) {
+                continue;
+            }
             let text = self.default_definition(table, &table.columns[place]);
             row!(rows; oid: oid, adrelid: table.oid, adnum: table.attribute_number(place), adbin: text);
         }
@@ -230,6 +233,9 @@ impl CatalogView<'_> {
 
     fn pg_class(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
+        if !rows.wants_oid("oid", oid) || !rows.wants_name("relname", name) {
+            return;
+        }
         row!(rows; oid: oid, relname: name, relnamespace: schema, relkind: relation.kind(), relacl: self.access_list(oid),
             relowner: self.owner(oid), relnatts: self.attributes(relation).len() as i64);
         if self.catalog.is_temporary(schema) {
@@ -281,6 +287,9 @@ impl CatalogView<'_> {
     }
 
     fn pg_attribute(&self, relation: Relation, rows: &mut Rows) {
+        if !rows.wants_oid("attrelid", relation.oid()) {
+            return;
+        }
         for (number, column) in self.attributes(relation) {
             let [length, by_value, alignment, storage] = storage(column.ty.oid());
             row!(rows; attrelid: relation.oid(), attnum: number, attlen: length, attbyval: by_value, attalign: alignment,
@@ -339,6 +348,12 @@ impl CatalogView<'_> {
     }
 
     fn pg_constraint_of_table(&self, constraint: Constraint, rows: &mut Rows) {
+        if !rows.wants_oid("conrelid", constraint.table.oid)
+            || !rows.wants_oid("oid", constraint.oid)
+            || !rows.wants_name("conname", constraint.name)
+        {
+            return;
+        }
         let (table, (deferrable, deferred), columns) =
             (constraint.table, constraint.deferral(), constraint.columns());
         row!(rows; oid: constraint.oid, conname: constraint.name, connamespace: table.schema, conrelid: table.oid,
@@ -448,6 +463,10 @@ impl CatalogView<'_> {
 
     fn summary(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
+        let table_name = if let Relation::Index(table, _) = relation { &table.name } else { name };
+        if !rows.wants_name("tablename", table_name) {
+            return;
+        }
         let (schema, owner) = (self.schema_name(schema), self.role_name(self.owner(oid)));
         match (rows.table.name, relation) {
             ("pg_matviews", Relation::Table(table)) if let Some(view) = table.as_view() => {
@@ -481,6 +500,9 @@ impl CatalogView<'_> {
 }
 
 fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut Rows) {
+    if !rows.wants_oid("indrelid", table.oid) || !rows.wants_oid("indexrelid", index.oid) {
+        return;
+    }
     let index = &*index.as_declared();
     let included = index.included.iter().map(|&place| table.attribute_number(place));
     let attributes = Vec::from_iter(index.keys.iter().map(|key| key_number(table, key)).chain(included));

@@ -33,11 +33,21 @@ pub fn declared(column: &Column) -> (Oid, i32) {
 
 impl CatalogView<'_> {
     pub(super) fn pg_type(&self, rows: &mut Rows) {
-        for (entry, schema) in self.present(&TYPES) {
+        if let Some((_, Value::Int(oid))) = rows.sought
+            && let Some(entry) = Oid::try_from(oid).ok().and_then(|oid| TYPES.get(oid))
+            && let Some(schema) = self.home_of(entry)
+        {
+            rows.start_with(entry);
+            return row!(rows + typnamespace: schema);
+        }
+        for (entry, schema) in self.present(&TYPES).take(if rows.sought.is_some() { 0 } else { usize::MAX }) {
             rows.start_with(entry);
             row!(rows + typnamespace: schema);
         }
-        self.types().filter(|ty| ty.user_id().is_some()).for_each(|ty| self.start_type(ty, rows));
+        let own = Vec::from_iter(
+            self.types().filter(|ty| ty.user_id().is_some() && rows.wants_oid("oid", ty.oid())),
+        );
+        own.into_iter().for_each(|ty| self.start_type(ty, rows));
         self.catalog.user_types().for_each(|ty| self.pg_type_of_domain(ty, rows));
     }
 

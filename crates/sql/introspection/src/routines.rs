@@ -138,6 +138,9 @@ impl CatalogView<'_> {
     }
 
     pub(super) fn pg_trigger(&self, table: &Table, trigger: &Trigger, rows: &mut Rows) {
+        if !rows.wants_oid("tgrelid", table.oid) {
+            return;
+        }
         let (deferrable, deferred) = trigger.constraint.unwrap_or_default().flags();
         let events: i32 = trigger.events.iter().map(|event| *event as i32).sum();
         let kind = i32::from(trigger.for_each_row) + 2 * i32::from(trigger.timing == Timing::Before) + events;

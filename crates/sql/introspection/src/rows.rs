@@ -12,13 +12,25 @@ pub type SharedRows = std::sync::OnceLock<Vec<Vec<Option<Value>>>>;
 
 pub struct Rows<'a> {
     pub table: &'a SystemTable,
+    /// A column, and the only value in it whose rows are needed.
+    pub sought: Option<(&'static str, Value)>,
     blank: Vec<Option<Value>>,
     rows: Vec<Vec<Option<Value>>>,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(table: &'a SystemTable) -> Result<Rows<'a>> {
-        Ok(Rows { table, blank: table.blank_row()?, rows: Vec::new() })
+        Ok(Rows { table, sought: None, blank: table.blank_row()?, rows: Vec::new() })
+    }
+
+    /// Whether a row is needed that has this `oid` in `column`.
+    pub fn wants_oid(&self, column: &str, oid: catalog::Oid) -> bool {
+        !matches!(&self.sought, Some((sought, Value::Int(value))) if *value != i64::from(oid) && *sought == column)
+    }
+
+    /// Whether a row is needed that has this `name` in `column`.
+    pub fn wants_name(&self, column: &str, name: &str) -> bool {
+        !matches!(&self.sought, Some((sought, Value::Text(value))) if *sought == column && value.as_str() != name)
     }
 
     pub fn start(&mut self) {

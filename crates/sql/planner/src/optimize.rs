@@ -36,7 +36,7 @@ pub use liveness::looked_at;
 pub(crate) use partition::expand_partitions;
 pub(crate) use recheck::add_rechecks;
 
-use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
+use crate::plan::expression::{Comparison, Expr, Op, Slot, SubqueryKind};
 use crate::plan::recheck::Step;
 use crate::plan::{
     Assumption, Cte, Join, JoinKind, JoinMethod, Layout, Limit, Node, Path, Plan, Program, Scan, Slots,
@@ -282,6 +282,10 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
         Node::Window(ref windows) if let Some(limit) = window::first_rows(windows, &conjuncts) => {
             return window::limited(plan, limit, wish).filter(conjuncts);
         }
+        Node::System { table, first, .. } if let Some(sought) = sought_in_system(&plan.node, &conjuncts) => {
+            let plan = Plan::leaf(Node::System { table, first, sought: Some(sought) }).filter(conjuncts);
+            return Optimized { plan, ordered: false, rows: UNCERTAIN_ROWS };
+        }
         Node::Join(_) => return join::optimize_join(plan, conjuncts, wish),
         Node::Sort { keys, .. } => return sort(plan.inputs.remove(0), keys, conjuncts, wish),
         _ => {}
@@ -353,6 +357,20 @@ fn sort(mut input: Plan, keys: Vec<SortKey>, conjuncts: Vec<Expr>, wish: &Wish) 
         input.plan.then(Node::Sort { keys, keep: None, is_presorted: false })
     };
     Optimized { plan, ordered, rows: input.rows }
+}
+
+/// If `node` reads a system table: a column by which that finds its rows, and the value that one of `conjuncts` gives it.
+fn sought_in_system(node: &Node, conjuncts: &[Expr]) -> Option<(usize, Expr)> {
+    let &Node::System { table, first, .. } = node else { return None };
+    let own = first..first + table.columns.len();
+    let is_key = |side: &Expr| {
+        side.as_slot().is_some_and(|slot| own.contains(&slot) && table.is_sought_by(slot - first))
+    };
+    conjuncts.iter().find_map(|conjunct| {
+        let (key, Comparison::Equal, value) = conjunct.as_comparison(is_key)? else { return None };
+        let is_known = !value.reads(|slot| own.contains(&slot)) && !value.is_volatile() && !value.waits();
+        is_known.then_some((key.as_slot()? - first, value.clone()))
+    })
 }
 
 /// Whether `slot` is a time or an amount in a small plan. Few rows share one, so an index on it does most of a sort.

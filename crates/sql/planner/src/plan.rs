@@ -216,6 +216,8 @@ pub enum Node {
     System {
         table: &'static SystemTable,
         first: Slot,
+        /// The place of a column, and the value that a condition above wants there. Other rows may be left out.
+        sought: Option<(usize, Expr)>,
     },
     /// Set-returning functions side by side, the shorter padded with NULLs.
     Functions {

@@ -38,7 +38,7 @@ pub(crate) fn check_size(count: usize, bytes_each: usize) -> Result<()> {
 }
 
 /// For a value that grows bit by bit.
-pub(crate) fn check_length(bytes: usize) -> Result<()> {
+pub fn check_length(bytes: usize) -> Result<()> {
     if bytes > MAX_RESULT_BYTES {
         return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "requested length too large"));
     }

@@ -51,7 +51,7 @@ pub use functions::{
     vector_of_texts, with_element,
 };
 pub use json::Json;
-pub use large::stopped;
+pub use large::{check_length, stopped};
 pub use lsn::Lsn;
 pub use measures::{Measures, nameconcatoid};
 pub use numeric::Numeric;

@@ -4,6 +4,8 @@
 //! indexes. All its rows are within its bounds. This goes by how the catalogs before and after differ, so no statement can
 //! forget it. [`super::check`] then judges the result.
 
+use std::collections::BTreeSet;
+
 use catalog::{
     Catalog, Check, ForeignKey, Generated, Index, IndexKind, KeySource, Object, Oid, PartitionBound, Sql,
     Table, Trigger, Validity,
@@ -32,14 +34,17 @@ impl Editor<'_> {
                 require_keys_to_hold(&parent)?;
                 self.catalog.put(parent.clone());
             }
+            // A partition that comes or goes changes nothing for the others.
+            let shape = |table: &Table| Table { partitioning: None, ..table.clone() };
+            let is_reshaped = has_changed && old.is_none_or(|old| shape(old) != shape(&parent));
+            let known = BTreeSet::from_iter(old.iter().flat_map(|old| old.partitions()));
             for partition in parent.partitions() {
-                if has_changed || before.get(partition) != self.catalog.get(partition) {
+                if is_reshaped
+                    || !known.contains(&partition)
+                    || before.get(partition) != self.catalog.get(partition)
+                {
                     let mut child = Table::clone(self.catalog.table(partition));
-                    self.conform(
-                        &mut child,
-                        &parent,
-                        old.filter(|old| old.partitions().any(|it| it == partition)),
-                    )?;
+                    self.conform(&mut child, &parent, old.filter(|_| known.contains(&partition)))?;
                     self.catalog.put(child);
                 }
             }
@@ -52,7 +57,8 @@ impl Editor<'_> {
 
     /// Has the rows checked that may be in the wrong partition now, and those whose parents may have left.
     fn review_rows(&mut self, before: &Catalog, old: &Table, parent: &Table) -> Result<()> {
-        let is_new = |oid: Oid| old.partitions().all(|known| known != oid);
+        let [known, kept] = [old, parent].map(|table| BTreeSet::from_iter(table.partitions()));
+        let is_new = |oid: Oid| !known.contains(&oid);
         let has_grown = parent.partitions().any(is_new);
         for (oid, bound) in parent.partitioning.iter().flat_map(|it| &it.partitions) {
             if is_new(*oid) || has_grown && *bound == PartitionBound::Default {
@@ -66,7 +72,7 @@ impl Editor<'_> {
                 }));
             }
         }
-        if old.partitions().any(|oid| parent.partitions().all(|kept| kept != oid)) {
+        if !known.is_subset(&kept) {
             for (child, key) in self.catalog.references_to(parent.oid) {
                 let may_have_orphans = key.validity == Validity::NotValid
                     && table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));

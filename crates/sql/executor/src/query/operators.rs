@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use catalog::system::SystemTable;
 use context::failure::Outcome;
 use context::pace;
 use planner::expression::{Expr, Op, Slot};
@@ -36,27 +35,6 @@ impl Execution<'_> {
         pace(1);
         self.restore(slots, row);
         self.emit().await;
-    }
-
-    pub(crate) async fn system(&self, table: &SystemTable, first: Slot) -> Outcome<()> {
-        let known = self.system_rows.borrow().get(table.name).cloned();
-        let rows = match known {
-            Some(rows) => rows,
-            None => {
-                let catalog = self.first_catalog.clone().unwrap_or_else(|| self.context.catalog());
-                let (time_left, needs_all) =
-                    (self.transaction.time_left(), self.program.nesting.asks_for_writers);
-                let rows = introspection::rows(table, self.context, catalog, time_left, needs_all);
-                std::rc::Rc::new(Box::pin(rows).await?)
-            }
-        };
-        self.system_rows.borrow_mut().insert(table.name, rows.clone());
-        for row in rows.iter() {
-            pace(1);
-            self.set_row(first, row);
-            self.emit().await;
-        }
-        Ok(())
     }
 
     pub(crate) async fn functions(&self, calls: &[SetCall], ordinality: Option<Slot>) -> Outcome<()> {

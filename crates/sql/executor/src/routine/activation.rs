@@ -24,8 +24,9 @@ pub struct Activation<'a> {
     pub caller: &'a Execution<'a>,
     pub code: &'a Code,
     pub variables: Vec<Variable>,
-    /// One for each variable.
+    /// One for each variable. Read them by [`Self::value_of`].
     pub values: Vec<Value>,
+    pub filled: super::arrays::Filled,
     /// What the next variables are qualified by.
     pub label: Text,
     /// That of the call's arguments. `None` is the database's.
@@ -74,6 +75,7 @@ impl<'a> Activation<'a> {
             code,
             variables: Vec::new(),
             values: Vec::new(),
+            filled: Default::default(),
             label: code.routine.name.as_str().into(),
             collation: None,
             parameters: 0,
@@ -119,6 +121,7 @@ impl<'a> Activation<'a> {
     pub fn forget_beyond(&mut self, count: usize) {
         self.variables.truncate(count);
         self.values.truncate(count);
+        self.filled.forget(|variable| variable >= count);
     }
 
     pub fn scope(&self) -> Scope<'_> {
@@ -180,7 +183,7 @@ impl<'a> Activation<'a> {
     pub fn get(&self, reference: Reference) -> Value {
         match (&self.values[reference.variable], reference.field) {
             (Value::Record(fields), Some(field)) => fields[field].value.clone(),
-            (value, _) => value.clone(),
+            _ => self.value_of(reference.variable),
         }
     }
 
@@ -237,6 +240,7 @@ impl<'a> Activation<'a> {
             return Err(Error::new(code::NULL_VALUE_NOT_ALLOWED, message));
         }
         self.values[reference.variable] = value;
+        self.filled.forget(|variable| variable == reference.variable);
         Ok(())
     }
 
@@ -354,8 +358,9 @@ impl<'a> Activation<'a> {
 
     /// Adds the present values of the output parameters to what the routine returns.
     pub fn give_outputs(&mut self) -> Result<()> {
-        let parameters = self.code.routine.parameters.iter().zip(&self.values);
-        let mut outputs = parameters.filter(|it| it.0.mode != catalog::Mode::In).map(|it| it.1.clone());
+        let parameters = self.code.routine.parameters.iter().zip(0..self.values.len());
+        let mut outputs =
+            parameters.filter(|it| it.0.mode != catalog::Mode::In).map(|it| self.value_of(it.1));
         let value = match &self.result_fields {
             Some(fields) if self.code.routine.result == Type::RECORD => record(fields, outputs),
             _ => self.as_member_of_set(outputs.next().unwrap_or_default()),

@@ -43,7 +43,7 @@ impl<'a> Activation<'a> {
         self.leaving(done, || Frame::Call {
             routine: routine.clone(),
             variables: self.variables.clone(),
-            values: self.values.clone(),
+            values: (0..self.values.len()).map(|variable| self.value_of(variable)).collect(),
             row_count: self.row_count.get(),
         })?;
         if let Some((given, origin)) = self.returned.take() {
@@ -164,6 +164,7 @@ impl<'a> Activation<'a> {
             }
             Action::ReturnNext(None) => self.give_outputs()?,
             Action::ReturnQuery(query) => rarely(|| self.return_query(query)).await?,
+            Action::Assign { target, subscript: None, value } if self.append(target, value)? => {}
             Action::Assign { target, subscript: None, value } => {
                 let (given, target) = (self.evaluate(value).await?, self.find(target)?);
                 self.assign_evaluated(target, given, &self.origin_of_expression(value)?)?;
@@ -406,6 +407,9 @@ impl<'a> Activation<'a> {
             Error::new(code::DATATYPE_MISMATCH, format!("cannot subscript type {ty}, which is not an array"))
         })?;
         let new = convert(given, element, modifier, self.caller.context)?;
+        if self.fill(reference, index, &new)? {
+            return Ok(());
+        }
         let value = types::with_element(&self.get(reference), &new, std::slice::from_ref(index))?;
         self.assign(reference, Typed { value, ty })
     }

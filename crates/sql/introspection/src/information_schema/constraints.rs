@@ -21,13 +21,15 @@ impl CatalogView<'_> {
                 Rule::Foreign(_, parent) if view.starts_with("constraint_") => parent,
                 _ => constraint.table,
             };
-            if is_shown(table) {
+            if rows.wants_name("table_name", &table.name) && is_shown(table) {
                 self.describe_constraint(constraint, table, rows);
             }
         }
         if matches!(view, "table_constraints" | "check_constraints") {
-            let tables = self.catalog.tables().filter(|it| it.materialized.is_none() && is_shown(it));
-            tables.for_each(|table| self.describe_not_null(table, rows));
+            let tables = self.catalog.tables().filter(|it| {
+                it.materialized.is_none() && rows.wants_name("table_name", &it.name) && is_shown(it)
+            });
+            Vec::from_iter(tables).into_iter().for_each(|table| self.describe_not_null(table, rows));
         }
         for (ty, check) in
             self.domain_checks().filter(|it| view == "check_constraints" && self.owns(it.0.oid))

@@ -175,7 +175,7 @@ impl<'a> Binder<'a> {
                 columns[place].value = self.coerce(rows, table.columns[place].1)?;
             }
             let hidden_column = columns.pop_if(|last| last.name == "tableoid");
-            let plan = Plan::leaf(Node::System { table, first });
+            let plan = Plan::leaf(Node::System { table, first, sought: None });
             return Ok((plan, Relation { hidden_column, ..relation(columns) }, &[]));
         };
         let has_all_columns =

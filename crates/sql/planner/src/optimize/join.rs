@@ -247,6 +247,7 @@ pub(super) fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool
                 (partition::moved_to(leaf, node, conjuncts), partition::wish_of(leaf, node, wish));
             guess(scan, &conjuncts, &wish, is_first).max(super::UNCERTAIN_ROWS)
         }
+        node if super::sought_in_system(node, conjuncts).is_some() => super::UNCERTAIN_ROWS,
         Node::Filter(own) => guess(&plan.inputs[0], &[own, conjuncts].concat(), wish, is_first),
         node => {
             let input_rows = plan.inputs.iter().map(|input| guess(input, &[], &Wish::default(), false)).sum();
@@ -320,6 +321,12 @@ pub(super) fn attach(
             // A lookup join reads one index, so an OR that needs several takes a loop.
             let unites = || left.rows <= FEW_ROWS && rivals::has_union(scan, &correlated);
             pays.then_some(JoinMethod::Lookup).or_else(|| unites().then_some(JoinMethod::Loop))
+        }
+        system
+            if super::sought_in_system(system, &correlated).is_some()
+                && super::sought_in_system(system, &local).is_none() =>
+        {
+            Some(JoinMethod::Loop)
         }
         _ => {
             let is_lateral = !right.free(&[]).is_disjoint(&left_slots);

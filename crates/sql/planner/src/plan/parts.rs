@@ -39,7 +39,10 @@ impl Node {
                     expressions.extend(rivals.expressions());
                 }
             }
-            Node::System { table, first } => writes.extend(*first..*first + table.columns.len()),
+            Node::System { table, first, sought } => {
+                writes.extend(*first..*first + table.columns.len());
+                expressions.extend(sought.as_mut().map(|it| &mut it.1));
+            }
             Node::Functions { calls, ordinality } => {
                 writes.extend(calls.iter().flat_map(|call| &call.slots).chain(&*ordinality));
                 expressions.extend(calls.iter_mut().map(|call| &mut call.call));
