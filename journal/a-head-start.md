@@ -17,11 +17,12 @@
 ## Counted rows
 
 The row is of the tentative epoch *T*, and the snapshot is *F*. The grant says that nothing but others' deltas to unread columns has happened to it since *T*, and that each counter has room for the foreseen amount.
-Three things could go wrong, and each has a test and a mutant.
+Four things could go wrong, and each has a test and a mutant.
 
 - **The statement reads the counter after all.** That read does not get the counted row, and goes to storage.
 - **It replaces the row.** An `UPDATE` reads few columns, but writes all cells back, so it would undo the deltas after *T*. Its lock says only that nothing changed after *F*. So a lock or a write of a counted row runs the statement again.
   This was found by reading, after the first design had looked finished.
+- **A `CHECK` refuses it,** although there has been a restock since *T*. A refusal without a lock asks only whether the row has changed since *F*, by reading all of it. So a write that reads more of a counted row than it has been given runs again. The two changes were made side by side, and each was right alone.
 - **Its delta says "I saw 960 at *F*".** The checker works out the present value from that, and would oversell. So the delta is dated *T* if its value is the counted row's. To go by the value, and not by which lookup gave it, is right even if a scan has read the same row at *F*.
 
 ## Options that were not built

@@ -696,6 +696,7 @@ impl Transaction {
         if self.intends_to_write(keys.iter()) {
             rarely(|| self.take_intention_locks(keys, true)).await?;
         }
+        self.state().require_one_version(keys, reading, filters)?;
         let is_plain = past.is_none() && filters.is_empty() && earlier_snapshot(reading).is_none();
         if keys.is_empty() {
             Ok(Vec::new())

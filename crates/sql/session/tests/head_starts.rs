@@ -159,6 +159,16 @@ fn a_larger_delta_than_was_foreseen_is_judged_by_the_present_count() {
 }
 
 #[test]
+fn nobody_is_told_sold_out_by_an_early_row() {
+    let (mut shop, _) = Shop::call_behind(959, "");
+    let before = shop.count("head_starts_total");
+    shop.world.cluster.block_on(shop.fan.wait(50));
+    shop.rival("UPDATE stock SET remaining = remaining + 10 WHERE event = 7");
+    assert_eq!(shop.call(""), "-1");
+    assert_eq!((shop.count("head_starts_total") - before, &*shop.rival(LEFT)), (1, "9"));
+}
+
+#[test]
 fn a_delta_counts_from_the_epoch_of_its_early_row() {
     let begin = |shop: &mut Shop, count| {
         shop.world.ask(&mut shop.fan, "BEGIN");

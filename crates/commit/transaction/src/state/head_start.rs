@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures_util::future::select;
 use protocol::message::check::Counter;
 use protocol::message::read::Answer;
-use protocol::row::{self, Cell, Columns};
+use protocol::row::{self, Cell, Columns, Filter};
 use protocol::{Epoch, Key};
 use std::pin::pin;
 use std::time::Duration;
@@ -141,6 +141,25 @@ impl State {
         let place = self.place_of_counted_row(key, reading, tested)?;
         self.counted[place].is_used = true;
         Some(self.counted[place].row.clone())
+    }
+
+    /// Due before a read. A write may have acted on the counters that it has seen, and now be reading them to confirm that.
+    #[inline]
+    pub(super) fn require_one_version(
+        &mut self,
+        keys: &[Key],
+        reading: Reading,
+        filters: &[Filter],
+    ) -> Result<()> {
+        let is_superseded = |it: &Counted| {
+            it.is_used
+                && keys.contains(&it.key)
+                && !self.has_counted_row_for(&it.key, reading, Filter::columns(filters))
+        };
+        if self.statement_is_writing && self.counted.iter().any(is_superseded) {
+            return Err(self.do_without_counted_rows());
+        }
+        Ok(())
     }
 
     /// Due before `keys` are locked or replaced, since a new row is made of all the cells of the old.
