@@ -74,6 +74,17 @@ The oracle checks in every scenario that no entry names less than its snapshot, 
 | Where is the roll? | In the leader's memory, and in its metrics for `status` | In the topology, as in version 9. That takes cuts, and they use up the entries' deadlines |
 | May the entries be covered before the roll is over? | No | It would keep the roll in the topology. But a gateway that has survived could acknowledge one of them in a second history |
 
+## A second reading
+
+A model that had written none of this read the rule and the code, without running them. It tried the order in real time within R, conflicts of reads and writes, previews, escrow, unchecked bulk entries across threads,
+`pg_xact_status`, voids by generation, closed and new journals, seals, passes, slots and attached files. The rule held for each.
+
+**It found that an override gave safety back.** Suppose that the power fails, one of the sequencer's machines stays off, and the other two lack the last cut. While commits waited, a journal had that cut, so `force-rejoin` refused.
+Without the wait it would have voided the last acknowledged commits in silence. The design had said that an override voids everything.
+
+Now an override recovers too, by the same rule, and gives no snapshot until then. It calls no roll, since the operator has vouched. A journal counts its entries' bases among the cuts that it has seen, so `force-rejoin` refuses wherever a recovery would.
+If a journal shows a later cut only afterwards, all uncovered entries are void as before, and the log says so. A quarter of the scenario's seeds force the sequencer, and each of the three parts has a planted bug.
+
 ## Rolling upgrades
 
 Below version 10 nothing changes, and every commit waits. `ledgerline upgrade` now begins a generation, so each entry and grant of a generation that can be recovered names its basis.
@@ -85,7 +96,7 @@ The journal shows that cut to any sequencer.
 
 - **A commit that fails after a void ends in 40003 if no journal can keep the cut,** where it ended in 40001 or 57014. That takes a gateway which hears the cuts, and reaches no journal for 750 ms.
   Nothing else can stand in for a journal, since the case is that all else goes back.
-- **A cold start waits until each open journal has a leader,** under `ledgerline up` too. Before, it went on with the other journals. `status` names the journal. `force-rejoin` helps its replicas, or gives it up if most of them are gone.
+- **A cold start or an override waits until each open journal has a leader,** under `ledgerline up` too. Before, it went on with the other journals. `status` names the journal. `force-rejoin` helps its replicas, or gives it up if most of them are gone.
 - **An append is about 20 bytes longer,** a grant 5 and a batch 7.
 
 ## What is left
@@ -93,5 +104,4 @@ The journal shows that cut to any sequencer.
 - **A journal that goes back with the others takes its commits with it,** as it always did. The others raise the alarm only if they have heard of a later cut. A gateway names a commit's cut in its next append, or by itself after 5 ms.
   Within that time, the images are as good as those of one earlier moment. The same goes for a void, if the journal that kept its cut goes back and the one with its entry does not.
 - **Images of one moment commit what was durable and under way,** even if the lost future made it void. So does any database that is started from the image of a crash.
-- **An override of the sequencer voids all uncovered entries.** `force-rejoin` refuses if a journal has seen a later cut, which may now be up to 5 ms after the commit was acknowledged.
 - **A sequencer whose replicas are all put back with their memory** does not start cold, and [never could notice in time](../docs/promises.md#machines-that-go-back-in-time).

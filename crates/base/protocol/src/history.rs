@@ -47,12 +47,9 @@ pub struct CutId {
 }
 
 impl CutId {
-    /// As a node's [`Report::SEEN_EPOCH`]. A cut that an override has dropped proves nothing any more.
+    /// See [`Basis::metric`].
     pub fn metric(self, topology: &Topology) -> (&'static str, u64) {
-        (
-            Report::SEEN_EPOCH,
-            if topology.has_lost(self.timeline.era(), self.epoch) { 0 } else { self.epoch.0 },
-        )
+        Basis { era: self.timeline.era(), epoch: self.epoch }.metric(topology)
     }
 }
 
@@ -63,6 +60,13 @@ pub struct Basis {
     /// It comes first, so that no cut which an override has dropped seems newer than one that it has kept.
     pub era: Era,
     pub epoch: Epoch,
+}
+
+impl Basis {
+    /// As a node's [`Report::SEEN_EPOCH`]. A cut that an override has dropped proves nothing any more.
+    pub fn metric(self, topology: &Topology) -> (&'static str, u64) {
+        (Report::SEEN_EPOCH, if topology.has_lost(self.era, self.epoch) { 0 } else { self.epoch.0 })
+    }
 }
 
 impl Timeline {

@@ -7,7 +7,7 @@
 use crate::batch;
 use consensus::Group;
 use protocol::message::append::AppendReply;
-use protocol::{Context, CutId, Fatal, NodeId, Position, limits};
+use protocol::{Basis, Context, CutId, Fatal, NodeId, Position, limits};
 use std::collections::VecDeque;
 
 /// The leader's side. It lasts for one term.
@@ -57,6 +57,8 @@ pub struct CutFinder {
     /// The log's end at the last search, and how much of it could no longer be replaced.
     last: Position,
     committed: u64,
+    /// The newest of the batches that have been searched.
+    pub basis: Basis,
 }
 
 impl CutFinder {
@@ -67,7 +69,9 @@ impl CutFinder {
         }
         let searched = std::mem::replace(&mut self.committed, group.committed()).max(group.base().index);
         for index in (searched + 1..=self.last.index).rev() {
-            if let Some(cut) = group.read(index, 0)?.first().and_then(batch::cut) {
+            let Some(batch) = group.read(index, 0)?.pop() else { continue };
+            self.basis = self.basis.max(batch::basis(&batch)?.unwrap_or_default());
+            if let Some(cut) = batch::cut(&batch) {
                 return Ok(Some(cut));
             }
         }

@@ -393,7 +393,8 @@ impl Node for Journal {
         let own = self.intake.metrics().into_iter().chain(self.outlet.metrics());
         let own = own.chain([
             ("journal_log_bytes", self.group.bytes_after(0)),
-            self.seen.newest().metric(&self.topology),
+            // `force-rejoin` goes by this, and an override recovers nothing if an entry names a cut that it drops.
+            self.seen.newest().metric(&self.topology).max(self.cut_finder.basis.metric(&self.topology)),
         ]);
         Report {
             ready: self.group.is_ready() && self.id.is_some(),

@@ -24,6 +24,7 @@ use protocol::{
     Position, RangeMap, Relation, Role, Time, Topology, timing,
 };
 use rand::Rng;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,8 +76,10 @@ pub struct Leader {
 pub enum Start {
     /// This replica has seen a leader make cuts.
     Warm,
-    /// It has not, but a peer or an operator has vouched for its log.
+    /// It has not, but a peer has vouched for its log.
     Vouched,
+    /// An operator has had the group go on without a replica, which may have had the last cuts.
+    Forced,
     /// All replicas that had the last cuts may be on old disks.
     Cold,
 }
@@ -103,8 +106,9 @@ impl Leader {
         let (topology, is_cold) = (&state.topology, start != Start::Warm);
         let calls_roll = config.calls_roll && start == Start::Cold;
         let may_have_entries = topology.checkers.values().any(Option::is_some);
-        let recovers =
-            start == Start::Cold && may_have_entries && topology.cluster_version >= ClusterVersion::V10;
+        let recovers = matches!(start, Start::Cold | Start::Forced)
+            && may_have_entries
+            && topology.cluster_version >= ClusterVersion::V10;
         Leader {
             term,
             config: Config { calls_roll, ..config.clone() },
@@ -213,13 +217,20 @@ impl Leader {
             return;
         }
         self.hear_seen(replica, seen);
-        if let Some(recovery) = &mut self.recovery {
+        let last = &self.proposed.cut;
+        let is_dropped = |cut: &CutId| cut.timeline.era() == last.era && cut.epoch > last.epoch;
+        if Era::of(self.term) > last.era && (later.is_some() || seen.iter().any(is_dropped)) {
+            // `force-rejoin` has refused if this journal answered it. So the operator has given these commits up.
+            if self.recovery.take().is_some() {
+                tracing::warn!(%journal, "the override has dropped cuts, so all uncovered entries are void");
+            }
+        } else if let Some(recovery) = &mut self.recovery {
             later.into_iter().for_each(|basis| self.continuity.suspect_cut(replica, basis.epoch));
             recovery.hear_journal(journal, through);
         }
     }
 
-    pub fn stop_waiting_for(&mut self, nodes: &[NodeId]) {
+    pub fn stop_waiting_for(&mut self, nodes: &BTreeSet<NodeId>) {
         self.recovery.iter_mut().for_each(|recovery| recovery.give_up(nodes, &self.proposed.topology));
     }
 

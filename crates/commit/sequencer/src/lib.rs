@@ -96,6 +96,8 @@ pub struct Sequencer {
     has_missed_cuts: bool,
     /// The voters that have said so since this replica started or lost touch, and in the second case itself.
     kept_logs: BTreeSet<NodeId>,
+    /// The members that an operator has given up on, until the next cut. The word may come before there is a leader.
+    given_up: BTreeSet<NodeId>,
     /// The leader's log has come from another history, and Raft has taken it for ours since the terms agree. This
     /// replica then takes no further part, and only keeps up the alarm.
     has_diverged: bool,
@@ -141,6 +143,7 @@ impl Sequencer {
             is_out_of_touch: false,
             has_missed_cuts: false,
             kept_logs: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             has_diverged: false,
             config,
             group,
@@ -179,13 +182,16 @@ impl Sequencer {
     /// brings that about, since its replica rejoins by the word of peers that vouch for it. An operator who forces the group
     /// has vouched too.
     fn owes_roll_call(&self) -> bool {
-        (self.is_cold || self.has_missed_cuts)
-            && !self.is_vouched_for
-            && Era::of(self.group.term()) <= self.topology.era()
+        (self.is_cold || self.has_missed_cuts) && !self.is_vouched_for && !self.is_forced()
+    }
+
+    /// Only an override makes a term leap, and its first cut brings in the new era.
+    fn is_forced(&self) -> bool {
+        Era::of(self.group.term()) > self.topology.era()
     }
 
     fn awaits_roll_call(&self) -> bool {
-        self.owes_roll_call() || !self.topology.awaited.is_empty()
+        self.owes_roll_call() || self.is_forced() || !self.topology.awaited.is_empty()
     }
 
     /// It goes ahead of each answer by which `peer` can rejoin.
@@ -301,6 +307,7 @@ impl Sequencer {
             Event::Commit { position, data } => {
                 if self.group.leader().is_some() && position.term >= self.group.term() {
                     (self.is_cold, self.has_missed_cuts) = (false, false);
+                    self.given_up.clear();
                 }
                 let (cut, digests) = Cut::from_stored_with_digests(&data)?;
                 self.commit(Arc::new(cut), digests, position.index, context)
@@ -372,7 +379,7 @@ impl Node for Sequencer {
             Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Admin(Admin::StopWaitingFor(nodes)) => {
-                self.leader.iter_mut().for_each(|leader| leader.stop_waiting_for(&nodes))
+                self.given_up.extend(nodes.into_iter().filter(|node| self.topology.nodes.contains_key(node)))
             }
             Message::Admin(Admin::CheckOrigin { origin, witness }) => {
                 if let Some(leader) = &mut self.leader
@@ -447,6 +454,7 @@ impl Node for Sequencer {
         self.alarm.tick(&self.topology.sequencer, context);
         let start = match self.owes_roll_call() {
             true => Start::Cold,
+            false if self.is_forced() => Start::Forced,
             false if self.is_cold => Start::Vouched,
             false => Start::Warm,
         };
@@ -461,6 +469,7 @@ impl Node for Sequencer {
                 Leader::new(term, history, last, start, &self.config, context)
             });
             leader.clock.advance(context.now);
+            leader.stop_waiting_for(&self.given_up);
             leader.least_tick = self.audience.least_tick();
             leader.allow_for(self.topology.distance, &self.config);
             wake = wake.min(leader.tick(&mut self.group, history, &mut self.alarm.losses, context)?);

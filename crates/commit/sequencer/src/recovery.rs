@@ -1,9 +1,9 @@
-//! What a start of the whole cluster does with the entries that no cut covers.
+//! What a start of the whole cluster, or an override of the sequencer, does with the entries that no cut covers.
 //!
 //! The sequencer's disks may be older than the journals', and a forgotten cut may have committed some of those entries.
 //! Each names its *basis*: the newest cut that its gateway, or any checker that granted it, had gone by. If none names a
 //! later cut than our last, they were all pending together. So none conflict, and one cut can commit them all.
-//! Otherwise the alarm is raised. The argument is in journal/recovering-uncovered-entries.md.
+//! Otherwise the alarm is raised, or after an operator's override all are void. The argument is in journal/recovering-uncovered-entries.md.
 //!
 //! Invariant: no cut is made until every open journal and every [witness](crate::roll_call) has been heard, or an
 //! operator has given up on it. Any earlier cut could void an entry that has been acknowledged.
@@ -23,8 +23,6 @@ pub struct Recovery {
     witnesses: BTreeSet<NodeId>,
     /// How far each is to be covered, once it has answered.
     journals: BTreeMap<JournalId, Option<Position>>,
-    /// By an operator. Only the topology's nodes are noted.
-    given_up: BTreeSet<NodeId>,
     /// The index of an empty entry, and the losses that its commit proves.
     proof: Option<(u64, Losses)>,
     pub call_at: Time,
@@ -38,7 +36,6 @@ impl Recovery {
         Recovery {
             witnesses: if calls_roll { roll_call::witnesses(topology) } else { BTreeSet::new() },
             journals: open.map(|(id, _)| (*id, None)).collect(),
-            given_up: BTreeSet::new(),
             proof: None,
             call_at: Time::ZERO,
         }
@@ -46,10 +43,7 @@ impl Recovery {
 
     pub fn awaited(&self, roll_call: &RollCall) -> Awaited {
         let journals = self.journals.iter().filter(|(_, through)| through.is_none());
-        Awaited {
-            nodes: &roll_call.missing(&self.witnesses) - &self.given_up,
-            journals: journals.map(|(id, _)| *id).collect(),
-        }
+        Awaited { nodes: roll_call.missing(&self.witnesses), journals: journals.map(|(id, _)| *id).collect() }
     }
 
     /// No entry of `journal` up to `through` names a cut that we lack.
@@ -58,12 +52,11 @@ impl Recovery {
     }
 
     /// A journal is left as it is once most of its replicas are gone. Any part of what was pending may commit alone.
-    pub fn give_up(&mut self, nodes: &[NodeId], topology: &Topology) {
-        self.given_up.extend(nodes.iter().filter(|node| topology.nodes.contains_key(node)));
+    pub fn give_up(&mut self, nodes: &BTreeSet<NodeId>, topology: &Topology) {
+        self.witnesses.retain(|witness| !nodes.contains(witness));
         self.journals.retain(|id, through| {
             let replicas = &topology.journals[id].replicas;
-            through.is_some()
-                || 2 * replicas.iter().filter(|it| self.given_up.contains(it)).count() <= replicas.len()
+            through.is_some() || 2 * replicas.iter().filter(|it| nodes.contains(it)).count() <= replicas.len()
         });
     }
 

@@ -223,8 +223,9 @@ fn awaited(topology: &Topology, processes: &BTreeMap<NodeId, Process>) -> Option
     if nodes.is_empty() {
         let names = Vec::from_iter(journals.iter().map(ToString::to_string)).join(", ");
         let problem = format!(
-            "the whole cluster has restarted, and serves nothing until each of the journals {names} has a leader, since \
-             it may hold commits that the sequencer lacks. If its replicas stay rejoining, name them to `ledgerline force-rejoin`"
+            "the sequencer has restarted, and nothing is served until each of the journals {names} has a leader, since it \
+             may hold commits that the sequencer lacks. Name its rejoining replicas to `ledgerline force-rejoin`, or add \
+             --trust-disks if two of its machines are gone"
         );
         return (!journals.is_empty()).then_some(problem);
     }

@@ -13,12 +13,13 @@ use crate::plan::Settings;
 use crate::run::Run;
 use crate::world::{Censor, Wiretap};
 use futures_util::FutureExt;
+use protocol::message::admin::Admin;
 use protocol::message::append::{BasedAppend, KeepCut};
 use protocol::message::cut::{DigestedCut, FromSequencer};
 use protocol::message::detour::Detour;
 use protocol::message::tail::ToJournal;
 use protocol::row::{self, Columns};
-use protocol::{Epoch, Generation, Key, Message, NodeId, Role, TableId, Timeline};
+use protocol::{Epoch, Generation, Key, Message, NodeId, Report, Role, TableId, Timeline};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -33,8 +34,8 @@ pub fn settings(dice: &mut Dice) -> Settings {
     // A checker that lags keeps its partitions for long enough to grant something.
     settings.sequencer.checker_timeout = dice.pick(&[settings.sequencer.checker_timeout, NOTICE_TIME]);
     settings.sequencer.calls_roll = dice.percent(70);
-    // A leader can then fall between the cut that recovers and the next.
-    settings.sequencer.tick = dice.percent(40).then_some(Duration::from_millis(20));
+    // A leader can then fall between the cut that recovers and the next, before any checker has reported.
+    settings.sequencer.tick = (!settings.sequencer.calls_roll).then_some(Duration::from_millis(20));
     settings
 }
 
@@ -175,7 +176,12 @@ impl Run {
         gateways.iter().for_each(|id| self.cluster.crash(*id, false));
         self.restore(&members, &images);
         self.cluster.world.censor = None;
-        self.disturb_recovery();
+        if !self.dice.percent(25) {
+            self.disturb_recovery();
+        } else if !self.force_the_sequencer(imaged) {
+            assert!(withheld != Withheld::Everything, "false alarm: no journal has heard of a later cut");
+            return self.stage.count("recoveries_not_forced_total");
+        }
 
         let Some(rows) = self.read_unless_stopped(&ledger) else {
             assert!(withheld != Withheld::Everything, "false alarm: no journal has heard of a later cut");
@@ -209,6 +215,29 @@ impl Run {
         ledger.borrow().keys().filter(|marker| oracle.history.row(marker, by).is_some()).cloned().collect()
     }
 
+    /// One replica stays away. Returns false where `force-rejoin` would refuse, since a journal shows a later cut.
+    fn force_the_sequencer(&mut self, imaged: Epoch) -> bool {
+        let mut replicas = self.all(Role::Sequencer);
+        self.dice.shuffle(&mut replicas);
+        self.cluster.crash(replicas.pop().expect("there are three"), false);
+        self.pass(DRAIN_TIME);
+        let highest = |nodes: &[NodeId], name| {
+            nodes.iter().map(|id| metric(&self.cluster.world.report(*id).expect("it runs"), name)).max()
+        };
+        // A log that has not been applied yet shows no epoch, so the images' newest public cut stands in for it.
+        let seen = highest(&self.all(Role::Journal), Report::SEEN_EPOCH);
+        let is_refused = seen > highest(&replicas, "sequencer_synced_epoch").max(Some(imaged.0));
+        let operator = self.cluster.visitor_id();
+        for replica in replicas.iter().filter(|_| !is_refused) {
+            self.cluster.world.inject(operator, *replica, &Admin::StopWaitingForPeers.into());
+        }
+        if !is_refused && self.dice.percent(50) {
+            let journals = self.all(Role::Journal);
+            self.part(&journals, &replicas, NOTICE_TIME);
+        }
+        !is_refused
+    }
+
     /// One journal has no leader for longer than any deadline, and the sequencer's leader falls before the cut or after it.
     fn disturb_recovery(&mut self) {
         let topology = self.cluster.topology();
@@ -217,7 +246,7 @@ impl Run {
             let delay = self.dice.millis(100..=4_000);
             self.part(&late, &late, delay);
         }
-        if !self.cluster.plan.settings.sequencer.calls_roll && self.dice.percent(50) {
+        if !self.cluster.plan.settings.sequencer.calls_roll {
             self.part(&self.all(Role::Checker), &self.all(Role::Router), NOTICE_TIME);
         }
         if self.dice.percent(50) {
