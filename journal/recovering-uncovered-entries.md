@@ -55,7 +55,7 @@ Then all but the journals go back. Half of its seeds recover a commit, and one i
 | It names its checkers' cuts | The same | A lost update | 30 |
 | A grant names its checker's own cut | `Checker::basis` | A lost update, once a void intent has expired | 505 |
 | A void's `Abandon` names its cut, and later grants inherit it | `ToChecker::AbandonVoid` | A lost update, at a checker that lags | 30 |
-| An error after a void waits until a journal has its cut | `Transaction::makes_void_final` | A transaction that was reported failed appears | 30 |
+| An error after a void waits until a journal has its cut | `Transaction::makes_void_final` | A transaction that was reported failed appears | 213 |
 | The cut waits for every open journal | `Leader::recover` | A commit is dropped in silence | 3 |
 | No cut comes before it, and it has the very next epoch | The same, and `Leader::cut` | A commit is dropped in silence | 3 |
 | A later basis raises the alarm | `journal::uncovered` | A lost update | 303 |

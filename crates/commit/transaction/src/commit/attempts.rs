@@ -159,6 +159,8 @@ struct Live {
     is_sent: bool,
     /// It was sent with its basis, so a start of the whole cluster may recover it.
     is_based: bool,
+    /// A sequencer that forgets its commit is sure to recover it, or to raise the alarm.
+    is_recoverable: bool,
     is_urgent: bool,
     /// Whether [`OrderingTime`] applies to it.
     is_hurried: bool,
@@ -275,6 +277,10 @@ impl Attempts {
                 self.ordering_time.note_commit(epoch.since(sent_at));
             }
             (self.commits, self.doublings) = (self.commits + 1, 0);
+            if live.is_recoverable {
+                self.unacknowledged.keep_soon(epoch, now);
+                return live.sender.send(Fate::Committed(epoch));
+            }
             self.unacknowledged.add(epoch, live.give_up, live.sender, live.trace);
         }
     }
@@ -537,6 +543,7 @@ impl Attempts {
                 snapshot,
                 is_sent: false,
                 is_based: false,
+                is_recoverable: false,
                 is_urgent,
                 is_hurried: may_hurry && for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
                 is_cut_short: false,
@@ -578,7 +585,11 @@ impl Attempts {
                     ..Append::default()
                 };
                 live.is_based = stream.topology().cluster_version >= ClusterVersion::V10;
-                if !live.is_based {
+                // A sequencer with an earlier topology might not ask this journal, but would be shown this cut.
+                live.is_recoverable = live.is_based && stream.newest_cut().epoch >= stream.topology().since;
+                if live.is_based {
+                    self.unacknowledged.note_named(stream.newest_cut().epoch);
+                } else {
                     // A reader may see this entry before any journal has the cut that covers it. This earlier cut
                     // shares the entry's batch, and exposes a sequencer that has gone back any further.
                     journals.keep_cut_if_newer(stream.newest_cut(), context);

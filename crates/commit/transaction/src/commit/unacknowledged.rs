@@ -1,11 +1,11 @@
-//! Commits that are in the order, and whose clients may not be told yet.
+//! Verdicts that are in the order, and that no client may be told yet.
 //!
-//! If the sequencer's disks go back in time and the journals' do not, a commit's entry looks like one that was never
-//! ordered, and would be dropped in silence. A journal that has the commit's cut raises the alarm.
+//! The sequencer's disks may go back in time while the journals' do not. From version 10 on, it then recovers an entry
+//! that has committed, so as a rule its client waits for nothing here. But it would recover a void entry too, and an
+//! older cluster drops both. A journal that has the cut of the verdict raises the alarm instead.
 //!
-//! Invariant: no commit is acknowledged until a quorum of some journal has synced its cut, or a later one.
-//! Only the client waits for that. The checkers free its rows, and readers see it, by the cut alone. For their sake the
-//! gateway's newest cut also goes ahead of each append, and nobody waits for that one.
+//! Invariant: no verdict that a start of the whole cluster could reverse is given until a quorum of some journal has
+//! synced its cut, or a later one.
 
 use crate::commit::attempts::Fate;
 use crate::commit::journals::Journals;
@@ -23,6 +23,8 @@ pub struct Unacknowledged {
     commits: Vec<Commit>,
     latency: Latency,
     hedged_at: Time,
+    /// The last commit that has not waited, if no append has named its cut since, and when to send that by itself.
+    unnamed: Option<(Epoch, Time)>,
 }
 
 struct Commit {
@@ -40,7 +42,17 @@ impl Unacknowledged {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.commits.is_empty()
+        self.commits.is_empty() && self.unnamed.is_none()
+    }
+
+    /// Nobody waits for the cut of `epoch`. It only exposes images in which another journal has gone back too.
+    pub fn keep_soon(&mut self, epoch: Epoch, now: Time) {
+        self.unnamed = Some((epoch, self.unnamed.map_or(now + timing::ROUND_TRIP, |(_, due)| due)));
+    }
+
+    /// An append names the cut of `epoch`.
+    pub fn note_named(&mut self, epoch: Epoch) {
+        self.unnamed.take_if(|(unnamed, _)| *unnamed <= epoch);
     }
 
     /// A journal has the cut of `epoch`.
@@ -73,11 +85,15 @@ impl Unacknowledged {
         context: &mut Context,
     ) -> Time {
         let (now, mut has_news) = (context.now, false);
+        if self.unnamed.take_if(|(_, due)| *due <= now).is_some() {
+            journals.keep_cut(newest, context);
+        }
+        let next_naming = self.unnamed.map_or(Time::NEVER, |(_, due)| due);
         for commit in self.commits.iter_mut().rev().take_while(|commit| commit.asked_at.is_none()) {
             (commit.asked_at, has_news) = (Some(now), true);
         }
         let Some(asked_at) = self.commits.first().and_then(|commit| commit.asked_at) else {
-            return Time::NEVER;
+            return next_naming;
         };
         let longest = config.ask_again_after.saturating_add(topology.distance);
         let timeout = self.latency.timeout().max(timing::JITTER).min(longest);
@@ -95,6 +111,6 @@ impl Unacknowledged {
                 self.hedged_at = now;
             }
         }
-        asked_at.max(self.hedged_at) + timeout
+        next_naming.min(asked_at.max(self.hedged_at) + timeout)
     }
 }
