@@ -147,7 +147,11 @@ impl Message {
                 | ProbeReply(_)
                 | Survey(_)
                 | Traffic(traffic::Traffic::Tell(_))
-                | Partitioning(load::Partitioning::Load { .. } | load::Partitioning::Prepared { .. })
+                | Partitioning(
+                    load::Partitioning::Load { .. }
+                        | load::Partitioning::Prepared { .. }
+                        | load::Partitioning::StandBy { .. }
+                )
         );
         !(is_for_members_only && sender.is_visitor())
     }

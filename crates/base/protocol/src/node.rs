@@ -58,6 +58,8 @@ pub struct Context {
     pub now: Time,
     /// How long the turn before this one took.
     pub last_turn: Duration,
+    /// How much processor time its thread has used, as of a few milliseconds ago at most.
+    pub processor_time: Duration,
     pub random: SmallRng,
     /// Asks for a turn from outside one: a finished sync, say, or a client with work to send.
     pub waker: Waker,
@@ -75,6 +77,7 @@ impl Context {
             me,
             now: Time::ZERO,
             last_turn: Duration::ZERO,
+            processor_time: Duration::ZERO,
             random,
             waker,
             outbox: Vec::new(),

@@ -33,6 +33,8 @@ const PARTING_ROUND_TRIPS: u32 = 4;
 const STALL_TIME: Duration = timing::JITTER;
 /// How long it then listens first. The whole machine may have stalled, its switch too.
 const RECOVERY_TIME: Duration = Duration::from_millis(2);
+/// The thread's processor time takes a system call to read, so that is not done in every turn.
+const ACCOUNTING_INTERVAL: Duration = timing::JITTER;
 
 /// All the nodes of a process count their time from here, so that they can act at the same moments.
 static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -140,6 +142,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         started: *STARTED,
         due: Time::NEVER,
         recovered: Time::ZERO,
+        next_accounting: Time::ZERO,
         stop_by: None,
     };
     poll_fn(|task| {
@@ -166,6 +169,7 @@ struct Driver<N> {
     /// When the node wants its next turn.
     due: Time,
     recovered: Time,
+    next_accounting: Time,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
 }
@@ -179,6 +183,11 @@ impl<N: Node> Driver<N> {
         self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
         crate::stalls::note(self.context.now - self.due);
+        if self.context.now >= self.next_accounting {
+            self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
+            let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+            self.context.processor_time = used.try_into().unwrap_or_default();
+        }
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
             self.recovered = self.context.now + RECOVERY_TIME;

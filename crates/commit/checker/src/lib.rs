@@ -20,7 +20,7 @@ mod traces;
 mod waits;
 
 use backlog::Backlog;
-use following::Prospect;
+use following::{Prospect, Watch};
 use history::{History, Values};
 use huge::{CommittedSlots, Huge, Slots};
 use intents::{Intent, Intents};
@@ -89,9 +89,10 @@ pub struct Checker {
     ranges: Vec<KeyRange>,
     /// Those of them that another checker has had, each with the epoch before which that one's grants have committed.
     gained: Vec<(KeyRange, Epoch)>,
-    /// What it subscribes to: its ranges, and the prospect's.
+    /// What it subscribes to: its ranges, the prospect's and the watch's.
     followed: Vec<KeyRange>,
     prospect: Option<Prospect>,
+    watch: Watch,
     /// The topology from which `ranges` were taken.
     assigned_by: Arc<Topology>,
     incoming: Incoming,
@@ -142,6 +143,7 @@ impl Checker {
             gained: Vec::new(),
             followed: Vec::new(),
             prospect: None,
+            watch: Watch::default(),
             assigned_by: seed,
             incoming: Incoming::default(),
             outgoing: Vec::new(),
@@ -183,8 +185,10 @@ impl Checker {
                         after == position || self.followed.is_empty(),
                         "the stream goes on from {after}, and the history ends at {position}"
                     );
-                    epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes));
-                    self.history.advance(through);
+                    if !self.gives_up_watch(&epochs, through, context.now) {
+                        epochs.iter().for_each(|(epoch, changes)| self.apply(*epoch, changes));
+                        self.history.advance(through);
+                    }
                 }
                 Event::Trimmed { .. } => {
                     self.subscription = None;
@@ -591,7 +595,8 @@ impl Node for Checker {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         if matches!(message, Message::Detour(Detour::Ping)) && !from.is_visitor() {
             // The sequencer's leader must not take our backlog for a bad network.
-            return self.answer(from, 0, Question::Ping, context);
+            let reply = Reply::Pong { is_behind: self.backlog.is_of_its_own_making(context) };
+            return context.send(from, FromChecker::Reply { id: 0, reply });
         }
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         let message = match message {
@@ -703,6 +708,8 @@ impl Node for Checker {
             ("checker_claims_waited_total", self.lock_table.waits),
             ("checker_waiters_passed_total", self.lock_table.slow_gateways.passes),
             ("checker_sequence_draws_total", self.sequences.draws),
+            ("checker_warm_takeovers_total", self.watch.warm_takeovers),
+            ("checker_cold_takeovers_total", self.watch.cold_takeovers),
             ("checker_seats", self.ranges.len() as u64),
             ("checker_intents", self.intents.len() as u64),
             ("checker_claimants", self.lock_table.len() as u64),

@@ -3,12 +3,14 @@
 //! Any change here starts a generation, which voids every attempt in flight. That is always safe,
 //! so a wrong suspicion costs only time. Still, a partition is left alone unless there is a reason.
 //!
+//! The partition of a checker that has failed, or is [badly starved](crate::delays), goes to its [heir](crate::heirs).
 //! Placement may name a partition's next checker. It gets the partition if it is fit, like any that has one.
 //!
 //! A checker drops its locks if it misses a generation, and cannot pass on those that have yet to reach it. So only
 //! a fault begins a generation right after the last.
 
 use crate::Config;
+use crate::heirs::{Heirs, Standby};
 use crate::paths::{Paths, blame_time};
 use protocol::message::cut::Cut;
 use protocol::{Context, Epoch, NodeId, PartitionOwner, RangeMap, Role, Succession, Time, Topology, timing};
@@ -49,6 +51,7 @@ pub struct PartitionAssignment {
     /// No partition has moved since.
     pub moved_at: Epoch,
     pub paths: Paths,
+    heirs: Heirs,
     /// For each checker, the last of its processes that has said that it is about to stop.
     leaving: BTreeMap<NodeId, u64>,
 }
@@ -96,6 +99,7 @@ impl PartitionAssignment {
             first_epoch,
             moved_at: topology.generation.first_epoch(),
             paths,
+            heirs: Heirs::default(),
             leaving: BTreeMap::new(),
         }
     }
@@ -171,19 +175,60 @@ impl PartitionAssignment {
         self.paths.review(well.map(|(node, _)| *node).collect(), topology, config, now, context);
     }
 
+    /// Names the heirs, and tells them of their keys.
+    pub fn review_heirs(&mut self, topology: &Topology, config: &Config, now: Time, context: &mut Context) {
+        let mut heirs = std::mem::take(&mut self.heirs);
+        heirs.review(topology, |node| match self.checkers.contains_key(&node) {
+            // It has had no time to report to this leader.
+            false => (now - Time::ZERO < config.checker_timeout).then_some(Standby::Prompt),
+            true if !self.is_fit(node, topology, now) || !self.stays(node) => None,
+            true if self.paths.is_blamed(node, now) => None,
+            true => Some(if self.paths.delays.is_slow(node) { Standby::Slow } else { Standby::Prompt }),
+        });
+        heirs.tell(topology, now, context);
+        self.heirs = heirs;
+    }
+
+    fn is_fit(&self, node: NodeId, topology: &Topology, now: Time) -> bool {
+        let is_wanted = topology.nodes.get(&node).is_some_and(|it| it.role == Role::Checker && !it.draining);
+        is_wanted && self.checkers.get(&node).is_some_and(|it| now <= it.healthy_until + it.grace)
+    }
+
+    fn stays(&self, node: NodeId) -> bool {
+        self.leaving.get(&node) != Some(&self.checkers[&node].incarnation)
+    }
+
+    /// Gives the partitions of each machine that has a starved checker to their heirs, where those do far better.
+    /// It is a move by plan, so their locks go with them.
+    pub fn flee(&mut self, topology: &Topology, now: Time) -> Option<RangeMap<Option<PartitionOwner>>> {
+        let (delays, machine) = (&self.paths.delays, |node| topology.nodes.get(&node).map(|it| &it.machine));
+        let owners = topology.checkers.values().flatten().map(|owner| owner.node);
+        let starved = Vec::from_iter(owners.filter(|node| delays.is_starved(*node)).map(machine));
+        if starved.is_empty() || !delays.may_flee(now) {
+            return None;
+        }
+        let (mut partitions, mut taken) = (topology.checkers.clone(), Vec::new());
+        for (place, owner) in partitions.values_mut().enumerate() {
+            if owner.is_some_and(|owner| starved.contains(&machine(owner.node)))
+                && let Some(heir) = self.heirs.of(place).filter(|heir| !taken.contains(heir))
+                && delays.is_refuge(heir)
+                && !starved.contains(&machine(heir))
+                && let Some(checker) = self.checkers.get(&heir)
+            {
+                *owner = Some(PartitionOwner { node: heir, incarnation: checker.incarnation });
+                taken.push(heir);
+            }
+        }
+        (!taken.is_empty()).then(|| self.paths.delays.note_flight(now)).map(|()| partitions)
+    }
+
     /// The partitions as they should be, if that is not as they are.
     pub fn review(&self, topology: &Topology, now: Time) -> Option<RangeMap<Option<PartitionOwner>>> {
-        let is_fit = |node: &NodeId| {
-            let is_wanted =
-                topology.nodes.get(node).is_some_and(|spec| spec.role == Role::Checker && !spec.draining);
-            is_wanted && now <= self.checkers[node].healthy_until + self.checkers[node].grace
-        };
-        let mut loads: BTreeMap<NodeId, usize> =
-            self.checkers.keys().copied().filter(is_fit).map(|node| (node, 0)).collect();
+        let fit = self.checkers.keys().copied().filter(|node| self.is_fit(*node, topology, now));
+        let mut loads: BTreeMap<NodeId, usize> = fit.map(|node| (node, 0)).collect();
         // One that is about to stop, or hard to reach, is still better than none.
-        let stays = |node: &NodeId| self.leaving.get(node) != Some(&self.checkers[node].incarnation);
-        if loads.keys().any(stays) {
-            loads.retain(|node, _| stays(node));
+        if loads.keys().any(|node| self.stays(*node)) {
+            loads.retain(|node, _| self.stays(*node));
         }
         if !loads.keys().all(|node| self.paths.is_blamed(*node, now)) {
             loads.retain(|node, _| !self.paths.is_blamed(*node, now));
@@ -192,12 +237,13 @@ impl PartitionAssignment {
             topology.checkers.values().map(|owner| owner.map(|owner| owner.node)).collect();
         owners.iter().flatten().for_each(|owner| _ = loads.entry(*owner).and_modify(|load| *load += 1));
 
-        for owner in &mut owners {
+        for (place, owner) in owners.iter_mut().enumerate() {
+            let heir = self.heirs.of(place).filter(|heir| loads.get(heir) == Some(&0));
             if owner.is_none_or(|owner| !loads.contains_key(&owner))
-                && let Some(idlest) = idlest(loads.keys().copied(), &loads, topology)
+                && let Some(next) = heir.or_else(|| idlest(loads.keys().copied(), &loads, topology))
             {
-                loads.entry(idlest).and_modify(|load| *load += 1);
-                *owner = Some(idlest);
+                loads.entry(next).and_modify(|load| *load += 1);
+                *owner = Some(next);
             }
         }
         while let Some((busiest, idlest)) = self.imbalance(&loads, topology, now) {

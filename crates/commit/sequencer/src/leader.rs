@@ -464,6 +464,7 @@ impl Leader {
             self.assignment.excuse_the_healthy(&self.config, now);
         }
         self.assignment.review_paths(topology, &self.config, now, context);
+        self.assignment.review_heirs(topology, &self.config, now, context);
         if let Some(missing) = self.roll_call.call(topology, self.term, context) {
             self.next_topology
                 .get_or_insert_with(|| Topology::clone(topology))
@@ -478,6 +479,15 @@ impl Leader {
             && !(may_stay && self.is_too_soon(&partitions))
         {
             self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = partitions;
+        }
+        // While nothing commits, a slow checker keeps nobody waiting for long, and placement sees to it.
+        if self.next_topology.is_none()
+            && self.covered_at.is_some_and(|at| now - at < timing::STEP_TIMEOUT)
+            && !self.assignment.is_too_soon(topology, true, self.next_epoch(), now)
+            && let Some(checkers) = self.assignment.flee(topology, now)
+        {
+            tracing::info!("moving partitions to their heirs, because their checkers are slow to answer");
+            self.next_topology = Some(Topology { checkers, ..Topology::clone(topology) });
         }
     }
 

@@ -9,6 +9,7 @@
 //! None is blamed that says that it is behind with its work, for its successor would be too.
 
 use crate::Config;
+use crate::delays::Delays;
 use protocol::message::detour::Detour;
 use protocol::{Context, NodeId, Time, Topology, timing};
 use std::collections::BTreeMap;
@@ -28,12 +29,14 @@ pub fn blame_time(config: &Config) -> Duration {
     config.checker_probation.max(MEMORY)
 }
 
+#[derive(Default)]
 pub struct Paths {
     paths: BTreeMap<NodeId, Path>,
     /// Our own network has been at fault more than once, so until then we look for an heir.
     leaves_until: Time,
     /// Each ping may take this much longer.
     pub distance: Duration,
+    pub delays: Delays,
 }
 
 #[derive(Default)]
@@ -41,6 +44,8 @@ struct Path {
     /// When the unanswered ping lapses, if there is one.
     lapses_at: Option<Time>,
     pinged_at: Time,
+    /// The same for the first ping since its last answer.
+    first_pinged_at: Time,
     answered_at: Option<Time>,
     /// By its last answer.
     is_behind: bool,
@@ -76,7 +81,7 @@ impl Paths {
     /// The last leader may have left for lapses of its own, so the checkers `beside` it start with one.
     pub fn new(beside: impl Iterator<Item = NodeId>) -> Paths {
         let paths = beside.map(|checker| (checker, Path { last_lapse: Some(Time::ZERO), ..Path::default() }));
-        Paths { paths: paths.collect(), leaves_until: Time::ZERO, distance: Duration::ZERO }
+        Paths { paths: paths.collect(), ..Paths::default() }
     }
 
     /// Takes over the last leader's blame, of which so much is `left`.
@@ -87,6 +92,9 @@ impl Paths {
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool, now: Time) {
         if let Some(path) = self.paths.get_mut(&from) {
             path.note_lapse(now);
+            if path.lapses_at.is_some() {
+                self.delays.hear(from, now - path.first_pinged_at, is_behind, self.distance);
+            }
             (path.lapses_at, path.answered_at) = (None, Some(now));
             if is_behind {
                 (path.last_lapse, path.is_suspect) = (None, false);
@@ -112,6 +120,7 @@ impl Paths {
             }
             peers.contains(peer) || now < path.blamed_until
         });
+        self.delays.review(&peers);
         let least_gap = (PING_SPACING * peers.len() as u32).min(timing::HEARTBEAT);
         for peer in peers {
             let path = self.paths.entry(peer).or_default();
@@ -121,7 +130,9 @@ impl Paths {
                 || path.answered_at.or(path.lapses_at).is_none()
             {
                 context.send(peer, Detour::Ping);
-                path.lapses_at.get_or_insert(now + LAPSE + self.distance);
+                if path.lapses_at.is_none() {
+                    (path.lapses_at, path.first_pinged_at) = (Some(now + LAPSE + self.distance), now);
+                }
                 path.pinged_at = now;
             }
         }
@@ -246,7 +257,7 @@ mod tests {
         let suspect = Path { is_suspect: true, ..Path::default() };
         let paths =
             [(checker, suspect), (third, Path { answered_at: Some(Time::ZERO), ..Path::default() })].into();
-        let mut paths = Paths { paths, leaves_until: Time::ZERO, distance: Duration::ZERO };
+        let mut paths = Paths { paths, ..Paths::default() };
         let config = Config { checker_probation: Duration::ZERO, ..Config::default() };
         paths.blame_suspects(me, &topology, &config, Time::ZERO);
         assert!(paths.is_blamed(checker, Time::ZERO + FURTHER_LAPSE));

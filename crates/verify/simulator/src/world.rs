@@ -352,6 +352,7 @@ impl World {
         let answers = outbox.iter().filter(|(_, message)| matches!(message, Message::FromChecker(_))).count();
         let done = now + self.checker_message_cost * (questions + answers as u32);
         (process.busy_until, process.context.last_turn) = (done, done - now);
+        process.context.processor_time += done - now;
         if process.sync_ends == Time::NEVER && process.device.as_ref().is_some_and(|disk| disk.is_syncing()) {
             let ends = now + self.dice.micros(self.sync_micros..=self.sync_micros * 4);
             let ends = ends + self.slow_disks.get(&id).copied().unwrap_or_default();

@@ -39,7 +39,7 @@ pub struct KeptRange {
     pub middle: Option<Key>,
 }
 
-/// Between placement and a checker. None of it bears on safety.
+/// Between a checker and placement, or the sequencer's leader. None of it bears on safety.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Partitioning {
     GetLoad,
@@ -55,6 +55,11 @@ pub enum Partitioning {
     },
     /// It has their recent history, at least as far as it was asked.
     Prepared {
+        ranges: Vec<KeyRange>,
+    },
+    /// A standby is heir to these keys, and is to follow them until it is told otherwise. It lapses unless it is repeated.
+    /// Since version 10.
+    StandBy {
         ranges: Vec<KeyRange>,
     },
 }

@@ -1,8 +1,8 @@
 //! Moves checkers' partitions, and the sequencer's leadership, off machines that their hosts starve.
 //! Everything else has replicas, and those who use it go around a slow one.
 //!
-//! Invariant: a role flees only to a machine whose worst recent reading was far better than its own machine's
-//! best. So where all are alike, nothing moves.
+//! Invariant: a role flees only to a machine whose worst recent reading, and whose mean over some seconds, were far better
+//! than its own machine's best. So where all are alike, nothing moves, although long stalls make readings scatter.
 //!
 //! It may be the work itself that starves a machine, and then the work would go to and fro. So a machine that is
 //! starved soon after it was given work has to keep that for a while, twice as long each time that this happens.
@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// How many times later a machine must be than the one that relieves it.
 pub const CONTRAST: u32 = 2;
+/// Each reading makes up one part in this many of a machine's mean.
+const SMOOTHING: u32 = 32;
 
 pub enum Move {
     /// The sequencer's leader is to hand over to this replica.
@@ -39,6 +41,8 @@ struct Machine {
     heard: Option<Duration>,
     /// The last `glances_until_move` readings, newest first.
     recent: VecDeque<Duration>,
+    /// That of all its readings, and how many those are, up to [`SMOOTHING`].
+    mean: (Duration, u32),
     /// The glances since the newest of them.
     silence: u32,
     /// Until then it is not given partitions just to even them out.
@@ -138,7 +142,7 @@ impl Starvation {
             let Machine { recent, silence, distrusted_until, is_starved_by_work, .. } = machine;
             let record = Record {
                 best: *recent.iter().min()?,
-                worst: *recent.iter().max()?,
+                worst: machine.mean.0.max(*recent.iter().max()?),
                 may_give: !is_starved_by_work || now - self.moved_at >= least_stay,
                 may_take: *silence == 0,
                 is_trusted: *silence == 0 && now >= *distrusted_until,
@@ -153,7 +157,11 @@ impl Machine {
     fn observe(&mut self, config: &Config, now: Time) {
         // A machine that is badly starved misses a glance now and then.
         self.silence = if self.heard.is_some() { 0 } else { self.silence.saturating_add(1) };
-        self.heard.take().into_iter().for_each(|lateness| self.recent.push_front(lateness));
+        if let Some(lateness) = self.heard.take() {
+            let count = SMOOTHING.min(self.mean.1 + 1);
+            self.mean = ((self.mean.0 * (count - 1) + lateness) / count, count);
+            self.recent.push_front(lateness);
+        }
         let window = config.glances_until_move;
         self.recent.truncate(if self.silence < window { window as usize } else { 0 });
         if self.recent.len() == window as usize && self.recent.iter().all(|it| *it >= Report::STARVED) {

@@ -4,6 +4,7 @@
 //! many pairs there are. So a few pairs, each asked for as often as in the real thing, stand for all.
 //! Processors are infinitely fast here, unless checkers are given a cost for each message.
 
+mod checkers_hosts;
 mod wide;
 
 use super::{Connection, engine};
@@ -25,6 +26,7 @@ use types::Result;
 
 const SCHEMA: &str = include_str!("../../../../../benchmarks/onsale/schema.sql");
 const TARGET_RATE: u32 = 150_000;
+const TARGET_LATENCY: Duration = Duration::from_millis(100);
 const REAL_PAIRS: i64 = 2_000;
 /// What one gateway's machine of eight cores is given, in commits a second, and the threads that it runs.
 const RATE_PER_GATEWAY: u32 = 3_125;
@@ -116,6 +118,8 @@ pub struct Contention {
     /// In bad weather, the beat of the links to storage, and of those to checkers
     #[arg(long, num_args = 2, default_values_t = [4_000, 4_000])]
     beat_micros: Vec<u64>,
+    #[command(flatten)]
+    checkers_hosts: checkers_hosts::Options,
     /// Changes of schema each second, to tables that the sale does not use
     #[arg(long, default_value_t = 0)]
     schema_changes: u32,
@@ -165,6 +169,8 @@ struct Tally {
     latencies: BTreeMap<&'static str, Vec<Duration>>,
     counts: BTreeMap<&'static str, u64>,
     errors: BTreeMap<String, u64>,
+    /// When each request arrived that took longer than [`TARGET_LATENCY`].
+    slow_arrivals: Vec<Duration>,
     /// The messages that each checker received and sent, by kind.
     checkers: BTreeMap<NodeId, [BTreeMap<&'static str, u64>; 2]>,
 }
@@ -281,10 +287,13 @@ impl Contention {
         cluster.world.wiretap =
             Box::new(move |from, to, message| listener.borrow_mut().hear(from, to, message));
         watch(&mut cluster);
-        self.freeze_until(start + length, &mut cluster, &mut dice);
+        let before = troubles(&cluster);
+        self.freeze_until(start + length, &mut cluster, &mut dice, &tally);
+        let after = troubles(&cluster);
+        let [voids, generations] = [0, 1].map(|place| after[place].saturating_sub(before[place]));
         let rates = tally.borrow().rates(scale / measured.as_secs_f64());
         cluster.block_on(clock.sleep(Duration::from_secs(2)));
-        format!("{}\n{rates}", tally.take().report())
+        format!("{}\n{voids} void attempts, {generations} generations\n{rates}", tally.take().report())
     }
 
     fn plan(&self, scale: f64) -> Plan {
@@ -374,7 +383,7 @@ impl Contention {
         }
     }
 
-    fn freeze_until(&self, end: Time, cluster: &mut Cluster, dice: &mut Dice) {
+    fn freeze_until(&self, end: Time, cluster: &mut Cluster, dice: &mut Dice, tally: &RefCell<Tally>) {
         let mut thaws: BTreeMap<NodeId, Time> = BTreeMap::new();
         let chance_per_million = (self.frozen_percent / 100.0 / self.freeze_millis as f64 * 1e6) as u32;
         let lengths = self.freeze_millis * 2 / 3..=self.freeze_millis * 4 / 3;
@@ -409,7 +418,10 @@ impl Contention {
         });
         let mut weather =
             self.bad_weather.then(|| Weather::new(dice.fork(), self.steered, self.stall_millis, only));
+        let mut hosts = checkers_hosts::Hosts::new(&self.checkers_hosts, cluster, dice);
+        let busiest = || *tally.borrow().busiest_checker().expect("the sale has begun").0;
         while cluster.world.now() < end || !thaws.is_empty() {
+            hosts.iter_mut().for_each(|hosts| hosts.act(cluster, busiest));
             weather
                 .iter_mut()
                 .for_each(|weather| weather.act(&mut cluster.world, |id| thaws.contains_key(&id)));
@@ -432,7 +444,16 @@ impl Contention {
         }
         bad_day.into_iter().for_each(|day| day.clear(&mut cluster.world));
         weather.into_iter().for_each(|weather| weather.clear(&mut cluster.world));
+        hosts.into_iter().for_each(|hosts| hosts.clear(cluster));
     }
+}
+
+/// How many attempts have gone void, and how many generations have begun.
+fn troubles(cluster: &Cluster) -> [u64; 2] {
+    let reports =
+        Vec::from_iter(cluster.world.running().into_iter().filter_map(|it| cluster.world.report(it)));
+    let each = |name| reports.iter().filter_map(move |report| report.metric(name));
+    [each("gateway_attempts_void_total").sum(), each("sequencer_generations_total").max().unwrap_or(0)]
 }
 
 fn load(
@@ -508,8 +529,11 @@ impl Fan {
                 (Request::Refund { .. }, false) => &["refusals", "refusals: refunds"],
                 (Request::Read { .. }, _) => &["reads"],
             };
+            let latency = self.clock.now() - (start + arrival);
+            if arrival >= self.warm_up && latency > TARGET_LATENCY {
+                tally.borrow_mut().slow_arrivals.push(arrival - self.warm_up);
+            }
             for &kind in kinds.iter().filter(|_| arrival >= self.warm_up) {
-                let latency = self.clock.now() - (start + arrival);
                 tally.borrow_mut().latencies.entry(kind).or_default().push(latency);
             }
         }
@@ -623,13 +647,16 @@ impl Tally {
         *self.counts.entry(kind).or_default() += 1;
     }
 
+    fn busiest_checker(&self) -> Option<(&NodeId, &[BTreeMap<&'static str, u64>; 2])> {
+        self.checkers.iter().max_by_key(|(_, both)| both.iter().flat_map(BTreeMap::values).sum::<u64>())
+    }
+
     /// As the real cluster would have them, where each thing that was counted stands for `each` in a second.
     fn rates(&self, each: f64) -> String {
         let rate = |count: u64| (count as f64 * each).round();
         let count = |kind| rate(self.latencies.get(kind).map_or(0, Vec::len) as u64);
         let contested = count("commits: contested checkouts") + count("commits: refunds");
-        let busiest =
-            self.checkers.values().max_by_key(|both| both.iter().flat_map(BTreeMap::values).sum::<u64>());
+        let busiest = self.busiest_checker().map(|(_, messages)| messages);
         let [received, sent] = busiest.cloned().unwrap_or_default().map(|kinds| {
             let each: Vec<_> = kinds.iter().map(|(kind, count)| format!("{} {kind}", rate(*count))).collect();
             format!("{} ({})", rate(kinds.values().sum()), each.join(", "))
@@ -655,6 +682,12 @@ impl Tally {
                 .map(|(kind, count)| format!("{:.3} {kind} for each commit", *count as f64 / commits)),
         );
         lines.extend(self.errors.iter().map(|(message, count)| format!("{count} errors: {message}")));
+        if let Some((first, last)) = self.slow_arrivals.iter().min().zip(self.slow_arrivals.iter().max()) {
+            let count = self.slow_arrivals.len();
+            lines.push(format!(
+                "{count} took over {TARGET_LATENCY:?}, and came from {first:.2?} to {last:.2?}"
+            ));
+        }
         lines.join("\n")
     }
 }
