@@ -39,6 +39,8 @@ pub struct Stream {
     pub subscriber: Subscriber,
     subscription: SubscriptionId,
     eager_until: Time,
+    /// By the last cut, an attempt is about to be void. Its retry must not wait for the end of a stride.
+    is_attempt_expiring: bool,
     /// When to ask for the cuts again.
     listen_at: Time,
     /// A cut has come since the waiters were last looked at.
@@ -105,6 +107,7 @@ impl Stream {
             subscription: subscribe(&mut subscriber, &receipt_key),
             subscriber,
             eager_until: Time::ZERO,
+            is_attempt_expiring: false,
             listen_at: Time::ZERO,
             has_new_cut: false,
             receipt_key,
@@ -139,6 +142,7 @@ impl Stream {
             attempts.judge_by_cut(last, &cut, now);
             checkers.judge_by_cut(last, &cut, now);
         }
+        self.is_attempt_expiring = attempts.is_any_expiring(cut.epoch);
         self.settled.hear_cut(cut.epoch, now);
         self.last_cut = Some((cut, now));
         self.has_new_cut = true;
@@ -361,7 +365,8 @@ impl Stream {
         if self.is_awaited(attempts, context.now) {
             self.eager_until = context.now + EAGER_TIME;
         }
-        let stride = if context.now < self.eager_until { Stride::EVERY_CUT } else { config.stream_stride };
+        let is_eager = context.now < self.eager_until || self.is_attempt_expiring;
+        let stride = if is_eager { Stride::EVERY_CUT } else { config.stream_stride };
         self.subscriber.set_stride(self.subscription, stride);
         let now = context.now;
         let limit =

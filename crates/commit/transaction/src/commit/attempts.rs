@@ -110,6 +110,12 @@ pub struct Attempts {
     pub ordering: Stopwatch,
 }
 
+/// Grants are asked to last this much longer than an entry is given. If a stalled checker used up the entry's time, the
+/// entry would go void, and be checked again by the same checker. Only the intents of a dead gateway last the longer for it.
+fn time_for_checks(config: &Config) -> Duration {
+    2 * config.least_deadline.min(LONGEST_DEADLINE)
+}
+
 /// How long a small entry is given from its append. That cannot be repeated, so one that is lost costs all the time
 /// until its deadline, and slow checks may have stretched that to seconds.
 #[derive(Default)]
@@ -146,6 +152,8 @@ struct Live {
     /// The epoch at which it began, plus the time allowed for its size.
     due: Epoch,
     deadline: Epoch,
+    /// How long it is given from its append, if its grants last that long.
+    allowed: Duration,
     generation: Generation,
     stage_began: Time,
     give_up: Duration,
@@ -204,7 +212,7 @@ impl Attempts {
 
     /// The deadline for an early check. Half of its time is for the transaction to get to COMMIT.
     pub fn early_deadline(&self, present: Epoch, config: &Config) -> Epoch {
-        present.after(2 * self.usual_time(config))
+        present.after(2 * self.usual_time(config) + time_for_checks(config))
     }
 
     /// How long an ordinary attempt is given.
@@ -343,6 +351,11 @@ impl Attempts {
     pub fn needs_receipts(&self, hears_cuts: bool) -> bool {
         (!hears_cuts && !self.live.is_empty())
             || self.left_to_stream.is_some_and(|id| self.live.contains_key(&id))
+    }
+
+    /// Whether an attempt will be void very soon after `epoch`, which only the stream can tell.
+    pub fn is_any_expiring(&self, epoch: Epoch) -> bool {
+        self.live.values().any(|live| live.deadline <= epoch.after(timing::ROUND_TRIP))
     }
 
     /// Every receipt up to `position` has been seen, and `topology` is the newest known.
@@ -506,7 +519,7 @@ impl Attempts {
             Backoff { first: self.usual_time(config), longest: LONGEST_DEADLINE }.after_tries(doublings);
         // A large attempt queues behind other large ones, and costs much more to repeat than to wait for.
         let allowed = (usual + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
-        let (due, deadline) = (present.after(for_size), present.after(allowed));
+        let (due, deadline) = (present.after(for_size), present.after(allowed + time_for_checks(config)));
         let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
         grants.require_lease_ids(lease_ids);
         for checker in grants.drop_others(|checker| read_write_sets.contains_key(&checker)) {
@@ -532,6 +545,7 @@ impl Attempts {
             Box::new(Live {
                 due,
                 deadline,
+                allowed,
                 generation,
                 stage_began: context.now,
                 give_up,
@@ -567,7 +581,9 @@ impl Attempts {
                 let Some(journal) = journals.choose(stream.topology(), config, context) else { return };
                 assert!(!live.is_sent, "{id:?} would be sent twice");
                 live.is_sent = true;
-                if let Some(present) = stream.present(context.now).filter(|_| live.is_hurried) {
+                let present = stream.present(context.now);
+                live.deadline = present.map_or(live.deadline, |it| live.deadline.min(it.after(live.allowed)));
+                if let Some(present) = present.filter(|_| live.is_hurried) {
                     let hurried = present.after(self.ordering_time.allowed());
                     live.is_cut_short = hurried < live.deadline;
                     live.deadline = live.deadline.min(hurried);
