@@ -374,6 +374,9 @@ impl Router {
                 config,
                 context,
             );
+            if replay.is_busy() && topology.cluster_version >= ClusterVersion::V10 {
+                uplink.replayed.extend(sessions.lagging_stores(&live.ring));
+            }
             sessions.serve(
                 std::iter::once(&live.ring).chain(replay.chunks()),
                 &live.ancestry,

@@ -40,6 +40,10 @@ impl Cursor {
         self.credit.has_credit()
     }
 
+    fn is_off(&self, ring: &Run) -> bool {
+        self.may_replay && self.place.epoch < ring.after && ring.range.covers(&self.span)
+    }
+
     /// Whether it has been taking batches within the last `period`. That we send them does not show it: a subscriber
     /// that can send but not hear opens one session after another, and is sent the same first batches for ever.
     pub fn is_reading(&self, period: Duration, now: Time) -> bool {
@@ -139,9 +143,14 @@ impl Sessions {
 
     /// Those that have fallen off the ring.
     pub fn laggards<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = &'a Cursor> + Clone {
-        self.cursors.values().filter(|cursor| {
-            cursor.may_replay && cursor.place.epoch < ring.after && ring.range.covers(&cursor.span)
-        })
+        self.cursors.values().filter(|cursor| cursor.is_off(ring))
+    }
+
+    /// The storage nodes among them. One that only comes back for a long row does not count.
+    pub fn lagging_stores<'a>(&'a self, ring: &'a Run) -> impl Iterator<Item = NodeId> {
+        let stores =
+            self.cursors.iter().filter(|(_, it)| it.is_storage && it.wants_outlines && it.is_off(ring));
+        stores.map(|((node, _), _)| *node)
     }
 
     /// Ends the laggards that need history from before `oldest`.

@@ -6,7 +6,7 @@ use protocol::message::cut::{Cut, Holdings, ToSequencer};
 use protocol::message::stream::{Progress, ToRouter};
 use protocol::{Context, CutId, JournalId, NodeId, Role, Time, Topology, limits, timing};
 use rand::seq::IteratorRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct Uplink {
     spaced_for: Option<u64>,
     /// The latest from each member, so it cannot outgrow the topology.
     progress: BTreeMap<NodeId, Progress>,
+    /// The stores that have been off the ring since the last report.
+    pub replayed: BTreeSet<NodeId>,
     /// Shown by subscribers. When it is full, others are dropped, and are shown again with the next renewal.
     unknown_cuts: BTreeMap<NodeId, CutId>,
     /// For each journal that says so, a covered index that it lacks.
@@ -103,6 +105,7 @@ impl Uplink {
         if context.now < self.reported_at + spacing {
             return self.reported_at + spacing;
         }
+        let replayed = std::mem::take(&mut self.replayed).into_iter().map(|node| (node, Progress::Replayed));
         let message = merger.map_or(ToSequencer::Join { seen: self.seen }, |merger| {
             ToSequencer::Holdings(Box::new(Holdings {
                 shard: merger.range.clone(),
@@ -110,7 +113,7 @@ impl Uplink {
                 positions: merger.uncovered(),
                 committed: merger.uncovered_and_committed(),
                 changes_schema: merger.holds_uncovered_schema_change(),
-                progress: std::mem::take(&mut self.progress).into_iter().collect(),
+                progress: std::mem::take(&mut self.progress).into_iter().chain(replayed).collect(),
                 seen: self.seen,
                 unknown_cuts: std::mem::take(&mut self.unknown_cuts).into_iter().collect(),
                 forgotten: std::mem::take(&mut self.forgotten).into_iter().collect(),

@@ -186,6 +186,7 @@ impl Leader {
                 Progress::Storage(ranges) => {
                     self.retention.hear(node, ranges, &self.config, self.proposed.cut.epoch)
                 }
+                Progress::Replayed => self.retention.hear_replayed(node, self.proposed.cut.epoch),
                 Progress::Checker { incarnation, epoch, arriving_bytes, grace } => {
                     let streamed = self.watermark.streamed(topology, now).unwrap_or_default();
                     self.assignment.hear(
@@ -454,11 +455,9 @@ impl Leader {
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
         self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
         if self.next_topology.is_none() {
-            for (node, epoch) in
-                self.retention.take_stragglers(topology, self.verdict.unneeded, &self.config, cut.epoch)
-            {
-                context.send(node, Admin::SkipIfBefore(epoch));
-            }
+            let words =
+                self.retention.tend_stragglers(topology, self.verdict.unneeded, &self.config, cut.epoch);
+            words.into_iter().for_each(|(node, word)| context.send(node, word));
         }
         if self.watermark.streamed(topology, now).is_none() {
             self.assignment.excuse_the_healthy(&self.config, now);

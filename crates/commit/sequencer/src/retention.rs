@@ -7,9 +7,11 @@
 //! Throttling lets busy replicas catch up, and does nothing for those that are away. So a range that has lost two goes
 //! on at the pace of the third, until the journals, which keep all that the two have missed, are full.
 
+mod stragglers;
+
 use crate::{Config, proposal};
 use protocol::message::stream::RangeReport;
-use protocol::{Epoch, KeyRange, NodeId, RangeSpec, Throttled, Topology, timing};
+use protocol::{Epoch, KeyRange, NodeId, RangeSpec, Throttled, Topology};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -56,11 +58,12 @@ pub struct Retention {
     /// When this leader began to listen.
     since: Epoch,
     reports: BTreeMap<NodeId, Report>,
+    stragglers: stragglers::Stragglers,
 }
 
 impl Retention {
     pub fn new(since: Epoch) -> Retention {
-        Retention { since, reports: BTreeMap::new() }
+        Retention { since, reports: BTreeMap::new(), stragglers: Default::default() }
     }
 
     pub fn hear(&mut self, node: NodeId, mut ranges: Vec<RangeReport>, config: &Config, now: Epoch) {
@@ -75,42 +78,6 @@ impl Retention {
         };
         let gained = last.map(|last| last.gained).filter(still_stands).unwrap_or((now, behind));
         self.reports.insert(node, Report { heard: now, ranges, kept_up, backlog, gained });
-    }
-
-    /// The nodes that have long failed to gain on the writes, each with the epoch before which it is to skip to the present.
-    /// Trimming does not make them: routers keep more than journals, and a node may have all that it lacks in its own backlog.
-    ///
-    /// A node that skips has no whole range for a while, so it is named only if two others are current in each. They are
-    /// past the epoch of any earlier word to them, however late that arrives.
-    pub fn take_stragglers(
-        &mut self,
-        topology: &Topology,
-        unneeded: Epoch,
-        config: &Config,
-        now: Epoch,
-    ) -> Vec<(NodeId, Epoch)> {
-        let patience = config.most_retention.max(timing::MAX_DELAY);
-        let bound = unneeded.min(now.before(timing::MAX_DELAY));
-        let is_stuck = |report: &Report| {
-            !report.is_silent(config, now)
-                && report.heard.since(report.gained.0) > patience
-                && report.ranges.iter().any(|range| range.applied < bound)
-        };
-        let is_sound = |node: NodeId, keys: &KeyRange| {
-            let replica = self.replica(node, keys, config, now);
-            replica.is_current && replica.durable >= bound
-        };
-        let can_be_spared = |node: NodeId| {
-            let mut own =
-                topology.ranges.pieces().iter().filter(|(_, it)| it.all_replicas().any(|it| it == node));
-            own.all(|(keys, spec)| spec.replicas.iter().filter(|it| is_sound(**it, keys)).count() >= 2)
-        };
-        let stuck = self.reports.iter().filter(|(node, report)| is_stuck(report) && can_be_spared(**node));
-        let stragglers = Vec::from_iter(stuck.map(|(node, _)| (*node, bound)));
-        for (node, _) in &stragglers {
-            self.reports.entry(*node).and_modify(|report| report.gained.0 = report.heard);
-        }
-        stragglers
     }
 
     pub fn judge(&self, topology: &Topology, config: &Config, now: Epoch) -> Verdict {
@@ -226,7 +193,7 @@ mod tests {
     use super::*;
     use protocol::RangeMap;
 
-    fn with_replicas(count: u64) -> Topology {
+    pub fn with_replicas(count: u64) -> Topology {
         let (id, since, joining) = Default::default();
         let range = RangeSpec { id, since, joining, replicas: (0..count).map(NodeId).collect() };
         Topology { ranges: RangeMap::even(vec![range]), ..Topology::empty(1) }
@@ -287,40 +254,6 @@ mod tests {
         steps.extend([[None; 3]; 6]);
         steps.extend([[Some(3_000); 3], [Some(3_000); 3], [Some(0), Some(3_000), Some(3_000)]]);
         assert_eq!(throttles(&steps)[7..], [true, true, false]);
-    }
-
-    /// How often the third replica is told to skip in 100 s. `lags` has each one's in milliseconds, by the second, unless it is silent.
-    fn skips(lags: impl Fn(u64) -> [Option<u64>; 3]) -> usize {
-        let (mut retention, config, topology) =
-            (Retention::new(Epoch(0)), Config::default(), with_replicas(3));
-        let step = |second: u64| {
-            let now = Epoch(100_000 + 1_000 * second);
-            for (node, lag) in (0..).zip(lags(second)).filter_map(|(node, lag)| Some((NodeId(node), lag?))) {
-                let applied = Epoch(now.0 - lag);
-                retention.hear(
-                    node,
-                    vec![RangeReport { keys: KeyRange::all(), applied, durable: applied }],
-                    &config,
-                    now,
-                );
-            }
-            let unneeded = retention.judge(&topology, &config, now).unneeded;
-            retention.take_stragglers(&topology, unneeded, &config, now)
-        };
-        (0..100).flat_map(step).inspect(|(node, _)| assert_eq!(*node, NodeId(2))).count()
-    }
-
-    #[test]
-    fn a_laggard_skips_only_if_it_does_not_gain() {
-        assert_eq!(skips(|_| [Some(0), Some(0), Some(8_000)]), 1);
-        assert_eq!(skips(|second| [Some(0), Some(0), Some(9_000 - 50 * second)]), 0);
-        assert_eq!(skips(|_| [Some(0), Some(0), Some(1_500)]), 0);
-    }
-
-    #[test]
-    fn a_laggard_skips_only_if_two_others_are_current() {
-        assert_eq!(skips(|_| [Some(0), Some(4_000), Some(8_000)]), 0);
-        assert_eq!(skips(|second| [Some(0), (second < 57).then_some(0), Some(8_000)]), 0);
     }
 
     #[test]

@@ -220,3 +220,36 @@ fn a_replica_that_does_not_gain_on_the_writes_catches_up_from_its_peers() {
     let rows = cluster.block_on(database.begin(Isolation::Snapshot).get(&keys, Columns::ALL));
     assert_eq!(rows, Ok(Vec::from_iter((0..210).map(|number| Some(long_row(number))))));
 }
+
+#[test]
+fn a_store_that_has_fallen_off_the_ring_skips_to_the_present_and_gets_the_rest_from_its_peers() {
+    let mut cluster = Cluster::start_adjusted(|settings| {
+        settings.router.ring_time = Duration::from_secs(1);
+        // A replay then hardly gains on the writes.
+        settings.router.chunk_entries = 1;
+    });
+    let database = cluster.add_gateway();
+    let (stores, mut value) = (replicas(&database, FIRST), 0);
+    let [from, to] = [Role::Journal, Role::Router].map(|role| database.topology().nodes_in(role).collect());
+    let effect = Effect::Slow { by: Duration::from_millis(30) };
+    cluster.world.network.disturb(Disturbance { from, to, effect, until: Time::NEVER });
+    let mut sell = |cluster: &mut Cluster, seconds| {
+        let end = cluster.world.now() + Duration::from_secs(seconds);
+        while cluster.world.now() < end {
+            value += 1;
+            put(cluster, &database, value as u8, value).unwrap();
+        }
+        value
+    };
+    sell(&mut cluster, 1);
+    cluster.world.pause(stores[0], true);
+    let missed = sell(&mut cluster, 10);
+    cluster.world.pause(stores[0], false);
+    sell(&mut cluster, 4);
+    let report = cluster.world.report(stores[0]).unwrap();
+    assert!(report.ready && report.metric("storage_caught_up_bytes_total") > Some(0), "{report:?}");
+
+    stores[1..].iter().for_each(|node| cluster.world.pause(*node, true));
+    let (reader, key) = (database.begin(Isolation::Snapshot), [key(missed as u8)]);
+    assert_eq!(cluster.block_on(reader.get(&key, Columns::ALL)).unwrap()[0], Some(row(missed)));
+}

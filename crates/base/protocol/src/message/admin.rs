@@ -30,7 +30,7 @@ pub enum Admin {
         known: u64,
     },
     Update(TopologyUpdate),
-    /// From a journal that is running out of room. For the next [`FLUSH_REQUEST_INTERVAL`], storage is to make
+    /// From a journal that is running out of room, or from the sequencer's leader for a straggler's sake. For the next [`FLUSH_REQUEST_INTERVAL`], storage is to make
     /// whatever it applies durable soon.
     Flush,
     /// Tells apart two processes that stand for one node. The driver answers with a number that it has drawn.
@@ -56,7 +56,7 @@ pub enum Admin {
     /// with how many are left. From version 9 on.
     SaveSnapshots(Epoch),
     UnsavedSnapshots(u64),
-    /// From the sequencer's leader, to a storage node that does not gain on the writes. If it is still before this epoch,
+    /// From the sequencer's leader, to a storage node that would take long to catch up. If it is still before this epoch,
     /// which two other replicas of every range have made durable, it is to catch up from them. From version 9 on.
     SkipIfBefore(Epoch),
     /// The sequencer's leader is to end a start of the whole cluster without word from these nodes. From version 10 on.

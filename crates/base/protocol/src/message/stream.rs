@@ -123,6 +123,8 @@ pub enum Progress {
         grace: Duration,
     },
     Storage(Vec<RangeReport>),
+    /// A router's own word about a storage node, which has fallen off its ring. Since version 10.
+    Replayed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
