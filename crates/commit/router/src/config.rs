@@ -18,6 +18,8 @@ pub struct Config {
     pub most_lag: Duration,
     /// How fast laggards are replayed to while nothing is written. Writes raise it.
     pub replay_bytes_per_second: u64,
+    /// Runs a replay's merges, one at a time, where they do not hold up the caller. By default it runs them at once.
+    pub run_aside: fn(Box<dyn FnOnce() + Send>),
     /// About how many journal entries one chunk of a replay covers.
     pub chunk_entries: u64,
     /// The least time between reports to the sequencer. `None` is half of the topology's tick, or more among many routers.
@@ -47,6 +49,7 @@ impl Default for Config {
             ring_time: Duration::from_secs(20),
             most_lag: timing::LEASE,
             replay_bytes_per_second: 64 << 20,
+            run_aside: |job| job(),
             chunk_entries: 20_000,
             report_spacing: None,
             heartbeat_interval: timing::HEARTBEAT,

@@ -5,6 +5,8 @@
 //! together the journals are read about once for each router, and not once for each of them.
 //! Chunks share a fixed amount of memory, and the oldest makes way for the newest. But none is begun while those that
 //! are being read fill half of it.
+//!
+//! To merge is most of the work, and [another thread](Config::run_aside) does that, so the live stream never waits for it.
 
 use crate::Config;
 use crate::fetch::{Fetcher, Gone};
@@ -19,9 +21,7 @@ use rand::Rng;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-
-/// Merging more than this in one turn would hold up the live stream.
-const TURN_BYTES: u64 = 128 << 10;
+use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 
 enum State {
     Idle,
@@ -35,6 +35,12 @@ enum State {
     Building {
         merger: Box<Merger>,
         chunk: Run,
+    },
+    /// Another thread has those two, and will send them back.
+    Merging {
+        merged: Receiver<(Box<Merger>, Run)>,
+        /// The answers to fetches that have come meanwhile. None is repeated in this state, which bounds them.
+        slices: Vec<(u64, Fetched)>,
     },
 }
 
@@ -132,10 +138,44 @@ impl Replay {
     }
 
     pub fn receive_slice(&mut self, id: u64, answer: Fetched) {
-        if let State::Building { merger, .. } = &mut self.state {
-            let before = merger.contradictions();
-            self.fetcher.receive(id, answer, merger);
-            self.contradictions += merger.contradictions().saturating_sub(before);
+        match &mut self.state {
+            State::Building { merger, .. } => {
+                let before = merger.contradictions();
+                self.fetcher.receive(id, answer, merger);
+                self.contradictions += merger.contradictions().saturating_sub(before);
+            }
+            State::Merging { slices, .. } => slices.push((id, answer)),
+            _ => {}
+        }
+    }
+
+    fn start_merging(&mut self, config: &Config, context: &Context) {
+        let (sender, merged) = sync_channel(1);
+        let merging = State::Merging { merged, slices: Vec::new() };
+        let State::Building { mut merger, mut chunk } = std::mem::replace(&mut self.state, merging) else {
+            unreachable!("only a chunk that is being built is merged");
+        };
+        let (settings, waker) = (config.clone(), context.waker.clone());
+        (config.run_aside)(Box::new(move || {
+            while let Some(merged) = merger.merge_next(0, &settings) {
+                chunk.push(merged, u64::MAX);
+            }
+            _ = sender.send((merger, chunk));
+            waker.wake();
+        }));
+    }
+
+    /// Goes back to building, if the other thread has finished.
+    fn poll_merging(&mut self) {
+        let State::Merging { merged, slices } = &mut self.state else { return };
+        match merged.try_recv() {
+            Ok((merger, chunk)) => {
+                let slices = std::mem::take(slices);
+                self.state = State::Building { merger, chunk };
+                slices.into_iter().for_each(|(id, answer)| self.receive_slice(id, answer));
+            }
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => panic!("the merge of a replay's chunk has panicked"),
         }
     }
 
@@ -147,7 +187,14 @@ impl Replay {
         config: &Config,
         context: &mut Context,
     ) -> Time {
+        self.poll_merging();
         match &self.state {
+            State::Building { merger, .. } if merger.can_merge() => {
+                self.start_merging(config, context);
+                // It may have finished already, and a driver need not heed a waker in the middle of a turn.
+                context.now
+            }
+            State::Merging { .. } => Time::NEVER,
             State::Resting if context.now < self.quota.ready_at() => self.quota.ready_at(),
             State::AwaitingCuts { give_up_at, .. } if context.now < *give_up_at => *give_up_at,
             State::Idle | State::Resting | State::AwaitingCuts { .. } => {
@@ -210,13 +257,6 @@ impl Replay {
     /// with the first epoch after the history that is gone.
     fn build(&mut self, sources: &Sources, config: &Config, context: &mut Context) -> Result<Time, Epoch> {
         let State::Building { merger, chunk } = &mut self.state else { return Ok(Time::NEVER) };
-        let enough_bytes = chunk.size_bytes + TURN_BYTES;
-        while let Some(merged) = merger.merge_next(0, config) {
-            chunk.push(merged, u64::MAX);
-            if chunk.size_bytes >= enough_bytes {
-                return Ok(context.now);
-            }
-        }
         assert_eq!(chunk.through(), merger.merged().epoch, "a chunk has missed an epoch");
         if let Some(next) = merger.waiting().front() {
             if chunk.size_bytes == 0 {

@@ -9,6 +9,7 @@ use runtime::{Access, Endpoint, Route};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -128,7 +129,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         }
         Role::Router => {
             let memory_bytes = u64::from(site.tuning.router_memory) << 20;
-            let config = router::Config { memory_bytes, ..Default::default() };
+            let config =
+                router::Config { memory_bytes, run_aside: run_on_replay_thread, ..Default::default() };
             drive(router::Router::new(me, seed, config), endpoint)
         }
         Role::Storage => {
@@ -229,4 +231,20 @@ fn memory_bytes() -> usize {
         })
     });
     limits.fold(system.totalram as usize * system.mem_unit as usize, usize::min)
+}
+
+/// The thread starts with the first job. A router has only one job at a time, which bounds the queue.
+fn run_on_replay_thread(job: Box<dyn FnOnce() + Send>) {
+    type Jobs = mpsc::Sender<Box<dyn FnOnce() + Send>>;
+    static JOBS: LazyLock<Jobs> = LazyLock::new(|| {
+        let (sender, jobs): (Jobs, _) = mpsc::channel();
+        _ = std::thread::Builder::new()
+            .name("replay".into())
+            .spawn(|| jobs.into_iter().for_each(|job| job()));
+        sender
+    });
+    // With no thread to be had, it is better late than never.
+    if let Err(mpsc::SendError(job)) = JOBS.send(job) {
+        job();
+    }
 }
