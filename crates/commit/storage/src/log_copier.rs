@@ -5,6 +5,8 @@
 //!
 //! A peer reads its whole log for each pass, whichever keys are asked for. So one pass takes all the keys that lack
 //! the same epoch.
+//!
+//! Nobody waits for the log but an operator. So a node that is serving gateways rests after each page.
 
 use crate::Config;
 use crate::copier::MAX_TIMEOUT_FACTOR;
@@ -21,6 +23,8 @@ use std::time::Duration;
 
 /// After a pass that has come to nothing, because somebody who may have the log is silent.
 const PAUSE: Duration = timing::REVIEW_INTERVAL;
+/// A node that serves gateways rests for this many times as long as a page has taken, and for [`PAUSE`] at most.
+const REST_FACTOR: u32 = 4;
 
 /// One walk through the log, for some keys.
 struct Pass {
@@ -53,6 +57,8 @@ pub struct LogCopier {
     /// Those who did not answer when they were last asked. They are asked last.
     silent: BTreeSet<NodeId>,
     paused_until: Time,
+    /// A gateway has read from this node since the last page.
+    pub has_readers: bool,
 }
 
 impl LogCopier {
@@ -64,6 +70,7 @@ impl LogCopier {
             pass: None,
             silent: BTreeSet::new(),
             paused_until: Time::ZERO,
+            has_readers: false,
         }
     }
 
@@ -110,7 +117,7 @@ impl LogCopier {
             (self.timeout, self.slowest) = (self.least_timeout, Duration::ZERO);
             return Ok((Time::NEVER, false));
         };
-        if let Some(Asked { peer, page, until, .. }) = pass.asked.take_if(|asked| asked.until <= now) {
+        if let Some(Asked { peer, page, sent, until, .. }) = pass.asked.take_if(|asked| asked.until <= now) {
             if until > Time::ZERO {
                 self.timeout = (2 * self.timeout).min(MAX_TIMEOUT_FACTOR * self.least_timeout);
             }
@@ -120,6 +127,11 @@ impl LogCopier {
                     store.fill_row_log(pass.from.epoch, &page)?;
                     (pass.keys, pass.from, pass.source) = (page.keys, page.rest, Some(peer));
                     pass.refusals.clear();
+                    if std::mem::take(&mut self.has_readers) && pass.from.epoch <= pass.through {
+                        (self.pass, self.paused_until) =
+                            (Some(pass), now + PAUSE.min(REST_FACTOR * (now - sent)));
+                        return Ok((self.paused_until, false));
+                    }
                 }
                 refusal => _ = pass.refusals.insert(peer, refusal),
             }

@@ -732,6 +732,7 @@ impl<E: Engine> Storage<E> {
         // A peer replica's copy is load that will pass by itself.
         if node.is_visitor() {
             self.meter.count(|| load::span(&lookup), &mut context.random);
+            self.log_copier.has_readers = true;
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(Asker { node, id, era, snapshot }, Subject::Read(lookup));

@@ -10,6 +10,7 @@ use crate::background::{Background, Done, Work};
 use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot};
 use crate::index::WARMED_KEYS;
 use crate::load;
+use crate::row_log::PageReader;
 use crate::scan::{Cursor, Sink};
 use crate::store::{Ahead, Gap, PageLimit, Store, View};
 use bytes::Bytes;
@@ -410,7 +411,12 @@ impl Reader {
         let (most_rows, most_bytes) = (factor * self.config.page_rows, factor * self.config.page_bytes);
         let (reader, rows) =
             (store.row_log_reader(question, asker.snapshot, most_bytes), store.index.newest());
-        match reader.map(|reader| (reader.read(&rows, &reader.entries.end, Effort::Disk), reader)) {
+        // Many peers may be copying the log, and each reads all of it. That must not hold up our readers.
+        let read = |reader: &PageReader| match asker.node.is_visitor() || reader.is_empty() {
+            true => reader.read(&rows, &reader.entries.end, Effort::Disk),
+            false => Err(Error::Slow(Delay::Disk)),
+        };
+        match reader.map(|reader| (read(&reader), reader)) {
             Some((Err(Error::Slow(_)), _)) if self.is_under_way(asker) => {}
             Some((Err(Error::Slow(_)), reader))
                 if self.disk_reads.running().len() < self.config.most_disk_reads =>

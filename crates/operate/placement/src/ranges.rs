@@ -56,6 +56,7 @@ pub fn plan(
 ) {
     let mut draft = Draft::new(topology, survey, config, steps);
     repair::finish_copies(&mut draft, topology, survey);
+    heat::admit_unlogged(&mut draft);
     let stranded = repair::relieve(&mut draft);
     bulk::split_large(&mut draft);
     bulk::leave_full_disks(&mut draft, &topology.full_disks);

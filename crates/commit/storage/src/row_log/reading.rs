@@ -17,6 +17,11 @@ pub struct PageReader {
 }
 
 impl PageReader {
+    /// Whether the log has none of the keys that were asked for.
+    pub fn is_empty(&self) -> bool {
+        self.page.keys.is_empty()
+    }
+
     /// Looks at the entries up to `end` at most. `None` if that gets the asker no further.
     pub fn read(&self, rows: &impl Snapshot, end: &Key, effort: Effort) -> Result<Option<LogPage>> {
         let (mut page, ReadLog { tables, from, wants_old_rows, .. }) = (self.page.clone(), &self.question);

@@ -21,6 +21,8 @@ pub struct Piece {
     pub spec: RangeSpec,
     /// The replicas that keep up and would have all of it after a crash, with what the slots need of its row log.
     pub safe: Vec<NodeId>,
+    /// Those that are not safe only because they have yet to copy that log. They could be read from.
+    pub unlogged: Vec<NodeId>,
     pub size_bytes: f64,
     pub middle: Option<Key>,
     /// Per second, over all replicas.
@@ -214,8 +216,8 @@ impl<'a> Draft<'a> {
             let samples: Vec<_> =
                 whole.samples.iter().filter(|(asked, _)| keys.contains(&asked.start)).cloned().collect();
             let (reads, size_bytes) = (samples.iter().map(|sample| sample.1).sum(), whole.size_bytes * share);
-            let (spec, safe) = (whole.spec.clone(), whole.safe.clone());
-            Piece { keys, spec, safe, size_bytes, middle: None, reads, samples, is_new: true }
+            let (spec, safe, unlogged) = (whole.spec.clone(), whole.safe.clone(), whole.unlogged.clone());
+            Piece { keys, spec, safe, unlogged, size_bytes, middle: None, reads, samples, is_new: true }
         };
         let lower = part(lower_keys, lower_share);
         let mut upper = part(KeyRange { start: at, end: whole.keys.end.clone() }, 1.0 - lower_share);
@@ -288,8 +290,18 @@ fn all_replicas(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Replica
 /// The topology's ranges, with what the nodes have said about them.
 fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
     let unmeasured = |(keys, spec): &(KeyRange, RangeSpec)| {
-        let (safe, size_bytes, middle, reads, samples, is_new) = Default::default();
-        Piece { keys: keys.clone(), spec: spec.clone(), safe, size_bytes, middle, reads, samples, is_new }
+        let (safe, unlogged, size_bytes, middle, reads, samples, is_new) = Default::default();
+        Piece {
+            keys: keys.clone(),
+            spec: spec.clone(),
+            safe,
+            unlogged,
+            size_bytes,
+            middle,
+            reads,
+            samples,
+            is_new,
+        }
     };
     let mut pieces: Vec<_> = topology.ranges.pieces().iter().map(unmeasured).collect();
     for (node, load) in topology.nodes.keys().filter_map(|node| Some((*node, survey.load(*node)?))) {
@@ -318,7 +330,7 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
             |node: &NodeId| survey.load(*node).is_some_and(|it| !it.lacks_log.overlaps(&piece.keys));
         // The rows' repair does not wait for a log that only a silent node has. That node stays until it is not needed.
         if piece.safe.iter().any(has_log) {
-            piece.safe.retain(has_log);
+            piece.unlogged = piece.safe.extract_if(.., |node| !has_log(node)).collect();
         }
     }
     pieces.iter_mut().for_each(|piece| piece.samples.sort_by(|left, right| left.0.cmp(&right.0)));

@@ -4,6 +4,9 @@
 //! replicas of the whole, each of which would have to apply all its writes. Only what cannot be cut,
 //! such as one row or what one scan covers, gets more replicas.
 //!
+//! While a slot is behind, a replica also has to copy its range's row log, which may take minutes. So the joiner of a hot
+//! range begins as one more replica, and the hot one leaves only once the log has been copied.
+//!
 //! Invariant: no more bytes are moved off a node than its heat has earned, which is one range of the largest size
 //! for each cooling time that it has lasted. So slivers move at once, and a burst of reads moves nothing large.
 
@@ -29,6 +32,32 @@ pub fn warm_reads(draft: &Draft) -> f64 {
 
 pub fn sliver_reads(draft: &Draft) -> f64 {
     SLIVER * draft.mean_reads.max(draft.config.least_excess_reads as f64)
+}
+
+/// A cooler piece is not worth a move.
+fn is_worth_moving(draft: &Draft, piece: &Piece) -> bool {
+    piece.reads_each() >= sliver_reads(draft) / 8.0
+}
+
+/// Lets the joiners of busy pieces serve reads as soon as they have the rows. The replicas that have the log all stay.
+pub fn admit_unlogged(draft: &mut Draft) {
+    for index in 0..draft.pieces.len() {
+        for join in draft.pieces[index].spec.joining.clone() {
+            let (piece, machine) = (&draft.pieces[index], |node| draft.replicas[&node].machine);
+            // A repair or a drain has to take its leaver's place.
+            let may_stay =
+                |leaver| !draft.replicas[&leaver].is_leaving && machine(leaver) != machine(join.node);
+            if piece.unlogged.contains(&join.node)
+                && is_worth_moving(draft, piece)
+                && join.replaces.is_none_or(may_stay)
+            {
+                draft.edit(index, "replicas_added", |piece| {
+                    piece.spec.joining.retain(|other| *other != join);
+                    piece.spec.replicas.push(join.node);
+                });
+            }
+        }
+    }
 }
 
 pub fn spread(draft: &mut Draft, history: &mut History) {
@@ -85,10 +114,15 @@ fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &Hist
         let reads = piece.reads_each();
         if draft.replicas[&node].reads - deferred <= draft.mean_reads * RELIEVED {
             return;
-        } else if piece.is_new {
+        } else if piece.is_new || piece.spec.replicas.iter().any(|node| piece.unlogged.contains(node)) {
             deferred += reads;
-        } else if reads < sliver / 8.0 || piece.safe.is_empty() {
+        } else if !is_worth_moving(draft, piece) || piece.safe.is_empty() {
             continue;
+        } else if can_do_without_one(piece, sliver) {
+            draft.edit(index, "replicas_dropped", |piece| {
+                piece.spec.replicas.retain(|replica| *replica != node);
+                piece.is_new = true;
+            });
         } else if reads <= 2.0 * sliver {
             let moved_bytes = spell.moved_bytes + piece.size_bytes;
             if moved_bytes <= earned_bytes && move_to_coolest(draft, index, node) {
@@ -101,6 +135,11 @@ fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &Hist
             deferred += reads;
         }
     }
+}
+
+fn can_do_without_one(piece: &Piece, sliver: f64) -> bool {
+    let others = piece.spec.replicas.len() - 1;
+    piece.is_steady() && others >= REPLICAS && piece.reads <= sliver * others as f64
 }
 
 /// The coolest node that could take this many reads of a piece from `from`, and stay cooler.

@@ -16,7 +16,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 const COPY_BYTES_PER_SECOND: f64 = 64e6;
-const HOT_BUCKET: u8 = 77;
+pub const HOT_BUCKET: u8 = 77;
 
 /// Where a key lies among the data, from 0 to 1. The event on sale is too small to count.
 fn position(key: &Key) -> f64 {

@@ -535,6 +535,29 @@ fn a_hot_event_is_spread_within_ten_seconds_and_gathered_again() {
     }
 }
 
+#[test]
+fn a_hot_event_is_spread_before_any_row_log_is_copied_and_no_copy_of_that_is_dropped() {
+    let mut fleet = selling(48, 3, 2.4 * GB);
+    fleet.run(5);
+    let before = fleet.topology().ranges.clone();
+    let hot = &before.get(&[fleet::HOT_BUCKET, 1]).1.replicas;
+    fleet.unlogged = fleet.topology().nodes_in(Role::Storage).filter(|node| !hot.contains(node)).collect();
+    fleet.hot_share = 0.25;
+    let busiest: Vec<_> = (0..15).map(|_| (fleet.run(1), fleet.busiest()).1).collect();
+    println!("{busiest:.1?}, {:?}", fleet.steps());
+    assert!(busiest[9..].iter().all(|it| *it < 0.6 * busiest[0]));
+    for (keys, range) in fleet.topology().ranges.pieces() {
+        let had_log = &before.get(&keys.start).1.replicas == hot;
+        assert!(!had_log || hot.iter().all(|node| range.replicas.contains(node)), "{keys:?}: {range:?}");
+    }
+    fleet.unlogged.clear();
+    fleet.run(15);
+    assert!(fleet.busiest() < 2.0, "{}", fleet.busiest());
+    fleet.hot_share = 0.0;
+    fleet.run(200);
+    assert!(fleet.topology().ranges.values().all(|range| range.replicas.len() == 3));
+}
+
 /// With three machines a hot row cannot have a fourth replica, so its nodes shed all else.
 #[test]
 fn what_is_moved_away_in_a_burst_is_not_moved_back_in_the_lull() {
