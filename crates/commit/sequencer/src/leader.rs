@@ -15,7 +15,6 @@ use crate::roll_call::{self, RollCall};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
-use protocol::message::admin::Admin;
 use protocol::message::cut::{Awaited, Cut, FromSequencer, Holdings, Losses, Pace, Uncovered};
 use protocol::message::stream::Progress;
 use protocol::message::tail::{BatchDigest, Trim};

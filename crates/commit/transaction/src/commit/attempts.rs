@@ -576,12 +576,15 @@ impl Attempts {
         config: &Config,
         context: &mut Context,
     ) {
+        let present = stream.present(context.now);
         while let Some(id) = self.granted.front() {
-            if let Some(live) = self.live.get_mut(id) {
+            if self.live.get(id).is_some_and(|live| Some(live.deadline) <= present) {
+                // Its entry would only take a journal's room, and its retry would wait until the stream had said so.
+                self.end(*id, Fate::Void(Void::default()), context);
+            } else if let Some(live) = self.live.get_mut(id) {
                 let Some(journal) = journals.choose(stream.topology(), config, context) else { return };
                 assert!(!live.is_sent, "{id:?} would be sent twice");
                 live.is_sent = true;
-                let present = stream.present(context.now);
                 live.deadline = present.map_or(live.deadline, |it| live.deadline.min(it.after(live.allowed)));
                 if let Some(present) = present.filter(|_| live.is_hurried) {
                     let hurried = present.after(self.ordering_time.allowed());
