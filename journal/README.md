@@ -131,6 +131,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The last copy](the-last-copy.md): what a replica does with damaged files, and when it may delete them
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit
+- [Laggards stay out of the way](laggards-stay-out-of-the-way.md): a store that skips to the present, replays on another thread, and moves beside a slot
 - [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load
 - [Copies must be earned](copies-must-be-earned.md): the other reason, and a bound on what heat may move
@@ -197,6 +198,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
+- [Heirs](heirs.md): warm standby checkers, and leaving a starved host within 0.3 s
+- [Why attempts went void](why-attempts-went-void.md): a deadline that a checker's stall used up
 - [Starved stores](starved-stores.md): which starved role costs the p99 most, and leaving a machine's stores together
 - [Two questions for real machines](two-questions-for-real-machines.md): what a beat costs a round trip, and whether steering settles
 - [The REVOKE waits](the-revoke-waits.md): a lease in epochs, so that an ordinary role's writes ask nobody

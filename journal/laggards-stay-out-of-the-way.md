@@ -1,0 +1,18 @@
+# Laggards stay out of the way
+
+**The problem.** On the fleet, a restarted store was replayed from the journals for a minute, on the thread of the routers' live stream. And beside a lagging slot, a hot range's move relieved nothing until the store's whole row log had been read.
+**The decision.** A store whose replay would need over 2 s more skips to the present, and fetches what it has missed from its peers' change logs. A replay is merged on another thread. A hot range's new replicas serve before they have its row log.
+**The number.** None from a fleet yet. In the simulator, a store that was paused for 10 s, and whose replay hardly gains on the writes, is current within 4 s.
+
+## When a store skips
+
+A replay is of every store's changes, and chases the writes. A peer's change log names only this store's rows, each once. But a skip loses the old versions and the logs of the gap, so a short replay is still better.
+The routers name the stores that they replay. The sequencer watches each one's pace for 0.75 s, and then tells it to skip if two other replicas of each of its ranges are current.
+Those must also have made durable all that the laggard has, so they are asked to flush first. Otherwise one power cut could leave no replica with those epochs.
+
+Waiting for the journals to be trimmed, as before, took a minute. Trimming them sooner would have cost the backups and the standby cluster their margin.
+
+## The row log
+
+A new replica still copies the log, and the old replicas stay until it has. Its peer reads each page on another thread. A store that is serving reads rests four times as long as each page took.
+`status` calls such a store not ready, though it answers reads.
