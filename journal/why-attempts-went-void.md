@@ -22,6 +22,8 @@ A gateway also learned of a void attempt only with the next stride of its stream
 | Before | 247 | 80.8 | 105.2 | 53 |
 | After | 0 | 74.3 | 93.9 | 17 |
 
+With `--seconds 15 --frozen leaders --frozen-percent 3 --freeze-millis 100`, the void attempts stay: 169 before, and 155 after. But they are retried sooner, so the requests over 100 ms fell from 82 to 2.
+
 ## What it costs
 
 The keys of an attempt whose gateway dies are held for 80 ms longer.
