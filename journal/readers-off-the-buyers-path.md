@@ -47,7 +47,23 @@ Each figure is the busiest machine's of its kind, from one seed. Both builds wer
 - **Without pools it is a little worse.** With 56 gateways that all write, cuts used to come half as often, and so no answer was held for one. Each gateway also has twice as many storage peers. Pools are the better layout at that width.
 - Reads take 7 ms longer. A pool of connections must be that much larger.
 
-The simulator cannot show what the lanes and the cycle save in processor time and wake-ups, which is most of their purpose. The steps were not run one by one there.
+The steps were not run one by one there, and the simulator cannot show what they save in processor time.
+
+### The cycle, on real processes
+
+One gateway of three threads served 15,000 reads a second while another committed 1,500, with 24 stores, all on loopback and eight cores. One lightly optimised build ran in turn with 4 gateways in its topology and with 36, of which 34 were idle. So the second has the cycle, the lanes and a relay, and a longer tick too.
+
+| three runs each | no cycle | 8 ms |
+|---|--:|--:|
+| the readers' gateway, cores | 0.98 / 1.01 / 0.98 | **0.71 / 0.65 / 0.67** |
+| … thousands of wake-ups a second | 8.6 / 7.9 / 6.5 | 2.3 / 2.5 / 2.4 |
+| its switch, cores | 0.17 / 0.17 / 0.15 | 0.08 / 0.07 / 0.08 |
+| storage, cores | 1.46 / 1.53 / 1.47 | 1.23 / 1.18 / 1.21 |
+| read p50, ms | 4.4 / 4.7 / 6.6 | 20.2 / 15.4 / 17.6 |
+| read p99 | 18 / 19 / 33 | 65 / 59 / 46 |
+| commit p50 / p99 | 17 / 77, 19 / 113, 21 / 68 | 35 / 124, 21 / 135, 27 / 80 |
+
+So a read costs its gateway a third less, and takes 12 ms longer. Commits were slower too. The longer tick and 32 more machines on the same eight cores may explain that, but we did not separate them.
 
 ## Magic widths
 
@@ -57,6 +73,17 @@ The simulator cannot show what the lanes and the cycle save in processor time an
 | The 33rd with writers | The tick doubled | Each listener adds 80 µs to the least tick |
 | The 17th with writers | Every answer waited for the next cut | Only those of the 17th and later do |
 | The 9th gateway | Snapshots went from no period to one of a tick, or of 1.1 ms for readers | The period grows by 0.25 ms for each gateway beyond four |
+
+With `contention --gateways N --rate 40000 --reads 100000 --scale 25 --threads 1 --seconds 2`, where every gateway writes:
+
+| gateways | 16 | 17 | 32 | 33 | 64 | 65 | 400 | 957, of which 32 write |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| commit p50 before, ms | | | 33.6 | 35.5 | 37.1 | 39.8 | | |
+| … after | 34.7 | 35.1 | 36.3 | 36.3 | 37.2 | 37.0 | 41.8 | 35.2 |
+| commit p99 after | 45 | 46 | 47 | 48 | 56 | 57 | 69 | 50 |
+| the sequencer's packets a second | 15,300 | 15,100 | 16,700 | 17,000 | 19,700 | 19,800 | 23,700 | 15,700 |
+
+The last column is 1,000 machines. The steps are gone, but at 32 gateways the new curve lies 2.7 ms above the old one, and other changes came between the two builds. The load on each gateway is light here, so with 400 busy writers the routers would need more shards.
 
 Two thresholds remain, both at the fifth gateway. Those without writers are no longer pushed the cuts, but get their answers once the cut is committed, which is the same moment. And the lanes part.
 

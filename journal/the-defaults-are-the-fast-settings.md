@@ -23,3 +23,17 @@ Turning the cache off in wide clusters would have cost an application's quiet ta
 The rates for each core are those of the run at 165,000. What no role needs goes to the gateways, since each further machine of storage or checkers costs every buyer 1,000 packets a second. For the same reason checkers have five machines in place of seven: they used 12 cores.
 
 Each gateway leads one journal before any leads two. Two for each buyer would leave the calm readers without one, and so unfit to take over on a bad day. Each busy leader also costs its machine about 2,500 packets a second.
+
+## The batching knobs, each alone
+
+`cost.py --accounts 100000 --events 8 --seconds 4 --rate 2500 --connections 512`, on 60a5c3ef and eight cores of one machine, three times in turn:
+
+| | the defaults | `--beat 0` | `--nap 0` |
+|---|--:|--:|--:|
+| µs for a commit at 2,500 a second | 1,453 / 1,385 / 1,342 | 1,665 / 1,604 / 1,720 | 1,407 / 1,531 / 1,506 |
+| commits a second, flat out | 5,328 / 5,051 / 5,130 | 3,234 / 4,213 / 4,225 | 4,093 / 4,268 / 4,280 |
+
+Each is worth about a fifth of the highest rate, so both stay. We had expected to delete the naps. `--packets` was not measured again.
+
+**Between machines the beat stays at 3 ms.** On the target's layout, `contention --gateways 23 --rate 165000 --scale 25 --threads 1` gave a commit 35.8 / 55.0 ms with it, and 33.7 / 53.0 with `--beat-millis 0`. Refusals gained the same 2 ms, so it is the snapshots' and not the commits'.
+It cost the sequencer 23,400 packets a second in place of 15,100, which suggests that impatient threads went around their proxies. At a gateway's real rate they cannot. On real machines `--beat 0` had gained 0.5 ms, within the noise.

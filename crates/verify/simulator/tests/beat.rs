@@ -1,7 +1,7 @@
 //! Under load, batches, cuts and snapshots are shared and few. Nobody who would be slowed by that waits for them.
 
 use futures_util::FutureExt;
-use protocol::message::cut::ToSequencer;
+use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::stream::FromRouter;
 use protocol::row::{self, Columns};
 use protocol::{HashSet, Key, Message, NodeId, Role, TableId};
@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
-use transaction::{Cadence, Database, Isolation};
+use transaction::{Cadence, Database, Isolation, SingleRead};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -124,6 +124,118 @@ fn the_sequencer_of_sixty_gateways_has_few_enough_packets() {
     };
     let packets = packets_a_second(&mut cluster, Role::Sequencer, is_direct);
     assert!(packets < 33_000, "{packets} packets");
+}
+
+/// Every pair of a sender and a receiver between which a message that is `counted` passes in the next 200 ms, with how often.
+fn links(cluster: &mut Cluster, counted: fn(&Message) -> bool) -> BTreeMap<[NodeId; 2], usize> {
+    let links = Rc::new(RefCell::new(BTreeMap::new()));
+    let (record, mut oracle) =
+        (links.clone(), std::mem::replace(&mut cluster.world.wiretap, Box::new(|_, _, _| {})));
+    cluster.world.wiretap = Box::new(move |from, to, message| {
+        oracle(from, to, message);
+        if counted(message) {
+            *record.borrow_mut().entry([from, to]).or_insert(0) += 1;
+        }
+    });
+    pass(cluster, 200);
+    links.take()
+}
+
+#[test]
+fn routers_serve_the_writers_for_whom_the_sequencer_has_no_room() {
+    let mut cluster = Cluster::start_with_gateways(70, 6, |_| {});
+    let done = admit(&mut cluster, &[Crowd { clients: 2, thinking: 20 * MILLISECOND, writes: true }; 70]);
+    let cuts = links(&mut cluster, |it| matches!(it, Message::FromSequencer(FromSequencer::Cut(_))));
+    let topology = cluster.topology();
+    let is = |role, node| topology.nodes.get(node).is_some_and(|spec| spec.role == role);
+    let mut served = BTreeMap::<_, HashSet<_>>::new();
+    for [from, to] in cuts.keys().filter(|[_, to]| is(Role::Gateway, to)) {
+        served.entry(*from).or_default().insert(*to);
+    }
+    assert!(served.iter().all(|(from, all)| is(Role::Router, from) || all.len() <= 48), "{served:?}");
+    assert_eq!(HashSet::from_iter(served.into_values().flatten()).len(), 70);
+    assert!(done.get() > 400, "{} commits", done.get());
+}
+
+/// Starts `readers` of the first range on one machine, and a `writer` of it on the same or another. No reader may
+/// miss a commit. Returns the longest read since it was last taken.
+fn read_beside_a_writer(cluster: &mut Cluster, readers: &str, writer: &str) -> Rc<Cell<Duration>> {
+    let key = |number: u64| Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes());
+    let (acknowledged, longest) = (Rc::new(Cell::new(0u64)), Rc::new(Cell::new(Duration::ZERO)));
+    let write = |database: Database, acknowledged: Rc<Cell<u64>>| async move {
+        for number in 1.. {
+            let transaction = database.begin(Isolation::Snapshot);
+            transaction.get(&[key(0), key(number)], Columns::ALL).await.unwrap();
+            transaction.put(key(number), row::from_cells([row::Cell::integer(1)])).unwrap();
+            transaction.commit().await.unwrap();
+            acknowledged.set(number);
+        }
+    };
+    let read = |database: Database, acknowledged: Rc<Cell<u64>>, longest: Rc<Cell<Duration>>, seed| async move {
+        let mut dice = Dice::new(seed);
+        loop {
+            database.sleep(dice.between(Duration::ZERO..=10 * MILLISECOND)).await;
+            let Some(schema) = database.newest_schema_version() else { continue };
+            let (began, number) = (database.now(), acknowledged.get());
+            let rows = SingleRead::new(&database, schema, Duration::ZERO)
+                .look_up(&[key(number), key(1 << 40 | seed)])
+                .await;
+            assert_eq!(rows.unwrap()[0].is_some(), number > 0, "commit {number} is missed");
+            longest.set(longest.get().max(database.now() - began));
+        }
+    };
+    cluster.add_thread(writer, |it| vec![write(it.clone(), acknowledged.clone()).boxed_local()]);
+    cluster.add_thread(readers, |it| {
+        (0..20)
+            .map(|seed| read(it.clone(), acknowledged.clone(), longest.clone(), seed).boxed_local())
+            .collect()
+    });
+    pass(cluster, 500);
+    longest
+}
+
+#[test]
+fn readers_and_writers_of_one_gateway_read_different_replicas() {
+    let mut cluster = Cluster::start_with_gateways(12, 3, |_| {});
+    read_beside_a_writer(&mut cluster, "gateway10", "gateway10");
+    let mut lookups = links(&mut cluster, |it| matches!(it, Message::Read(_)));
+    // The rest are probes.
+    lookups.retain(|_, count| *count > 4);
+    let replicas = cluster.topology().ranges.get(&[0]).1.replicas.clone();
+    assert_eq!(Vec::from_iter(lookups.keys().map(|[_, to]| *to)), [replicas[0], replicas[2]], "{lookups:?}");
+}
+
+#[test]
+fn readers_get_fresh_snapshots_from_a_relay_and_outlast_it_and_their_replica() {
+    let mut cluster = Cluster::start_with_gateways(12, 3, |_| {});
+    let longest = read_beside_a_writer(&mut cluster, "gateway10", "gateway0");
+    let topology = cluster.topology();
+    let proxy = topology.nodes_in(Role::Gateway).nth(10).unwrap();
+    let is_request = |it: &Message| {
+        use protocol::message::stream::ToRouter;
+        matches!(
+            it,
+            Message::ToRouter(ToRouter::GetSnapshot { .. })
+                | Message::ToSequencer(ToSequencer::GetSnapshot { .. })
+        )
+    };
+    let mut asked = links(&mut cluster, is_request);
+    asked.retain(|[from, _], _| *from == proxy);
+    assert!(asked.keys().all(|[_, to]| topology.nodes[to].role == Role::Router), "{asked:?}");
+    let ([_, relay], requests) = asked.into_iter().max_by_key(|(_, count)| *count).unwrap();
+    assert!((50..=100).contains(&requests), "{requests} requests in 100 cycles");
+    for lost in [relay, topology.ranges.get(&[0]).1.replicas[2]] {
+        longest.take();
+        cluster.world.kill(lost, false);
+        pass(&mut cluster, 500);
+        assert!(longest.take() < 100 * MILLISECOND);
+        pass(&mut cluster, 500);
+        assert!(
+            (MILLISECOND..20 * MILLISECOND).contains(&longest.get()),
+            "{:?} without {lost}",
+            longest.get()
+        );
+    }
 }
 
 #[test]

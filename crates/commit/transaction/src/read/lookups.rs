@@ -270,6 +270,7 @@ impl Reads {
     }
 
     pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
+        self.slow_machines.note_answer(from, now);
         if let Some(time) = self.selector.time_taken(from, id, now) {
             self.slow_machines.observe(from, time, now);
         }
@@ -464,7 +465,8 @@ impl Reads {
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
             let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
-            let is_busy = is_bulk(&read.lookup) || now - heard < self.timeout(config);
+            let is_stalled = read.asks.len() == 1 && self.slow_machines.is_stalled(ask.node, now);
+            let is_busy = is_bulk(&read.lookup) || now - heard < self.timeout(config) && !is_stalled;
             let times = if self.held.is_empty() { 1 } else { CROWDED_TIMEOUT };
             // Pages queue for storage's threads for most of a second. To ask all replicas for each would treble that queue.
             let is_queued = is_bulk(&read.lookup)
@@ -548,6 +550,7 @@ impl Reads {
             },
         );
         self.selector.sent(node, id, now);
+        self.slow_machines.note_request(node, now);
         self.sent += 1;
         if read.first_choice.is_none() && !is_bulk(&read.lookup) {
             self.routes.insert((range.id, read.lane), node);
@@ -650,7 +653,10 @@ impl Reads {
             Lookup::Scan(scan) if scan.bulk => (None, scan.range.start.bucket().into()),
             _ => (self.homes.get(range, read.lane), self.shuffle),
         };
-        let mut well = both.into_iter().flatten().filter(|node| !self.slow_machines.is_shunned(*node, now));
+        let is_well = |node: &NodeId| {
+            !self.slow_machines.is_shunned(*node, now) && !self.slow_machines.is_stalled(*node, now)
+        };
+        let mut well = both.into_iter().flatten().filter(is_well);
         let (home, stand_in, hasher) = (well.next(), well.next(), self.routes.hasher());
         replicas.sort_unstable_by_key(|node| {
             (Some(*node) != home, Some(*node) != stand_in, hasher.hash_one((shuffle, node)))

@@ -3,6 +3,9 @@
 //! A starved machine is quick in most moments. Each of its processes gives the selector too few samples to show that,
 //! and would be left and taken back all the time. Together they give enough. See journal/starved-stores.md.
 //!
+//! A stall stops all of a machine's stores too. So a machine that says nothing while others answer is passed over at once,
+//! long before any one of its stores is overdue.
+//!
 //! Readers can afford a starved machine, and would burden the writers' machines if they left it. So they leave only one
 //! that has a standing queue.
 
@@ -31,6 +34,8 @@ pub struct SlowMachines {
     places: HashMap<NodeId, usize>,
     machines: Vec<Machine>,
     next_review: Time,
+    /// When any machine last answered.
+    heard_at: Time,
 }
 
 #[derive(Clone, Default)]
@@ -41,6 +46,8 @@ struct Machine {
     shunned_until: Time,
     is_readers: bool,
     queues_since: Option<Time>,
+    /// When it was first asked after its last answer.
+    owes_since: Option<Time>,
 }
 
 impl SlowMachines {
@@ -61,6 +68,28 @@ impl SlowMachines {
     /// Whether `node` is judged together with its machine.
     pub fn watches(&self, node: NodeId) -> bool {
         self.places.contains_key(&node)
+    }
+
+    pub fn note_request(&mut self, node: NodeId, now: Time) {
+        if let Some(Machine { owes_since, .. }) = self.places.get(&node).map(|it| &mut self.machines[*it]) {
+            // The selector deals with a longer silence, and tells when it is over.
+            *owes_since = owes_since.filter(|since| now - *since < timing::STALL).or(Some(now));
+        }
+    }
+
+    pub fn note_answer(&mut self, node: NodeId, now: Time) {
+        self.heard_at = now;
+        self.places.get(&node).into_iter().for_each(|place| self.machines[*place].owes_since = None);
+    }
+
+    /// Whether the machine of `node` has been silent for longer than its answers take, while others have answered.
+    pub fn is_stalled(&self, node: NodeId, now: Time) -> bool {
+        let Some(machine) = self.places.get(&node).map(|place| &self.machines[*place]) else { return false };
+        let limit = machine.mean + machine.mean / 4 + timing::RESOLUTION;
+        machine.samples == SAMPLES
+            && machine
+                .owes_since
+                .is_some_and(|since| self.heard_at - since > limit && now - since < timing::STALL)
     }
 
     pub fn is_shunned(&self, node: NodeId, now: Time) -> bool {
@@ -150,6 +179,21 @@ mod tests {
             shunned_percent(|place, millis| if place == 0 && millis % 500 == 0 { 1_500 } else { 7 }),
             [0; 6]
         );
+    }
+
+    #[test]
+    fn a_machine_is_stalled_only_while_it_is_silent_and_others_answer() {
+        let mut topology = Topology::empty(1);
+        let nodes = ["a", "a", "b", "b"].map(|it| topology.add_node(NodeSpec::new(Role::Storage, "", it)));
+        let mut machines = SlowMachines::new(&topology, &Homes::default());
+        let at = |millis| Time::ZERO + Duration::from_millis(millis);
+        (0..SAMPLES).for_each(|_| machines.observe(nodes[0], Duration::from_millis(4), at(1)));
+        machines.note_request(nodes[0], at(10));
+        assert!(!machines.is_stalled(nodes[1], at(20)), "it may be we who have stalled");
+        machines.note_answer(nodes[2], at(20));
+        assert!(machines.is_stalled(nodes[1], at(20)));
+        machines.note_answer(nodes[0], at(21));
+        assert!(!machines.is_stalled(nodes[1], at(21)));
     }
 
     #[test]

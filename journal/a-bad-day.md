@@ -1,0 +1,42 @@
+# A bad day
+
+**The problem.** On one day the median host withheld 15% of its time, and one in nine over 40%. No rate held 100 ms, and slow reads spent 466 of their 502 ms waiting for a connection.
+**The decision.** Steering takes readers from a starved gateway only as far as the others have room. A writer's lookup leaves a machine as soon as that stalls. The simulator has that day's hosts.
+**The number.** In the simulator that day takes a commit's p99 from 55 to 107 ms. So it still costs much, and no one role is to blame.
+
+## What each role costs
+
+`contention --gateways 23 --rate 165000 --scale 20 --threads 1 --clients 60000 --seconds 8 --bad-day --starved-roles ROLE`, as the superuser, with seed 0. The rows marked † have `--scale 25` and a later build, whose calm figures are the same.
+A stall stops a whole machine, and lasts up to 4 ms more than its host's percentage, and 40 at most. We guessed that: the record has only the echo's p99 of 31 to 47 ms.
+
+| starved | commit p50 / p99, ms |
+|---|--:|
+| nothing | 35.9 / 55 |
+| routers | 36.8 / 59 |
+| gateways, on the calmer half of the hosts † | 37.1 / 62 |
+| storage | 37.4 / 66 |
+| the sequencer, without placement | 41.2 / 76 |
+| checkers, without placement | 39.4 / 89 |
+| all, without placement | 60.1 / 124 |
+| all, with placement † | 48.8 / 107 |
+
+The sequencer is what is left without a way around. With placement and seeds 1 and 2 it still gave 63 and 82 ms. Its leader moves only to a voter, and a follower gives way to a spare only after five rounds, which is most of such a run.
+
+**A failed try.** Counting a host as starved from 12% in place of 25% changed nothing: 63.2 and 81.3 against 63.2 and 81.5. With every role starved, three seeds agreed within 2 ms too.
+
+## Why reads waited for a connection
+
+With two pools the load generator gives half of its connections to each, so 4,000 meant 2,000 for reads. At 36 ms a read, those carry 55,000 a second, and each reading gateway was offered more. So the gateways need not have been short of processors at all.
+Steering made it worse in three ways:
+
+| fault | now |
+|---|---|
+| A quarter of all weight could be withheld, however full the others were | The team withholds from readers only what keeps its mean fullness under 85% |
+| The writers' pool shrank by what starved gateways *wanted* to withhold, which has no cap | It goes by what they do withhold |
+| Gateways that were starved in the same review each took the whole allowance, for half a second | Each reckons its peers' wishes from their delays |
+
+A gateway's fullness is the share of time in which its threads want a core, or twice the share of its connections that are in use. One that is full, where the median is not, also sheds readers.
+
+In the model of twelve gateways that are 70% full, with three starved, the others used to be offered 93%. They are now offered 85%, and the starved ones keep three tenths of their weight. **None of this has run on real machines.**
+
+**A failed try.** We first took the room from each gateway's fullness divided by its weight. But a weight falls a second before its clients leave, so the team seemed to gain room by withholding. The sum of the fullnesses has no such lag.
