@@ -24,6 +24,22 @@ The sequencer is what is left without a way around. With placement and seeds 1 a
 
 **A failed try.** Counting a host as starved from 12% in place of 25% changed nothing: 63.2 and 81.3 against 63.2 and 81.5. With every role starved, three seeds agreed within 2 ms too.
 
+**Another.** A proxy excuses a follower for a whole tick, since its answer may wait for a cut, and that could hide a starved one. [Excusing half a tick](patches/a-smaller-excuse-for-followers.patch), and only answers that came with a cut, gave 57.0, 62.9, 78.1, 84.5 and 59.2 ms for seeds 0 to 4.
+Without it they were 57.5, 63.0, 79.2, 81.5 and 61.2, with up to 2,300 fewer packets a second at the leader. The costly seeds have a stalling leader or two bad followers, we guess, and no choice of whom to ask helps there.
+
+**Not tried.** Each move of a follower doubles the wait for the next, up to a minute, even if the new machine stayed calm. On a day when starvation wanders, that should soon leave bad followers in place.
+
+## A storage machine that stalls
+
+A thread asks each store seldom, so a stall was noticed only when one of them was overdue, after some 30 ms on such a day. It asks each home *machine* in every round. So a machine that has been silent for a quarter longer than its answers take, while others answer, is now passed over, and its lookups are hedged at their first review.
+
+| storage starved, seeds 1, 2, 3 and 11 | commit p99, ms | lookups for each commit |
+|---|---|---|
+| before | 63.8, 70.0, 65.3, 69.4 | 6.00, 6.38, 6.10, 6.41 |
+| after | 62.5, 68.4, 64.6, 68.0 | 6.12, 6.54, 6.21, 6.43 |
+
+That is a tenth of what starved storage costs. We had hoped for half. Most stalls are shorter than the 10 ms before a first review, and the worst machines were shunned already. A calm run is unchanged.
+
 ## Why reads waited for a connection
 
 With two pools the load generator gives half of its connections to each, so 4,000 meant 2,000 for reads. At 36 ms a read, those carry 55,000 a second, and each reading gateway was offered more. So the gateways need not have been short of processors at all.
