@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
@@ -36,9 +36,6 @@ const RECOVERY_TIME: Duration = Duration::from_millis(2);
 /// The thread's processor time takes a system call to read, so that is not done in every turn.
 const ACCOUNTING_INTERVAL: Duration = timing::JITTER;
 
-/// All the nodes of a process count their time from here, so that they can act at the same moments.
-static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
-
 /// A node's place on the network.
 pub struct Endpoint {
     me: NodeId,
@@ -48,6 +45,8 @@ pub struct Endpoint {
     mailbox: Arc<Mailbox>,
     /// The nodes on other threads of this process that this one talks with.
     siblings: HashMap<NodeId, Arc<Mailbox>>,
+    /// Siblings count their time from when the first of them started, so that they can act at the same moments.
+    started: Arc<OnceLock<Instant>>,
     /// Where this node leaves its metrics, if it is a [`Self::reporting_visitor`].
     outgoing_metrics: Option<SharedMetrics>,
     /// Where such a visitor leaves them for this node.
@@ -65,6 +64,7 @@ impl Endpoint {
             direct_roles: &[],
             mailbox: Arc::default(),
             siblings: HashMap::default(),
+            started: Arc::default(),
             outgoing_metrics: None,
             incoming_metrics: Arc::default(),
         }
@@ -82,7 +82,8 @@ impl Endpoint {
 
     /// A visitor for another thread of this process. The two exchange their messages through memory.
     pub fn sibling(&mut self) -> Endpoint {
-        let mut sibling = Endpoint::visitor(self.access.clone());
+        let mut sibling =
+            Endpoint { started: self.started.clone(), ..Endpoint::visitor(self.access.clone()) };
         sibling.siblings.insert(self.me, self.mailbox.clone());
         self.siblings.insert(sibling.me, sibling.mailbox.clone());
         sibling
@@ -139,7 +140,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         outgoing_metrics: endpoint.outgoing_metrics,
         incoming_metrics: endpoint.incoming_metrics,
         process_nonce: rand::random(),
-        started: *STARTED,
+        started: *endpoint.started.get_or_init(Instant::now),
         due: Time::NEVER,
         recovered: Time::ZERO,
         next_accounting: Time::ZERO,

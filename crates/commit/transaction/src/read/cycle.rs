@@ -1,7 +1,7 @@
 //! Among many gateways, a crowd of single reads moves in a *cycle*: all that have arrived ask for their snapshot at one
 //! moment, and so their lookups and their answers travel together too.
 //!
-//! The threads of a process have one clock, so one request and one packet to each storage machine serve them all.
+//! The threads of a gateway have one clock, so one request and one packet to each storage machine serve them all.
 
 use crate::Config;
 use flow::Beat;
