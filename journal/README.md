@@ -167,6 +167,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Samples on demand](samples-on-demand.md): planning by cost with no stored statistics, and only where rules fail
 - [Indexes that compete](indexes-that-compete.md): a scan tries its indexes as it runs
 - [Pages in order](pages-in-order.md): stripes, merges and guesses in place of 256 scans
+- [Everyday queries that read too much](quadratic-queries.md): long lists, moving totals, unions, partitions and the catalog
 - [Other spellings](other-spellings.md): casts of times, skip scans, outer joins and rankings
 - [Applications on eight cores](applications-on-eight-cores.md): eleven workloads beside PostgreSQL 18, and why most are behind
 - [Applications on 32 cores](applications-on-32-cores.md): the same beside the last release, each interface, and what is still behind

@@ -47,7 +47,7 @@ CREATE TABLE t_replaced (id int PRIMARY KEY CHECK (outer_replaced(id) > 0));
 --> CREATE TABLE
 INSERT INTO t_replaced VALUES (1);
 --> INSERT 0 1
-CREATE OR REPLACE FUNCTION inner_replaced(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+CREATE OR REPLACE FUNCTION inner_replaced(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN LOOP RETURN $1; END LOOP; END';
 --> ERROR 0A000
 --[postgres]> CREATE FUNCTION
 SELECT id FROM t_replaced;
@@ -253,3 +253,51 @@ SELECT jsonb_populate_record(NULL::line, '{"net": 100, "tax": 19}')::text;
 --> jsonb_populate_record:text
 --> (100,19)
 --[postgres]> ERROR 42804
+
+=== a_procedural_function_that_only_chooses_its_result_may_stand_in_a_table
+-- Fixed (S5): it was refused in an index, a check, a generated column and a change of type.
+CREATE FUNCTION plain(t text) RETURNS text LANGUAGE plpgsql IMMUTABLE SET search_path = public AS 'BEGIN RETURN lower(t); END';
+--> CREATE FUNCTION
+CREATE FUNCTION moment(t varchar) RETURNS timestamp LANGUAGE plpgsql IMMUTABLE STRICT AS $$ BEGIN RETURN t::timestamptz AT TIME ZONE 'UTC'; END $$;
+--> CREATE FUNCTION
+CREATE FUNCTION band(n int) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+  IF n < 0 THEN RETURN 'none'; ELSIF n > 9 THEN IF n > 99 THEN RETURN n; ELSE RETURN 'some'; END IF; END IF; RETURN 'few'; END $$;
+--> CREATE FUNCTION
+CREATE FUNCTION share(t text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN 100 / t::int;
+  EXCEPTION WHEN division_by_zero THEN RETURN -1; WHEN invalid_text_representation THEN RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE TABLE events (id int PRIMARY KEY, title text CHECK (plain(title) <> 'none'), doors text, note text,
+  opens timestamp GENERATED ALWAYS AS (moment(doors)) STORED, size text GENERATED ALWAYS AS (band(id)) STORED);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON events (plain(title));
+--> CREATE INDEX
+INSERT INTO events VALUES (-1, 'Opera', '2030-01-01 20:00+02', '0'), (1, 'Jazz', NULL, 'x'), (10, 'Rock', NULL, '4'), (100, 'Folk', NULL, NULL);
+--> INSERT 0 4
+INSERT INTO events VALUES (2, 'OPERA');
+--> ERROR 23505
+INSERT INTO events VALUES (2, 'NONE');
+--> ERROR 23514
+ALTER TABLE events ALTER note TYPE int USING share(note);
+--> ALTER TABLE
+SELECT id, note, opens, size FROM events;
+--> id:int4 | note:int4 | opens:timestamp | size:text
+--> -1 | -1 | 2030-01-01 18:00:00 | none
+--> 1 | NULL | NULL | few
+--> 10 | 25 | NULL | some
+--> 100 | NULL | NULL | 100
+SELECT id FROM events WHERE plain(title) = 'jazz';
+--> id:int4
+--> 1
+SELECT band(NULL), share('5');
+--> band:text | share:int4
+--> few | 20
+SELECT share('99999999999');
+--> ERROR 22003
+CREATE FUNCTION sign_of(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN CASE WHEN n > 0 THEN RETURN 1; END CASE; RETURN 0; END';
+--> CREATE FUNCTION
+SELECT sign_of(-1);
+--> ERROR 20000
+CREATE FUNCTION narrow(n bigint) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN n; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+--> CREATE FUNCTION
+SELECT narrow(99999999999);
+--> ERROR 22003

@@ -75,7 +75,7 @@ ALTER FUNCTION outside RENAME TO wrapper;
 SELECT pg_get_viewdef('listed') LIKE '%) outside%' AS is_named;
 --> is_named:bool
 --> t
-CREATE OR REPLACE FUNCTION inside(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+CREATE OR REPLACE FUNCTION inside(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN LOOP RETURN $1; END LOOP; END';
 --> ERROR 0A000
 ALTER FUNCTION inside RENAME TO another;
 --> ALTER FUNCTION

@@ -89,6 +89,10 @@ impl Environment for Context {
 }
 
 impl BindContext for Context {
+    fn is_upgraded(&self) -> bool {
+        self.services.database.cluster_version() >= protocol::ClusterVersion::V10
+    }
+
     fn catalog(&self) -> Rc<Catalog> {
         Context::catalog(self)
     }

@@ -142,7 +142,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("server_version", concat!("15.0 (Ledgerline ", env!("CARGO_PKG_VERSION"), ")"), Kind::ReadOnly),
     ("server_version_num", "150000", Kind::ReadOnly),
     ("session_authorization", "", Kind::ReadOnly),
-    ("session_replication_role", "origin", Kind::Only(&[])),
+    ("session_replication_role", "origin", Kind::OneOf(&["local", "replica"])),
     ("standard_conforming_strings", "on", Kind::Only(&["true"])),
     ("statement_memory_limit", "1GB", Kind::Text),
     ("statement_priority", "auto", Kind::Text),
@@ -233,6 +233,8 @@ pub struct Settings {
     pub traces: bool,
     /// Short statements run as [lowered](planner::plan::lowered) plans. It changes no answer.
     pub lowers: bool,
+    /// `session_replication_role` is `replica`, so its writes are checked against no foreign key.
+    pub is_replica: bool,
     /// For tests: every locked row is rechecked as if it had changed, and must come out the same. That changes no answer,
     /// and costs a read and a copy of the plan for each row. See journal/one-recheck-at-the-lock.md.
     pub verifies_rechecks: bool,
@@ -275,6 +277,7 @@ impl Settings {
             priority: Priority::Auto,
             traces: false,
             lowers: true,
+            is_replica: false,
             verifies_rechecks: false,
             has_patient_reads: false,
             lock_timeout: None,
@@ -431,6 +434,11 @@ impl Settings {
         DEFINITIONS.iter().filter_map(|definition| Some((definition.0, self.get(definition.0).ok()?)))
     }
 
+    /// Only the general way logs, and only it can leave foreign keys unchecked.
+    fn may_lower(&self) -> bool {
+        self.logged < Logged::Writes && !self.is_replica
+    }
+
     /// Sets what the session's user asks for.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         if is_limit(name) && self.get("is_superuser")? != "on" {
@@ -515,7 +523,11 @@ impl Settings {
             }
             "ledgerline.verify_rechecks" => self.verifies_rechecks = value == "on",
             "ledgerline.patient_reads" => self.has_patient_reads = value == "on",
-            "ledgerline.lowering" => self.lowers = value == "on" && self.logged < Logged::Writes,
+            "ledgerline.lowering" => self.lowers = value == "on" && self.may_lower(),
+            "session_replication_role" => {
+                self.is_replica = value.eq_ignore_ascii_case("replica");
+                self.lowers = self.get("ledgerline.lowering")? == "on" && self.may_lower();
+            }
             "log_statement" => {
                 value.make_ascii_lowercase();
                 self.logged = match value.as_str() {
@@ -525,8 +537,7 @@ impl Settings {
                     "all" => Logged::All,
                     _ => return Err(invalid(&name, &value)),
                 };
-                // Only the general way logs.
-                self.lowers = self.get("ledgerline.lowering")? == "on" && self.logged < Logged::Writes;
+                self.lowers = self.get("ledgerline.lowering")? == "on" && self.may_lower();
             }
             "ledgerline.trace" => self.traces = value == "on",
             "wal_sender_timeout" => _ = timeout()?,
@@ -609,6 +620,7 @@ pub fn is_limit(name: &str) -> bool {
         "log_lock_waits",
         "log_min_duration_statement",
         "log_statement",
+        "session_replication_role",
         "statement_memory_limit",
         "statement_priority",
         "statement_time_limit",

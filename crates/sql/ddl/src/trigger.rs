@@ -200,7 +200,17 @@ impl Editor<'_> {
         // In PostgreSQL, ALL includes the triggers that enforce foreign keys.
         let has_keys =
             !table.foreign_keys.is_empty() || self.catalog.references_to(table.oid).next().is_some();
-        refuse([(command.subtype() == AtDisableTrigAll && has_keys, "disabling foreign keys")])?;
+        match command.subtype() {
+            AtDisableTrigAll if has_keys => {
+                self.require_superuser("disable foreign keys")?;
+                let is_upgraded =
+                    self.context.services.database.cluster_version() >= protocol::ClusterVersion::V10;
+                refuse([(!is_upgraded, "disabling foreign keys before `ledgerline upgrade`")])?;
+                self.switch_foreign_keys(table, true);
+            }
+            AtEnableTrigAll => self.switch_foreign_keys(table, false),
+            _ => {}
+        }
         let places = match command.subtype() {
             AtEnableTrig | AtDisableTrig => place_of_trigger(table, &command.name).map(|it| it..it + 1)?,
             _ => 0..table.triggers.len(),
@@ -213,6 +223,17 @@ impl Editor<'_> {
             }
         }
         Ok(())
+    }
+
+    fn switch_foreign_keys(&mut self, table: &mut Table, are_ignored: bool) {
+        table.options.ignores_foreign_keys = are_ignored;
+        let members = self.catalog.family(table.oid).into_iter().filter(|_| self.only != Some(table.oid));
+        let changed =
+            members.filter(|it| it.oid != table.oid && it.options.ignores_foreign_keys != are_ignored);
+        for mut partition in Vec::from_iter(changed.map(|it| Table::clone(it))) {
+            partition.options.ignores_foreign_keys = are_ignored;
+            self.catalog.put(partition);
+        }
     }
 
     /// Enables or disables the copies that the partitions of `table` have of its `trigger`.

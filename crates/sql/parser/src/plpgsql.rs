@@ -81,11 +81,20 @@ pub struct Handler {
     pub body: Vec<Statement>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Condition {
     Others,
     /// One that ends in `000` stands for its whole class.
     SqlState(String),
+}
+
+impl Condition {
+    pub fn matches(&self, state: &str) -> bool {
+        match self {
+            Condition::Others => ![types::code::QUERY_CANCELED, types::code::ASSERT_FAILURE].contains(&state),
+            Condition::SqlState(own) => own == state || own.strip_suffix("000") == state.get(..2),
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -33,6 +33,7 @@ mod part;
 mod partition;
 mod policy;
 mod print;
+mod procedural;
 mod query;
 mod reading;
 mod reference;
@@ -123,6 +124,11 @@ pub trait BindContext: Environment {
 
     /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>>;
+
+    /// Whether every process has a release that can bind a table whose expressions call a function in PL/pgSQL.
+    fn is_upgraded(&self) -> bool {
+        true
+    }
 
     /// Whether the database has PostgreSQL's READ COMMITTED.
     fn locks_keys(&self) -> bool {

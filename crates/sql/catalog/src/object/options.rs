@@ -18,4 +18,7 @@ pub struct Options {
     /// A check says `NO INHERIT`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_not_inherited: bool,
+    /// After `DISABLE TRIGGER ALL`, a table's changes are not checked against any foreign key, and cause no cascade.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ignores_foreign_keys: bool,
 }

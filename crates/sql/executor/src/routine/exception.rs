@@ -6,7 +6,7 @@
 
 use context::failure::{Failure, Outcome};
 use context::suspension::Frame;
-use parser::plpgsql::{Block, Condition, Raise, Sql, Target, is_sql_state, sql_states, unknown_condition};
+use parser::plpgsql::{Block, Raise, Sql, Target, is_sql_state, sql_states, unknown_condition};
 use parser::syntax_error;
 use types::{Error, Result, Type, code};
 
@@ -36,7 +36,7 @@ impl<'a> Activation<'a> {
         };
         let mut handlers = block.handlers.iter();
         let Some(handler) =
-            handlers.position(|it| it.conditions.iter().any(|it| matches(it, error.code.as_str())))
+            handlers.position(|it| it.conditions.iter().any(|it| it.matches(error.code.as_str())))
         else {
             return Err(error.into());
         };
@@ -161,13 +161,6 @@ impl<'a> Activation<'a> {
 
 pub(crate) fn may_be_caught(error: &Error) -> bool {
     error.is_raised || !error.is_refusal() && error.code != code::SERIALIZATION_FAILURE
-}
-
-fn matches(condition: &Condition, state: &str) -> bool {
-    match condition {
-        Condition::Others => ![code::QUERY_CANCELED, code::ASSERT_FAILURE].contains(&state),
-        Condition::SqlState(own) => own == state || own.strip_suffix("000") == state.get(..2),
-    }
 }
 
 /// The SQLSTATE that a condition's name or code stands for.

@@ -193,6 +193,14 @@ impl Execution<'_> {
         {
             return Ok(None);
         }
+        if self.context.settings().is_replica {
+            let leaves = layout.family.iter().flat_map(|family| &family.leaves).map(|leaf| &leaf.layout);
+            let fires = leaves
+                .chain([layout])
+                .flat_map(|it| &it.table.triggers)
+                .any(|it| it.enabled && it.events.contains(&event));
+            parser::refuse([(fires, "a write that has triggers while session_replication_role is replica")])?;
+        }
         let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: assigned() });
         // A cascade may come back to a table, whose BEFORE triggers for the statement still fire only once.
         if !self.agenda.operations.borrow().iter().any(|known| known.is_of(layout.table.oid, event)) {
@@ -530,7 +538,7 @@ pub async fn fire_truncate_triggers(
 ) -> Outcome<()> {
     let (catalog, program) =
         (context.catalog(), Program { writes: true, ..Program::internal(Plan::default(), Vec::new(), 0) });
-    let tables = tables.iter().map(|&oid| catalog.table(oid));
+    let tables = tables.iter().filter(|_| !context.settings().is_replica).map(|&oid| catalog.table(oid));
     for table in tables.filter(|table| table.triggers.iter().any(|it| it.fires_on(Event::Truncate, &[]))) {
         let operation = Operation {
             layout: Binder::new(context, &catalog).layout(table)?,

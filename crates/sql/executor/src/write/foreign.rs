@@ -138,7 +138,8 @@ pub(crate) async fn enforce(
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
-    let catalog = context.catalog();
+    let (catalog, is_replica) = (context.catalog(), context.settings().is_replica);
+    changes.retain(|it| !is_replica && !it.layout.table.options.ignores_foreign_keys);
     let (mut done, for_keys) = (0, wait.filter(|_| context.locks_keys()));
     if turns::are_needed(statement, &changes) {
         done = Box::pin(turns::take(statement, &mut changes, wait)).await?;

@@ -1,4 +1,4 @@
-//! Calls of immutable functions whose whole body is `SELECT expression`.
+//! Calls of immutable functions whose whole body is `SELECT expression`, or [amounts to one](super::procedural).
 //!
 //! Such a call is computed like a built-in function, without a statement of its own. So a check, an index or a
 //! generated column can have it.
@@ -33,10 +33,11 @@ impl Binder<'_> {
         routine: &Rc<Routine>,
         collation: Option<Collation>,
     ) -> Result<Option<Inline>> {
-        let is_plain = routine.language == Language::Sql
-            && routine.volatility == Volatility::Immutable
+        let is_plain = routine.volatility == Volatility::Immutable
             && !(routine.returns_set || routine.is_procedure || routine.security_definer)
-            && routine.settings.is_empty()
+            && (routine.settings.is_empty() || fixed_path(routine).is_some())
+            && (routine.language == Language::Sql
+                || routine.outputs().next().is_none() && (!self.is_checking || self.context.is_upgraded()))
             && !routine.stored_statements().is_some_and(catalog::Sql::is_draft)
             && !routine.parameters.iter().map(|it| it.ty).chain([routine.result]).any(types::Type::is_record);
         if !is_plain || self.stored_depth > MOST_NESTED_CALLS {
@@ -91,9 +92,7 @@ impl Binder<'_> {
         routine: &Rc<Routine>,
         collation: Option<Collation>,
     ) -> Result<Option<Inline>> {
-        let [select @ Syntax::SelectStmt(_)] = &parse(&super::source_of(routine))?[..] else {
-            return Ok(None);
-        };
+        let search_path = fixed_path(routine).unwrap_or(search_path);
         let variables: Vec<_> = routine
             .inputs()
             .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })
@@ -111,11 +110,15 @@ impl Binder<'_> {
             ..self.for_stored()
         }
         .in_scope(Some(Scope::of_body(routine, &variables)));
-        let query = binder.statement(select)?;
-        let ([output], Node::Unit, []) = (&query.outputs[..], &query.plan.node, &binder.ctes[..]) else {
-            return Ok(None);
+        let value = match routine.language {
+            Language::PlPgSql => binder.procedural_body(routine)?,
+            Language::Sql => match &parse(&super::source_of(routine))?[..] {
+                [only] => binder.only_output(only)?,
+                _ => None,
+            },
         };
-        let mut body = binder.coerce_argument(output.value.clone(), routine.result, "a function")?;
+        let Some(value) = value else { return Ok(None) };
+        let mut body = binder.coerce_argument(value, routine.result, "a function")?;
         if body.waits() || body.is_volatile() {
             return Ok(None);
         }
@@ -130,6 +133,28 @@ impl Binder<'_> {
         self.homes.borrow_mut().append(&mut binder.homes.take());
         Ok(Some(Inline { routine: routine.clone(), body, is_in_domain }))
     }
+
+    /// `None` unless `statement` is `SELECT expression`.
+    pub(super) fn only_output(&mut self, statement: &Syntax) -> Result<Option<Expr>> {
+        let Syntax::SelectStmt(_) = statement else { return Ok(None) };
+        let query = self.statement(statement)?;
+        Ok(match (&query.outputs[..], &query.plan.node, &self.ctes[..]) {
+            ([output], Node::Unit, []) => Some(output.value.clone()),
+            _ => None,
+        })
+    }
+}
+
+/// The search path of a function in PL/pgSQL that sets nothing else, if it is the same for every role.
+fn fixed_path(routine: &Routine) -> Option<Rc<[String]>> {
+    let [(name, value)] = &routine.settings[..] else { return None };
+    let mut schemas = parser::split_identifiers(value, ',');
+    let is_fixed = routine.language == Language::PlPgSql
+        && name == "search_path"
+        && schemas.iter().all(|it| it != "$user");
+    // As in any stored SQL, a session's temporary objects come last.
+    schemas.retain(|schema| schema != catalog::TEMPORARY_SCHEMA);
+    is_fixed.then(|| schemas.into_iter().chain([catalog::TEMPORARY_SCHEMA.into()]).collect())
 }
 
 fn is_broken(body: &Expr) -> bool {
@@ -146,6 +171,10 @@ impl BindContext for Pinned<'_, dyn BindContext + '_> {
 
     fn search_path(&self) -> Rc<[String]> {
         Rc::new([])
+    }
+
+    fn is_upgraded(&self) -> bool {
+        self.session.is_upgraded()
     }
 
     fn role(&self) -> Oid {

@@ -77,6 +77,8 @@ pub enum Op {
     Routine(Rc<Callee>),
     /// A call of a user's function that is one immutable expression, and so needs no running statement.
     Inline(Rc<Inline>),
+    /// Its first argument. If that fails, the one after it for the first of these handlers that has a condition which matches.
+    Catch(Rc<[Vec<parser::plpgsql::Condition>]>),
     /// Its argument, which must satisfy the constraints of a domain.
     Domain(Rc<DomainTest>),
     /// Its argument. It only tells the binder of a COLLATE clause, where `None` is the database's collation.
@@ -104,7 +106,7 @@ pub enum Comparison {
     GreaterOrEqual,
 }
 
-/// A function in SQL whose body has been bound.
+/// A user's function whose body has been bound as one expression.
 #[derive(Debug, PartialEq)]
 pub struct Inline {
     pub routine: Rc<catalog::Routine>,

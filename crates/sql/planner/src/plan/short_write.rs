@@ -182,8 +182,10 @@ impl Kind {
 impl ForeignKeys {
     fn of(write: &Write, layout_of: impl Fn(catalog::Oid) -> Result<Rc<Layout>>) -> Option<ForeignKeys> {
         let (layout, keys, assigned) = (&write.layout, &write.layout.table.foreign_keys, write.assigned());
-        // The general path knows when an old orphan has to be checked.
-        if write.update().is_some() && keys.iter().any(|key| key.validity == catalog::Validity::NotValid) {
+        // The general path knows when an old orphan has to be checked, and when no row has.
+        if write.update().is_some() && keys.iter().any(|key| key.validity == catalog::Validity::NotValid)
+            || layout.table.options.ignores_foreign_keys
+        {
             return None;
         }
         let moves_unique_key =

@@ -228,6 +228,14 @@ impl<'e> Evaluator<'_, 'e> {
                 values if inline.routine.strict && values.iter().any(Value::is_null) => Value::Null,
                 values => inline.body.compute(&values, self.environment)?,
             },
+            Op::Catch(handlers) => match self.value(&arguments[0]) {
+                Err(Some(error)) if !error.is_refusal() => {
+                    let place =
+                        handlers.iter().position(|it| it.iter().any(|it| it.matches(error.code.as_str())));
+                    self.value(&arguments[1 + place.ok_or(Some(error))?])?
+                }
+                value => value?,
+            },
             Op::Domain(test) => test.pass(self.value(&arguments[0])?, self.environment)?,
             Op::Quantified { test, all, sorted } => {
                 let (value, array) = (self.value(&arguments[0])?, self.value(&arguments[1])?);

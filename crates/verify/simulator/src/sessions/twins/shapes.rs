@@ -113,15 +113,15 @@ impl Author {
 
     fn other_shape(&mut self) -> Question {
         let (one, other) = (self.small(), self.small());
-        let query = match self.dice.between(0..=6) {
+        let query = match self.dice.between(0..=7) {
             0 | 1 => {
                 let shown = self.one_of("count(*)|count(*)|count(a.c0)|count(b.c1)");
                 format!("SELECT {shown} FROM a# a LEFT JOIN b# b ON {{{}}}", self.link())
             }
             2 => format!("SELECT s.id FROM sold# s LEFT JOIN sold# t ON t.{} = s.fan", self.one_of("id|fan")),
-            3 => format!(
-                "WITH w AS NOT MATERIALIZED (SELECT fan, max(id) AS id FROM {}# WHERE id > {one} GROUP BY fan)
-                 SELECT * FROM w x JOIN w y ON x.id = y.fan + 110 WHERE x.fan > {other} / 2",
+            3 | 6 => format!(
+                "WITH w AS NOT MATERIALIZED (SELECT s.id, t.fan FROM sold# s JOIN {}# t ON t.fan = s.fan WHERE s.id > {one} / 8)
+                 SELECT * FROM w x JOIN w y ON y.id = x.id + 1 WHERE x.id = {other}",
                 self.one_of("sold|paid")
             ),
             4 => format!("SELECT * FROM sold_to#({one}) WHERE id < {other}"),

@@ -1,0 +1,45 @@
+# Everyday queries that read too much
+
+**The problem.** A trial of 28 applications left 19 reproductions of queries that read a whole table or took quadratic time. The worst was `id = ANY($1)`, which the manual recommends: 7 s for 20,000 ids.
+**The decision.** Each got a small rule of its own, and the `twins` fuzzer got each shape first, beside a spelling that allows no shortcut. 18 of the 19 now hold.
+
+## The rules
+
+| query | cause | rule |
+|---|---|---|
+| `= ANY($1)`, `IN ($1, $2, …)`, `(a, b) IN (SELECT …)` | Only a constant list was bisected, and a list of parameters was built anew for each row | A list that does not depend on the row is computed once. Any list is sorted once it has been walked three times |
+| A moving total | Each frame was added up afresh | Two stacks of states, for the aggregates whose states can be joined exactly |
+| A page of a running total, `lag` or `lead` | The whole partition was read first | Under a `LIMIT`, the first 32 rows are computed, then four times as many, and so on |
+| `ORDER BY … LIMIT`, `min` and `max` over `UNION ALL` or partitions | Branches were given no order | They are merged, if an index orders at least one |
+| A page with a join to partitions | Only a bare scan could be looked up | A batch has a reader for each row and each partition that pruning leaves |
+| A page with `NOT EXISTS` | An anti-join never counted as stopping early | It counts as a left join does |
+| A join with a range of hours | A hash join without a key was costed as if it had one | It costs a pass for each left row |
+| A join through `unnest` or `LATERAL` | The order began at a table from which only a cross product led on | Such a start comes last |
+| `IN (SELECT …)` in a write of one row | A write's input has to stay a bare scan | It becomes an `EXISTS` |
+| A left join that nothing reads | There was no rule | It is dropped if a unique key allows one partner at most |
+| A function in SQL, `NOT MATERIALIZED` | Neither was inlined | Both are |
+| `buyer = me() OR …` | The contest of indexes tested no condition that has a call | It tests those whose calls do not depend on the row |
+| `ids := ids \|\| n` in a loop | An array's value has no room to grow | The elements move to a vector until the variable is read |
+| A new partition | Every sibling was made like its parent again | Only a change of the parent's shape does that |
+| A catalog query about one table | All rows of each system table were made | An equality on a key is handed down. After 48 such searches the table is made whole, and hashed |
+
+## Options that were not taken
+
+- **Sort a parameter's array when it is bound.** That misses a list from a subquery, a function or an outer row. The evaluator knows a list by its address instead, and keeps it so that no other gets that address.
+- **Take rows out of a moving total,** as PostgreSQL does. That needs an inverse for each aggregate, has none for `min` and `max`, and must track a `numeric`'s scale. Sums of floating-point numbers are still added afresh, as there.
+- **A plain loop for the join to partitions.** It costs a round trip for each row and partition, so a page that finds few partners would have become far slower than the hash join.
+- **Keep the system tables' rows with the catalog.** They depend on the role and the search path, and a migration changes the catalog between any two questions.
+
+## What the checks found
+
+Twelve planted mistakes were given to the fuzzer. It caught eleven within ten seeds. The twelfth, a copy of a `WITH` query that shares its slots, did no harm to a grouped query, whose rows are set aside. The fuzzer's query now has a join.
+
+Inlining functions in a routine's statements broke a story: a loop then held a table whose call PostgreSQL leaves out. So only a client's queries are inlined.
+
+## What is left
+
+- `&&` on an exclusion constraint's range still reads all of a room's bookings.
+- A change of schema still costs in proportion to the catalog. In a profile of a restore of 400 tables, no one cause stood out: rebuilding the catalog from its rows took about twice as long as `settle_sql`, and three times as long as finding the difference. Each would have to work on the changed objects alone.
+- A parent's `DELETE` late in a long migration at `REPEATABLE READ`, in a database with PostgreSQL's READ COMMITTED, refreshes the snapshot in `catch_up_with_sharers`. That sends all of the transaction's reads to the checkers again.
+- There is no `template1`. A third name for the first database would let a tool that tidies its template destroy real data.
+- A foreign key from `varchar` to `char(n)` is still refused.
