@@ -65,6 +65,15 @@ One gateway of three threads served 15,000 reads a second while another committe
 
 So a read costs its gateway a third less, and takes 12 ms longer. Commits were slower too. The longer tick and 32 more machines on the same eight cores may explain that, but we did not separate them.
 
+### Faults, on real processes
+
+Twelve gateways on loopback, of which four had clients, made 200 commits and 2,000 reads a second for 22 s, on three cores that builds kept full. The readers' storage machine was frozen for 1 s, a router for 2 s, and then that storage machine was killed.
+No request failed, all 4,774 acknowledged commits were found, and the audit was clean. The slowest read took 143 ms, and the slowest commit 840. That is one run. A first try never began, since its clients had not connected in time.
+
+### A clock that was shared too widely
+
+At first all nodes of a process shared one clock. A node that a tool starts late would then have begun at the tool's age, and taken that for a silence of the cluster. We found that by reading, and now only a gateway's threads share one.
+
 ## Magic widths
 
 | where | it was | it is |

@@ -9,6 +9,8 @@
 It took a commit's p99 [from 80 to 64 ms](the-full-attempt.md#settings), and was off because two clusters on one machine would choose the same cores. So it is now on only where the process has a network card of its own, no quota, four cores and an address that is not loopback.
 That leaves out containers and network namespaces. A thread that then waits for its core longer than it runs, and for a quarter of the time, goes free for a minute. At the target a worker waited 20% of the time and ran 37%.
 
+With `--pin` on three cores that builds kept full, the threads took their cores at the start and had left them again under load. The rule for turning it on by default has no test, since tests run on loopback.
+
 **A trap.** A thread inherits its parent's core. With `--pin`, a long function that was sent to a helper thread shared the one core of the worker that it was to relieve. Helpers now take the process's cores.
 
 ## The cache
