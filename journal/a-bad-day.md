@@ -27,7 +27,8 @@ The sequencer is what is left without a way around. With placement and seeds 1 a
 **Another.** A proxy excuses a follower for a whole tick, since its answer may wait for a cut, and that could hide a starved one. [Excusing half a tick](patches/a-smaller-excuse-for-followers.patch), and only answers that came with a cut, gave 57.0, 62.9, 78.1, 84.5 and 59.2 ms for seeds 0 to 4.
 Without it they were 57.5, 63.0, 79.2, 81.5 and 61.2, with up to 2,300 fewer packets a second at the leader. The costly seeds have a stalling leader or two bad followers, we guess, and no choice of whom to ask helps there.
 
-**Not tried.** Each move of a follower doubles the wait for the next, up to a minute, even if the new machine stayed calm. On a day when starvation wanders, that should soon leave bad followers in place.
+**Followers that stayed.** Each move of a follower doubled the wait for the next, up to a minute, in case the work itself starves its machine. On a day when starvation wanders, that soon left bad followers in place.
+The wait now starts afresh once the new follower's machine has stayed calm for five rounds. In placement's model, with another follower starved every 15 s, each is relieved within 8 s. What so many moves cost a sale is not measured.
 
 ## A storage machine that stalls
 

@@ -28,6 +28,8 @@ pub struct Followers {
     quiet_rounds: u32,
     /// How many of those must pass. It doubles with each move, since it may be the work that starves a machine.
     least_quiet_rounds: u32,
+    /// The machine that was last given a follower. If that stays calm, the work is not to blame.
+    newcomer: Option<String>,
 }
 
 impl Followers {
@@ -44,6 +46,11 @@ impl Followers {
             recent.truncate(ROUNDS);
         }
         self.quiet_rounds = self.quiet_rounds.saturating_add(1);
+        if let Some(machine) = self.newcomer.take_if(|_| self.quiet_rounds as usize >= ROUNDS)
+            && self.recent.get(&machine).is_some_and(|recent| recent.iter().all(|it| *it < Report::STARVED))
+        {
+            self.least_quiet_rounds = 0;
+        }
         let is_settled = topology.nodes_in(Role::Sequencer).all(|node| !topology.nodes[&node].draining)
             && topology
                 .sequencer
@@ -57,6 +64,7 @@ impl Followers {
         tracing::info!(%leaver, %spare, "replacing a follower of the sequencer, whose machine is starved");
         add_on(topology, survey, &topology.nodes[&leaver].machine.clone(), Role::Sequencer);
         topology.drain(leaver);
+        self.newcomer = Some(topology.nodes[&spare].machine.clone());
         steps.count("follower_moves");
         let has_cooled = std::mem::take(&mut self.quiet_rounds) > 2 * config.rounds_until_cool;
         let doubled = if has_cooled { 0 } else { 2 * self.least_quiet_rounds };

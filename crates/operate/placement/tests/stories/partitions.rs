@@ -207,6 +207,18 @@ fn followers_that_starve_whatever_machine_has_them_move_ever_more_seldom() {
     assert!((3..=14).contains(&moves), "{moves} moves in ten minutes");
 }
 
+#[test]
+fn followers_keep_ahead_of_starvation_that_wanders() {
+    let (mut fleet, mut members) = (with_spares(), vec![0, 1, 2]);
+    for spell in 0..8 {
+        let starved = members[1 + spell % 2];
+        set(&mut fleet, 0..9, CALM);
+        set(&mut fleet, [starved], STARVED);
+        assert!(!members_after(&mut fleet, 8).contains(&starved), "in spell {spell}");
+        members = members_after(&mut fleet, 7);
+    }
+}
+
 /// An even load of `each` in every bucket, and as much as 32 buckets' more in `hot`.
 fn sell(fleet: &mut Fleet, hot: u8, each: u64) {
     let key = |bucket, row| Key::new(bucket, TableId::FIRST_FOR_SQL, &[row]);
