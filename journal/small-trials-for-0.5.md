@@ -34,3 +34,41 @@ Times are in ms, and the waits are means. It was a bad day: the worst hosts with
 - **A subscriber costs 3% of a core while almost idle.** The 300 took 8.8 cores at 4,000 commits a second, and 14.4 at 18,000. With 13 on each, the machines of 2 cores were 75 to 80% busy at the higher rate, which adds to the narrow layout's lookups.
 
 So placement by heat is needed for 3 TB, and by itself it may not be enough: the routers and each new order's lookup still reach the many machines.
+
+## The pass halves a commit on real machines
+
+76b9a580 has the pass and the readers' own replica, and still waits for a kept cut. It ran before da644a2b on the same 36 machines of 8 cores, each from `make build`, under the newer load generator.
+The layout was that of the earlier runs on 36: twelve gateways, six of them buying, 48 journals and 300 subscribers. Both sold as an ordinary role, with TLS, `--pin`, `--gateway-cache 0`, 8,000 connections for each gateway, pausing journals and a frozen subscriber.
+Each round took 25 s, once. All 3.9 million acknowledged commits were found. There was no audit.
+
+| offered | build | commit p50 / p99 | refusal p99 | read p99 | the statements after the first, p50 | echo p50 / p99 | withheld: median, worst host |
+|--:|---|---|--:|--:|--:|---|---|
+| 20,000 | da644a2b | 60 / 117 | 78 | 38 | 31.5 | 2.6 / 19 | 11%, 41% |
+| | 76b9a580 | 30 / 66 | 38 | 47 | | 2.3 / 21 | 11%, 50% |
+| 30,000 | da644a2b | 74 / 172 | 122 | 50 | | 2.5 / 21 | 11%, 56% |
+| | 76b9a580 | 40 / 81 | 53 | 54 | 7.9 | 2.5 / 18 | 10%, 47% |
+| 40,000 | 76b9a580 | 35 / **124** | 80 | 48 | | 2.2 / 16 | 7%, 31% |
+
+The two changes were not measured apart. The statements after the first, which only the pass shortens, account for most of the median's gain. Reads became up to 9 ms slower at the p99, as intended.
+
+- **The target's load for each gateway, which is the last row, still misses.** Eight of its 25 seconds were slow, and the slowest fans were on two buying gateways, with p99s of 201 and 168 ms. That was not traced.
+- **One starved host of the sequencer slows everybody.** At 30,000 two of its three hosts withheld 47 and 31%, and a snapshot took 9.8 ms where the next round's took 5.0. This layout has no spare machine for it.
+- **Stores are no longer near their limit of packets.** Buying gateways had 28,000 a second, and a sequencer's machine 27,000, so a shorter tick has little room.
+
+## The rehearsal on full disks
+
+76b9a580 ran on six storage machines of 4 cores with two stores each, two gateways of 8 and three other machines of 4. The history was 100 million orders with 1,000 bytes of details, or 108 GB, for 1.2 million accounts.
+This and the last trial took 47 core-hours together.
+
+| step | result |
+|---|---|
+| Generating and attaching | 369 s, for 86.7 GB on disk in three copies. Each part used one thread, which is `restore`'s default on 4 cores, so pass `--threads` |
+| `peak` for 20 s | At 3,000 a second the p99s were 93, 41 and 41 ms. At 6,000 they were 195, 115 and 76. One of the two gateways was slow in both |
+| A storage machine is killed during a sale of 150 s | Copying began after 30 s, and moved 410 MB of rows a second. **It had 18 of its ranges left after 155 s,** when the watch ended. The sale's p99 was 548 ms, but it was over the limit from nine seconds before the loss |
+| Finding the orders | All 664,394 were there |
+| The audit | Clean, in under 200 s |
+| `verify`, beside the audit and the healing | **No verdict and no output in 200 s.** The cause is unknown |
+
+**So the rehearsal has not passed.** Its healing was not seen to end, and `verify` did not. It must be repeated before a terabyte is loaded, with time for both.
+
+The stock came from a backup of 42 MB, which was copied to every machine. That of the real trial, with 6,000 events, would be 2.2 GB, so its seats need another way in.
