@@ -118,7 +118,9 @@ fn censor(imaged: Epoch, withheld: Withheld, deaf: Vec<NodeId>, unordered: bool)
 /// Only a cut that recovers may be of the lost history's `generation`.
 fn watch_recovery(old: [Timeline; 2], generation: Generation) -> Wiretap {
     Box::new(move |_, _, message| {
-        if let Message::FromSequencer(FromSequencer::CutWithDigests(DigestedCut { cut, .. })) = message
+        if let Message::FromSequencer(
+            FromSequencer::Cut(cut) | FromSequencer::CutWithDigests(DigestedCut { cut, .. }),
+        ) = message
             && !old.contains(&cut.link.timeline)
             && cut.generation == generation
         {
