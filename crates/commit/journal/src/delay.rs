@@ -35,9 +35,11 @@ impl Delay {
         }
     }
 
+    /// A batch that has been under way for longer than usual shows a stall while it lasts.
     pub fn get(&self, now: Time) -> Option<Duration> {
         let recent = self.average.filter(|(_, at)| now - *at < timing::FAILURE_TIMEOUT);
-        recent.map(|(average, _)| average)
+        let oldest = self.in_flight.front().map(|(_, due)| now - *due).filter(|age| *age > self.last());
+        oldest.or(recent.map(|(average, _)| average))
     }
 
     pub fn last(&self) -> Duration {

@@ -11,9 +11,10 @@ use crate::{Config, batch};
 use bytes::Bytes;
 use consensus::Group;
 use protocol::message::append::{Append, AppendReply, Entry};
-use protocol::{Basis, ClusterVersion, Context, Epoch, HashMap, NodeId, Time, timing};
+use protocol::{Basis, ClusterVersion, Context, Epoch, HashMap, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 /// What an append counts for in the backlog besides its changes, so that questions are bounded too.
 const APPEND_OVERHEAD_BYTES: u64 = 64;
@@ -40,6 +41,8 @@ pub struct Intake {
     /// Proposed, and not yet committed: the index, the gateway, the append's number and when it came.
     proposed: VecDeque<(u64, NodeId, u64, Time)>,
     delay: Delay,
+    /// Questions that need not wait for any batch. Beyond [`limits::BACKLOG`], they wait among the appends.
+    questions: Vec<(NodeId, u64)>,
     /// How often in a row questions have been answered while the delay was stale.
     stale_answers: u32,
     counters: Counters,
@@ -90,6 +93,7 @@ impl Intake {
             basis: None,
             proposed: VecDeque::new(),
             delay: Delay::default(),
+            questions: Vec::new(),
             stale_answers: 0,
             counters: Counters::default(),
         }
@@ -125,11 +129,41 @@ impl Intake {
         if open_term != Some(term) || self.waiting_bytes + group.backlog_bytes() > self.config.backlog_bytes {
             return self.refuse(from, number, group, context);
         }
+        if entry.is_none() && self.may_answer_at_once(from) {
+            return self.questions.push((from, number));
+        }
         self.counters.appends += u64::from(entry.is_some());
         self.basis = self.basis.max(basis);
         self.waiting_bytes += cost_bytes(entry.as_ref());
         let (came_at, due) = (context.now, context.now + patience.min(timing::STALL));
         self.waiting.push_back(Waiting { gateway: from, number, entry, wants_position, came_at, due });
+    }
+
+    /// A gateway that asks may have a commit waiting for the answer. Before version 10, the wait for the batches under way
+    /// is all that tells it how busy we are.
+    fn may_answer_at_once(&self, gateway: NodeId) -> bool {
+        self.cluster_version >= ClusterVersion::V10
+            && self.questions.len() < limits::BACKLOG
+            && self.waiting.iter().all(|it| it.gateway != gateway)
+            && self.proposed.iter().all(|(_, other, ..)| *other != gateway)
+    }
+
+    fn answer_questions(&mut self, group: &mut Group, context: &mut Context) {
+        if self.questions.is_empty() || group.is_handing_over() {
+            return;
+        }
+        let (term, delay) = (group.term(), self.delay.get(context.now));
+        for (gateway, number) in self.questions.drain(..) {
+            context.send(gateway, AppendReply::DurableAfter { number, term, held: Duration::ZERO, delay });
+        }
+        // The first question may be a gateway's only one, and its entry would then wait behind the empty batch.
+        let is_idle = self.waiting.is_empty() && !group.has_reservation();
+        self.stale_answers =
+            if is_idle && self.delay.is_stale(context.now) { self.stale_answers + 1 } else { 0 };
+        if self.stale_answers > 2 {
+            self.propose_batch(batch::begin(None, None, 1).into(), group);
+            self.delay.note_batch(group.last().index, context.now);
+        }
     }
 
     fn refuse(&mut self, gateway: NodeId, number: u64, group: &Group, context: &mut Context) {
@@ -141,6 +175,9 @@ impl Intake {
     pub fn reset(&mut self, group: &Group, context: &mut Context) {
         self.proposed.clear();
         self.pieces.clear();
+        for (gateway, number) in std::mem::take(&mut self.questions) {
+            self.refuse(gateway, number, group, context);
+        }
         (self.cuts, self.delay) = Default::default();
         (self.large, self.basis) = (0..0, None);
         self.waiting_bytes = 0;
@@ -206,6 +243,7 @@ impl Intake {
         let is_idle = self.waiting.is_empty() && self.pieces.is_empty();
         assert!(!is_idle || self.waiting_bytes == 0, "nothing waits, yet {} bytes do", self.waiting_bytes);
         self.acknowledge(group, context);
+        self.answer_questions(group, context);
         self.cuts.answer(group.committed(), context);
         next_call
     }
@@ -235,11 +273,7 @@ impl Intake {
             self.proposed.push_back((0, next.gateway, next.number, next.came_at));
         }
         let has_entries = batch.len() > empty_length;
-        let answered_by = group.last().index + u64::from(has_entries || cut.is_some());
-        // The first question may be a gateway's only one, and its entry would then wait behind the empty batch.
-        let is_stale = self.cluster_version >= ClusterVersion::V10 && self.delay.is_stale(context.now);
-        self.stale_answers = if is_stale { self.stale_answers + 1 } else { 0 };
-        if has_entries || cut.is_some() || self.stale_answers > 2 {
+        if has_entries || cut.is_some() {
             self.propose_batch(batch.into(), group);
             self.delay.note_batch(group.last().index, due);
             self.cuts.note_batch(group.last().index);
@@ -251,7 +285,7 @@ impl Intake {
         for (gateway, numbers) in placed {
             context.send(gateway, AppendReply::Placed { numbers, position: group.last() });
         }
-        self.proposed.range_mut(first..).for_each(|(index, ..)| *index = answered_by);
+        self.proposed.range_mut(first..).for_each(|(index, ..)| *index = group.last().index);
     }
 
     fn propose_batch(&mut self, batch: Bytes, group: &mut Group) {

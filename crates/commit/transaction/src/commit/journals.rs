@@ -200,7 +200,7 @@ impl Journals {
         }
     }
 
-    /// A busy journal answers with its next batch, so that wait is excused as it is for an append.
+    /// A busy journal may leave it unread until its next batch, so that wait is excused as it is for an append.
     fn probe(&mut self, id: JournalId, config: &Config, context: &mut Context) {
         let probe = Append { patience: self.patience.get(config), ..Append::default() };
         let (leader, probe) = self.number(id, None, probe, context.now);
