@@ -5,6 +5,14 @@ It guarded against one thing: the sequencer's disks go back to images, the journ
 
 From cluster version 10 on, such an entry is committed again instead. Each entry names the newest cut that it depends on, and that is enough to tell whether this is safe.
 
+| what the wait cost by itself | with it | without |
+|---|---|---|
+| The simulator's sale at round trips of 20 ms (`contention --local-journals 1 --rate 6000`), a median checkout | 181 ms | 161 ms |
+| The target's layout at 3 ms, with [half the tick](half-the-tick.md): commit p50 / p99 | 45.3 / 85.8 ms | 39.9 / 80.8 ms |
+| … messages between replicas for each commit | 12.9 | 11.4 |
+
+Those are single simulated runs. On real processes, `count-round-trips` now gives an ordinary role's checkout 4.4 and a lone update 3.4. The lone update took 4.3 in 0.4.1.
+
 ## The rule
 
 An entry's **basis** is the newest cut that its gateway, or any checker that granted it, had gone by. It is an era and an epoch, and travels in the append itself. Each batch stores the newest so far.
@@ -47,7 +55,7 @@ So the log stays at L, and another start finds the same proof.
 ## The conditions, and the planted bug for each
 
 The simulator's scenario `recovery` takes images while commits are under way. In the lost future gateways and checkers lag, entries go void, and the network loses whatever would tell a journal of a later cut.
-Then all but the journals go back. Half of its seeds recover a commit, and one in seven ends in the alarm.
+Then all but the journals go back. Half of its seeds recover a commit, and one in seven ends in the alarm or a refusal.
 
 | condition | where | without it | first seed |
 |---|---|---|--:|
@@ -58,7 +66,10 @@ Then all but the journals go back. Half of its seeds recover a commit, and one i
 | An error after a void waits until a journal has its cut | `Transaction::makes_void_final` | A transaction that was reported failed appears | 213 |
 | The cut waits for every open journal | `Leader::recover` | A commit is dropped in silence | 3 |
 | No cut comes before it, and it has the very next epoch | The same, and `Leader::cut` | A commit is dropped in silence | 3 |
+| The next cut begins a generation, whoever makes it | `Topology::has_just_recovered` | A late entry of the lost history could commit | 33 |
 | A later basis raises the alarm | `journal::uncovered` | A lost update | 303 |
+
+The seeds are those of the build in which each bug was last planted. The bug in the new generation survived 1,500 seeds at first, because the scenario watched only cuts that carry digests.
 
 The journal's stories force three more: a leader answers only after it has committed an entry since the question, only if its log has what L covers, and a large entry's pieces name a basis too.
 The oracle checks in every scenario that no entry names less than its snapshot, or more than has been cut.

@@ -2,6 +2,8 @@
 
 Found by the tester of membership, a model (K2). [The first fix](later-journals-were-dropped-in-silence.md) had left the last second.
 
+From cluster version 10 on, [the entry is recovered](../recovering-uncovered-entries.md), and a commit no longer has the wait that this page describes.
+
 ## How it showed
 
 All machines were put back to images, and the journals' were a moment later than the others'. The cluster was healthy, and lacked a commit that it had acknowledged in that moment.
