@@ -55,6 +55,9 @@ impl Editor<'_> {
             Syntax::CreateFunctionStmt(create) if create.replace => of_routines(&create.funcname)?,
             Syntax::AlterFunctionStmt(alter) => of_routines(&alter.func.as_ref()?.objname)?,
             Syntax::DropStmt(drop) if drop.missing_ok && may_drop_code(drop) => of_code(None),
+            // The column or the name that is gone may have been one by which a view or a routine lent a right.
+            Syntax::AlterTableStmt(alter) if alter.cmds.iter().any(drops_if_there) => of_code(None),
+            Syntax::RenameStmt(rename) if rename.missing_ok => of_code(None),
             _ => return None,
         })
     }
@@ -74,9 +77,19 @@ fn is_in_passes(kind: ObjectType) -> bool {
 
 fn may_drop_code(drop: &ast::DropStmt) -> bool {
     let kind = drop.remove_type();
-    kind == ObjectType::ObjectView
-        || is_routine_kind(kind)
+    matches!(
+        kind,
+        ObjectType::ObjectView
+            | ObjectType::ObjectSequence
+            | ObjectType::ObjectType
+            | ObjectType::ObjectDomain
+    ) || is_routine_kind(kind)
         || drop.behavior() == ast::DropBehavior::DropCascade
+}
+
+fn drops_if_there(command: &ast::Node) -> bool {
+    unpack!(command, AlterTableCmd)
+        .is_ok_and(|it| it.subtype() == AlterTableType::AtDropColumn && it.missing_ok)
 }
 
 fn may_take_rights(option: &ast::Node) -> bool {

@@ -223,6 +223,8 @@ fn a_number_costs_one_round_trip_and_none_beside_the_snapshot_of_a_lone_insert()
     let (drawn, given) = ("INSERT INTO u (n) VALUES (#), (#)", "INSERT INTO u VALUES (#, #), (#, #)");
     let alone = (time("", drawn) - time("", given)) / snapshot;
     assert!(alone < 0.3, "a lone insert waits {alone} round trips longer for its number");
+    let of_one_row = (time("", "INSERT INTO u (n) VALUES (#)") - time("", given)) / snapshot;
+    assert!(of_one_row < 0.3, "one row waits {of_one_row} round trips longer for its number");
 }
 
 #[test]
