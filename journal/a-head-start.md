@@ -42,6 +42,11 @@ An ordinary role's latency over a round trip of 40 ms, with each role in network
 | Before | 2.1 | 1.2 | 5.7 | 6.9 | 4.7 | 3.6 |
 | After | 2.1 | 1.2 | 5.6 | **4.7** | 4.6 | 3.4 |
 
+## What went wrong
+
+A statement that had waited for its row was still tentative, and so took a head start when it ran again. A buyer who had lost a seat then waited a round trip for checks that were of no use. A trace of a contested pipeline showed it.
+Only a statement that has read nothing gets one now. The same trace showed a check that had been refused in the queue, and was not made again until `COMMIT`. It is now made beside the rerun's lookups.
+
 ## What it costs
 
 A head start that is refused wastes its lookups and its checks, and gives its intents back at once, since the holder of its row may want them. A statement that is refused more than one time in five gets none until that changes.

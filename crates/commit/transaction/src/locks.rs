@@ -362,6 +362,10 @@ impl Transaction {
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
     async fn prepare_rerun(&self, keys: &[&Key], mode: QueueMode, news: News) -> Result<()> {
         self.state().undo_statement();
+        if self.state().predictor.has_checked_ahead() {
+            // That check was of the old rows. The next run makes another, beside its lookups.
+            self.abandon_early_checks(&mut self.state());
+        }
         self.move_for_rerun(keys[0].clone(), news.epoch).await.inspect_err(|error| match error {
             Error::Conflict(key) if keys.contains(&key) => self.learn_from_loss(key),
             _ => {}

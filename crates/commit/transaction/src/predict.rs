@@ -80,6 +80,8 @@ pub(crate) struct Predictor {
     has_checked_ahead: bool,
     /// The early grants are those of a head start, and cover more than its first lock.
     has_head_start: bool,
+    /// It has read a row or been run again. A head start would now only hold up an answer that may be at hand.
+    has_begun: bool,
     foresight: Foresight,
     /// How many statements the client has sent, and its routines have run since the last of those.
     statements: u8,
@@ -281,17 +283,27 @@ impl Predictor {
 
     /// The client's statement is going to run again, and its routines with it.
     pub fn undo_statement(&mut self) {
+        self.note_beginning();
         let Some(outer) = self.outer.take() else { return };
         (self.values, self.last_statement) = (outer.values, outer.last_statement);
         (self.shape, self.inner_statements, self.foresight) = (None, 0, Foresight::Partial);
         self.lesson.iter_mut().for_each(|lesson| lesson.truncate(outer.moments));
     }
 
+    pub fn note_beginning(&mut self) {
+        (self.has_begun, self.due_lock) = (true, None);
+    }
+
+    pub fn has_checked_ahead(&self) -> bool {
+        self.has_checked_ahead
+    }
+
     /// Whether a head start is due or has been taken, whose check covers more than the first lock's would.
     pub fn checks_all_at_once(&self, is_tentative: bool) -> bool {
         let is_locked = |key: &Key| self.due_lock.as_ref().is_some_and(|(keys, _)| keys.contains(key));
         let goes_further = |expected: &Expected| expected.keys.iter().any(|(key, _)| !is_locked(key));
-        self.has_head_start || is_tentative && self.due_check.as_ref().is_some_and(goes_further)
+        self.has_head_start
+            || is_tentative && !self.has_begun && self.due_check.as_ref().is_some_and(goes_further)
     }
 
     /// The lock to request, and the check to send if that lock's own will not do.

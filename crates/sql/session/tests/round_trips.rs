@@ -94,6 +94,21 @@ fn a_first_statement_sees_what_another_gateway_has_just_committed() {
 }
 
 #[test]
+fn a_buyer_who_has_waited_for_a_sold_seat_asks_no_other_checker() {
+    let (mut world, mut fan) = practised_shop();
+    let take = "UPDATE seats SET sold_to = 5150 WHERE event = 7 AND number = 150 AND sold_to IS NULL";
+    let mut rival = world.set_up(&format!("BEGIN; {take}"));
+    world.ask(&mut fan, "SET ledgerline.trace = on");
+    world.ask(&mut fan, "BEGIN");
+    let sell = async {
+        rival.wait(20).await;
+        rival.ask("COMMIT").await
+    };
+    let answer = world.cluster.block_on(futures_util::future::join(fan.ask(take), sell)).0;
+    assert!(answer.contains("UPDATE 0") && !answer.contains("head start"), "{answer}");
+}
+
+#[test]
 fn a_trace_shows_each_wait_of_a_commit_in_order() {
     let (mut world, mut fan) = practised_shop();
     world.ask(&mut fan, "SET ledgerline.trace = on");

@@ -83,7 +83,7 @@ impl Transaction {
         else {
             return true;
         };
-        if tentative.read.is_empty() && predictor.checks_all_at_once(true) {
+        if predictor.checks_all_at_once(true) {
             return false;
         }
         let is_reserved = |key: &&Key| {
@@ -99,6 +99,7 @@ impl Transaction {
             };
             tentative.read.push(key.clone());
         }
+        predictor.note_beginning();
         true
     }
 
