@@ -44,6 +44,8 @@ const STALE: Duration = timing::MAX_DELAY;
 const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
 /// A file that goes in beside a compaction makes the next one longer, and soon none gets to the last level.
 const MOST_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(3);
+/// The waits of attachments that follow each other add up. They end here, well before builders give up.
+const MOST_LAG_FOR_COMPACTION: Duration = Duration::from_secs(10);
 const LEAST_RESERVE_BYTES: u64 = reserve_bytes(0);
 /// Old versions may always take this much, so that transactions can go on reading from a full disk.
 const LEAST_HISTORY_BYTES: u64 = LEAST_RESERVE_BYTES / 16;
@@ -353,8 +355,10 @@ impl<E: Engine> Storage<E> {
                             context.now + timing::RESOLUTION * u32::from(progress == Progress::Waiting)
                         );
                     }
-                    if self.attaching_since.take().is_some() {
-                        // Their builders are waiting to hear that the rows are safe.
+                    // Their builders are waiting to hear that the rows are safe. The next attachment's flush will do.
+                    let attaches =
+                        |it: &Pending| matches!(it, Pending::Epoch(it) if !it.attachments.is_empty());
+                    if self.attaching_since.take().is_some() && !self.backlog.iter().any(attaches) {
                         self.flusher.needed_commits = self.store.commits();
                     }
                     self.copier.note_applied(pending.epoch, pending.changes);
@@ -389,7 +393,8 @@ impl<E: Engine> Storage<E> {
         }
         let Some(attaching) = &self.store.attaching else { return Ok(true) };
         self.flusher.needed_commits = self.flusher.needed_commits.max(attaching.commits);
-        let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION);
+        let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION)
+            && self.newest_known < pending.epoch.after(MOST_LAG_FOR_COMPACTION);
         let is_yet_to_ingest = attaching.commits > 0 && !self.store.index.is_ingesting();
         if is_yet_to_ingest && is_patient && self.store.engine.is_compacting()? {
             return Ok(false);

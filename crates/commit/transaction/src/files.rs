@@ -24,6 +24,9 @@ const SETTLING_TIMEOUT: Duration = Duration::from_secs(30);
 
 enum Safety {
     Safe,
+    /// Too many replicas have yet to answer for that epoch. Another attachment would only queue behind this one.
+    Behind,
+    /// Too many have yet to copy the rows.
     NotYet,
     Lost,
 }
@@ -111,6 +114,7 @@ impl Database {
     }
 
     /// Waits until the `keys` that were attached by `epoch` would outlast the loss of any machine. False if they must be attached again.
+    /// After an error it may be asked once more.
     pub async fn is_attached_safely(&self, keys: &KeyRange, epoch: Epoch) -> Result<bool> {
         // Whoever joins a range after this has to copy the rows before it counts.
         self.present_topology_version().await?;
@@ -118,7 +122,10 @@ impl Database {
         loop {
             match self.safety(keys, epoch).await {
                 Safety::Safe => return Ok(true),
-                Safety::NotYet if self.now() < give_up => self.sleep(timing::RETRY_INTERVAL).await,
+                Safety::Behind | Safety::NotYet if self.now() < give_up => {
+                    self.sleep(timing::RETRY_INTERVAL).await
+                }
+                Safety::Behind => return Err(STORAGE_IS_SLOW),
                 Safety::NotYet | Safety::Lost => return Ok(false),
             }
         }
@@ -136,10 +143,11 @@ impl Database {
             };
             let findings = join_all(range.all_replicas().map(ask)).await;
             let lacking = findings.iter().filter(|finding| !holds(finding)).count();
-            if lacking == findings.len() && findings.iter().all(Option::is_some) {
+            let silent = findings.iter().filter(|finding| finding.is_none()).count();
+            if lacking == findings.len() && silent == 0 {
                 return Safety::Lost;
             } else if lacking > usize::from(range.replicas.len() >= REPLICAS) {
-                return Safety::NotYet;
+                return if lacking == silent { Safety::Behind } else { Safety::NotYet };
             }
         }
         Safety::Safe

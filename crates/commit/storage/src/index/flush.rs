@@ -234,8 +234,14 @@ impl<S: Send + Sync + 'static> Index<S> {
         engine: &mut E,
     ) -> Result<()> {
         engine.ingest(file)?;
+        self.note_ingested(std::slice::from_ref(keys), engine)
+    }
+
+    fn note_ingested(&mut self, spans: &[KeyRange], engine: &mut impl Engine<Snapshot = S>) -> Result<()> {
         self.set_base(engine.commit()?);
-        self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
+        for keys in spans {
+            self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
+        }
         Ok(())
     }
 
@@ -261,10 +267,7 @@ impl<S: Send + Sync + 'static> Index<S> {
             }
         };
         self.flushes.ingesting = None;
-        self.set_base(engine.commit()?);
-        for keys in keys.ranges() {
-            self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
-        }
+        self.note_ingested(keys.ranges(), engine)?;
         Ok(Some(outcome))
     }
 }
