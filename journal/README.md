@@ -180,6 +180,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Stored SQL is bound once](stored-sql.md): text with a table of what each name meant
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [Loads through files](loads-through-files.md): `COPY`, imports and index builds are sorted on the gateway, and their rows cross a journal compressed
 - [Sorted files](sorted-files.md): bulk rows are sorted and compressed once, and all replicas attach them at one epoch
 - [Covering indexes, and cheaper loads](covering-indexes-and-cheaper-loads.md): included columns, and one scan in place of a bucket's lookups
 - [Large transactions](large-transactions.md): a write set that outgrows one entry is spilled to staged storage

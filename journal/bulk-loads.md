@@ -110,7 +110,7 @@ where it costs 0.6. The rewind now wipes a table's bucket at once if the snapsho
 **Full journals.** A simulator seed with tiny journals made two commits in each 1.4 s. A journal can drop its log only once storage has flushed, and storage flushed by the
 clock. With real sizes that caps a load at 2 GiB for each journal in 20 s. Counting bytes at storage would miss the idle node whose old flush holds everybody back, so a journal that is half full now asks all of storage to flush.
 
-**Ingesting sorted files** was designed and not built. An epoch's share of a load is far too small for a file, so storage would gather rows for some seconds. But every
+**Ingesting sorted files** was designed and not built then. [It has been since](loads-through-files.md), in another way. An epoch's share of a load is far too small for a file, so storage would gather rows for some seconds. But every
 epoch is a snapshot that can be read for five minutes, and those from before the ingestion would need the gathered rows kept in memory for as long.
 
 ## From 179 ms to about 167

@@ -3,7 +3,7 @@
 A restore sent every row through the journals, and each replica then sorted and compressed it several times. On the release build that cost 150 processor-seconds for a GB at 1 GB, and 204 at 3 GB, so 3 TB could not be loaded within any trial's budget.
 A prototype that built each file once had cost 10.
 
-So a restore builds files, which all replicas attach at one epoch. That costs 19 s for a GB at 3 GB. A restore can also generate the benchmark's history.
+So a restore builds files, which all replicas attach at one epoch. That costs 19 s for a GB at 3 GB. A restore can also generate the benchmark's history, and [clients' loads](loads-through-files.md) use the same attachments.
 
 ## What is built
 
@@ -14,7 +14,7 @@ So a restore builds files, which all replicas attach at one epoch. That costs 19
 | Receiving | `storage/arrivals.rs` | Pieces of 512 KB come as probes, and are written, checked and synced on another thread. At most 1,024 files wait, for ten minutes at most |
 | Attaching | `storage/store/attach.rs`, `Storage::attach` | Flushes, ingests, applies the epoch, and flushes again. A replica without the file stops holding the span, and the copier repairs it |
 | Its neighbours | `ahead.rs`, `gaps.rs`, `version.rs`, `copier.rs`, `cache/feeder.rs`, `throttled.rs` | Looking ahead, catching up, saved snapshots, copies under way, the gateway's cache and throttling all know of attachments |
-| The builder's side | `transaction/files.rs` | `send_file` needs a majority of each range. `is_attached_safely` waits until at most one replica or joiner lacks the rows on disk |
+| The builder's side | `transaction/files.rs` | `FileSender` needs a majority of each range. `is_attached_safely` waits until at most one replica or joiner lacks the rows on disk |
 | Restore | `backup/restore/files.rs` | Builds files of up to 64 MB of rows from any `Source`, within one bucket and one range. A standby's first copy goes the same way |
 | A generated history | `backup/restore/filler.rs`, `extract/generated.rs`, `ledgerline/backups/past_orders.rs` | A second source, which is merged with the backup's rows |
 | The simulator's oracle | `simulator/oracle.rs` | Overhears the pieces, and so checks every read of attached rows |
@@ -37,7 +37,7 @@ The orders have the shape of `bench load --history`, and not the same values. Ru
 
 **There are no masks.** The proposal had each replica ingest a file early, and hide its span from all readers until the epoch. That needs a new record, and a test in every path that reads the engine.
 But the index already reads an epoch before its last flush from the engine's older snapshot. So a flush just before the ingestion hides the file from all earlier epochs. The same flush records the span as *unsettled*, so a start deletes what a crash has left there.
-No path of reading has changed. The price is that the stream waits for a flush, while the store looks ahead and answers for other keys. **What that does to a sale has not been measured.** If it hurts, masks can replace it inside the store, with the same messages and the same attachment.
+No path of reading has changed. The price is that the stream waits for a flush, while the store looks ahead and answers for other keys. If that hurts a sale, masks can replace it inside the store, with the same messages and the same attachment.
 
 **The builder confirms afterwards,** since a move or a lost disk may race the attachment. It keeps the source until the rows are safe, and otherwise attaches again.
 
@@ -45,7 +45,7 @@ No path of reading has changed. The price is that the stream waits for a flush, 
 
 **The cursors stay.** They already fence late and rival runs, and let `--part` resume, so a restore needs neither tasks nor a lease. The attaching commit leaves a claim in the cursor. A second commit moves the cursor once the rows are safe, if the claim still stands.
 
-**A file may have several tables,** and the attachment has no checksum of rows. A file's bytes have one on their way. A standby that rebuilds files from runs will need the other.
+**A file may have several tables,** and the attachment has no checksum of rows. A file's bytes have one on their way.
 
 ## What went wrong
 
@@ -97,4 +97,5 @@ The ingestion also moved to another thread, since it takes several syncs, and al
 
 - Eleven stories in `storage/tests/stories/attachments.rs`, one of them on RocksDB, and the storm.
 - Eight tests in `backup/restore/files/tests.rs`, on the simulated cluster under its oracle. Every 7 ms of a load, a replica restarts, or loses its disk, or all restart. Others abandon the builder, or run two at once.
+- No test has yet caught the loss of one rule: that a crash amid a replacement leaves the row log of its keys open. So it has no mutant.
 - On real processes, a history is generated in two parts, of which one is killed and run again.
