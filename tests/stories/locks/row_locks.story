@@ -537,7 +537,7 @@
 [a] INSERT INTO t VALUES (1, 'x', 0);
 --> INSERT 0 1
 [a] CREATE FUNCTION try_int(raw text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
-        BEGIN RETURN raw::int; EXCEPTION WHEN invalid_text_representation THEN RETURN NULL; END $$;
+        DECLARE keeps_it_a_call int; BEGIN RETURN raw::int; EXCEPTION WHEN invalid_text_representation THEN RETURN NULL; END $$;
 --> CREATE FUNCTION
 [a] BEGIN;
 --> BEGIN

@@ -332,7 +332,7 @@ fn a_second_run_gives_back_what_its_caught_exception_had_locked() {
 fn a_caught_exception_gives_back_only_the_locks_of_its_block() {
     let routines = "
         CREATE FUNCTION careful(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
-        BEGIN RETURN 1 / n; EXCEPTION WHEN division_by_zero THEN RETURN 7; END $$;
+        DECLARE keeps_it_a_call int; BEGIN RETURN 1 / n; EXCEPTION WHEN division_by_zero THEN RETURN 7; END $$;
         CREATE FUNCTION second_try() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
             PERFORM FROM jobs WHERE id = 2 FOR SHARE;
             SELECT id INTO STRICT job FROM jobs WHERE id = 1 AND n = 9 FOR UPDATE;
