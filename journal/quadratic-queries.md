@@ -23,6 +23,33 @@
 | A new partition | Every sibling was made like its parent again | Only a change of the parent's shape does that |
 | A catalog query about one table | All rows of each system table were made | An equality on a key is handed down. After 48 such searches the table is made whole, and hashed |
 
+## What each gains
+
+These are the last 15 lines of [`benchmarks/queries`](../benchmarks/queries), and one with a computed list, on 100,000 orders. An ordinary role ran them on loopback, on eight cores. Each figure is the best of up to five runs in milliseconds, and both rounds are given.
+The old binary is optimized, and the new one is not, so the gains are understated. Each query meets one rule.
+
+| query | PostgreSQL 18 | before | after |
+|---|---|---|---|
+| 20,000 ids from a subquery's array | 9.5 | 3,547, 3,587 | 51, 43 |
+| 10,000 ids from `string_to_array` | 4.4 | 17,247, 13,082 | 32, 27 |
+| A moving total of 20,000 rows | 20 | 3,987, 3,698 | 81, 90 |
+| A join through `unnest` | 2.1 | 2,211, 2,205 | 13, 11 |
+| A page of a running total | 0.55 | 170, 214 | 3.9, 4.5 |
+| A page with `NOT EXISTS` | 0.51 | 118, 114 | 6.8, 4.7 |
+| A page joined to partitions | 0.42 | 101, 55 | 8.1, 3.9 |
+| `max` of partitions | 0.19 | 71, 41 | 19, 7.3 |
+| A page of a `UNION ALL` | 0.25 | 243, 112 | 3.3, 4.3 |
+| Sales by the hour | 0.30 | 539, 288 | 11, 3.8 |
+| `NOT MATERIALIZED` | 0.20 | 572, 189 | 0.49, 0.56 |
+| A function in SQL | 0.33 | 199, 128 | 0.30, 0.42 |
+| `IN` in an update | 0.32 | 218, 92 | 12, 2.4 |
+| `me() OR …` | 0.28 | 2.1, 0.89 | 0.69, 0.75 |
+| A list of rows | 25 | 55, 51 | 97, 92 |
+| A count over a left join | 0.19 | 1.7, 0.54 | 2.1, 1.1 |
+
+The last three were not slow before at this size, so they show no gain, and two are slower in the unoptimized build. Only their reproductions show those rules at work.
+Three queries still take over ten times PostgreSQL's time in both rounds: `max`, the page of a `UNION ALL`, and sales by the hour. Nothing was measured at ten times this size.
+
 ## Options that were not taken
 
 - **Sort a parameter's array when it is bound.** That misses a list from a subquery, a function or an outer row. The evaluator knows a list by its address instead, and keeps it so that no other gets that address.
