@@ -48,6 +48,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [What the fixes of 0.5 cost a checkout](the-cost-of-the-fixes-of-0.5.md): about a tenth more processor time, on a noisy host
 - [Failed runs of 0.5](failed-runs-of-0.5.md): each run of the suite or the drill that failed, and why
 - [Built, and not yet merged](built-and-not-merged.md): the patches that wait, if any do
+- [Testing the new commit path](testing-the-new-commit-path.md): what an independent reader found in passes, head starts, groups and files, and records under faults
 - [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 
 ## The fixes since 0.3
