@@ -204,7 +204,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Attacking the switch](attacking-the-switch.md): what a hostile review found, and what held
 - [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
-- [Heirs](heirs.md): warm standby checkers, and leaving a starved host within 0.3 s
+- [Heirs](heirs.md): warm standby checkers, and leaving a starved host sooner
 - [Why attempts went void](why-attempts-went-void.md): a deadline that a checker's stall used up
 - [Starved stores](starved-stores.md): which starved role costs the p99 most, and leaving a machine's stores together
 - [Two questions for real machines](two-questions-for-real-machines.md): what a beat costs a round trip, and whether steering settles

@@ -18,6 +18,16 @@
 
 The simulator's processors cost nothing, so the second row cannot show what warmth is worth. `tests/standbys.rs` checks that a takeover reads no history.
 
+**Real processes show no gain yet.** `benchmarks/resilience/run.py takeovers --rate 1200` stops a checker for good, or for 55 ms in every 57. The slowest commit, in ms, of two runs on a shared machine:
+
+| | before | after |
+|---|--:|--:|
+| Frozen | 276, 346 | 301, 300 |
+| Starved | 428, 622 | 599, 671 |
+
+At that rate a partition's history is short, so a cold start costs little. In three more runs the starved checker's partition moved after 0.29, 0.30 and 0.43 s, each time to a warm heir.
+The heir then waits for the locks, which the starved checker has to send. In the third run they did not come within 0.4 s, and were lost. That wait is the next thing to shorten.
+
 ## Why a debt
 
 One late answer proves nothing on a host that stalls for 40 ms. So each answer that is later than an allowance adds to a debt, and each earlier one pays some back. No answer adds more than 35 ms, and 80 ms is too much.

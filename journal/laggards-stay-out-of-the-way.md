@@ -12,6 +12,8 @@ Those must also have made durable all that the laggard has, so they are asked to
 
 Waiting for the journals to be trimmed, as before, took a minute. Trimming them sooner would have cost the backups and the standby cluster their margin.
 
+On real processes at 1,200 commits a second, a store that was frozen for 45 s was level within 0.3 s, before and after. So only a fleet's rate can show the gain.
+
 ## The row log
 
 A new replica still copies the log, and the old replicas stay until it has. Its peer reads each page on another thread. A store that is serving reads rests four times as long as each page took.
