@@ -177,6 +177,9 @@ impl PartitionAssignment {
 
     /// Names the heirs, and tells them of their keys.
     pub fn review_heirs(&mut self, topology: &Topology, config: &Config, now: Time, context: &mut Context) {
+        if !config.names_heirs {
+            return;
+        }
         let mut heirs = std::mem::take(&mut self.heirs);
         heirs.review(topology, |node| match self.checkers.contains_key(&node) {
             // It has had no time to report to this leader.

@@ -31,6 +31,8 @@ pub struct Config {
     /// Whether a start of the whole cluster waits for every node that may know a later cut, and a replica that has been
     /// out of touch for both its peers. On one machine, none can be away or be put back by itself.
     pub calls_roll: bool,
+    /// Whether standbys follow the keys that they would take over. Tests of a cold takeover turn it off.
+    pub names_heirs: bool,
 }
 
 impl Default for Config {
@@ -49,6 +51,7 @@ impl Default for Config {
             trim_interval: timing::RENEWAL_INTERVAL,
             cuts_bytes: limits::CHUNK_BYTES as u64,
             calls_roll: true,
+            names_heirs: true,
         }
     }
 }

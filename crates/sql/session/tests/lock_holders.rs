@@ -4,7 +4,7 @@ use crate::support::story::{tell, tell_at};
 use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select, select_all};
 use protocol::{NodeId, PartitionOwner, RangeMap, Role, Slot, SlotScope, Topology};
-use simulator::{Disturbance, Effect};
+use simulator::{Cluster, Disturbance, Effect};
 use std::time::Duration;
 use transaction::Isolation;
 
@@ -16,6 +16,11 @@ const SETUP: &str = "
 const READ_COMMITTED: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'";
 const TRY: &str = "SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT";
 const FREE: &str = "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED";
+
+/// A checker that is given keys knows nothing of their past.
+fn world_without_heirs() -> World {
+    World::on(Cluster::start_adjusted(|settings| settings.sequencer.names_heirs = false))
+}
 
 fn disturb(world: &mut World, from: Vec<NodeId>, effect: Effect, millis: u64) {
     let to = world.cluster.topology().nodes_in(Role::Checker).collect();
@@ -217,7 +222,7 @@ fn old_locks_are_vouched_for_by_the_checker_that_hands_them_over() {
 /// A transaction runs `first`, and a rival commits `meanwhile`. Then the keys go to a checker that knows nothing of
 /// that time, and the transaction runs `last`. Returns the answer to its commit.
 fn lock_after_a_move(first: &str, meanwhile: &str, last: &str) -> String {
-    let mut world = World::new();
+    let mut world = world_without_heirs();
     let mut rival = world.set_up(SETUP);
     let mut holder = world.connect();
     world.cluster.block_on(rival.wait(1000));
@@ -563,7 +568,7 @@ fn a_row_that_is_given_back_as_it_is_handed_over_and_then_offered_is_held_only_i
 /// The commit is ordered before the move, and acknowledged after its gateway has vouched for the lock.
 #[test]
 fn a_commit_whose_lock_has_moved_is_acknowledged_once_that_is_free() {
-    let mut world = World::new();
+    let mut world = world_without_heirs();
     let (mut holder, mut other) = (world.set_up(SETUP), world.connect());
     world.cluster.rearrange(give_all_keys_to_checker(0));
     world.cluster.block_on(other.wait(1000));
