@@ -14,6 +14,11 @@ Waiting for the journals to be trimmed, as before, took a minute. Trimming them 
 
 On real processes at 1,200 commits a second, a store that was frozen for 45 s was level within 0.3 s, before and after. So only a fleet's rate can show the gain.
 
+## Not landed: rebuilding a store from whole files
+
+[A patch](patches/lent-tables.patch) has a new replica take its peers' table files as they are, with its manual and its journal page. One lost store with 1 GB took 2.3 s of processor time, against 14.7 s by pages, and `verify` passed.
+It has not run on many machines, and no test catches its mutant "a borrower takes in tables that are ahead of it".
+
 ## The row log
 
 A new replica still copies the log, and the old replicas stay until it has. Its peer reads each page on another thread. A store that is serving reads rests four times as long as each page took.
