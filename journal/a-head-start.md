@@ -42,6 +42,19 @@ An ordinary role's latency over a round trip of 40 ms, with each role in network
 | Before | 2.1 | 1.2 | 5.7 | 6.9 | 4.7 | 3.6 |
 | After | 2.1 | 1.2 | 5.6 | **4.7** | 4.6 | 3.4 |
 
+## Locks that a client holds across statements
+
+The goal for an ORM's checkout, which locks a row and then sends six statements, was 1.5 times PostgreSQL's rate. **It is missed.** These are single runs over a round trip of 3 ms, of builds with little optimization, beside an optimized PostgreSQL, so they are low and rough.
+The second build also has other changes, and lacks the two corrections below.
+
+| times PostgreSQL's rate, with 48 and 480 clients | an ORM's checkout | a pipeline on four hot rows |
+|---|--:|--:|
+| A pass for plain tables only | 0.40, 0.62 | 0.29, 0.45 |
+| A pass for sequences too, and head starts | 0.50, 0.81 | 0.26, 0.17 |
+
+The pipeline's loss led to those corrections, and has not been measured since. A trace of the ORM's checkout shows one wait for each of a query, an insert and two draws, and then one for the check, which cannot begin before the last id is known.
+A pipeline's ids are still drawn one statement at a time, and a routine's second lock still waits for its first.
+
 ## What went wrong
 
 A statement that had waited for its row was still tentative, and so took a head start when it ran again. A buyer who had lost a seat then waited a round trip for checks that were of no use. A trace of a contested pipeline showed it.
