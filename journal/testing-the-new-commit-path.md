@@ -1,7 +1,8 @@
 # Testing the new commit path
 
 A model that wrote none of the code read passes, recovery, deltas, head starts, groups, sorted files, warm standbys and relays, as they were written. It tried the likeliest failures on real processes.
-**No acknowledged commit was lost, doubled or half applied.** It found one wrong answer, one hang and one small hole.
+**No acknowledged commit was lost, doubled or half applied.** It found one wrong answer, one hang and one small hole, and their authors have mended each.
+Groups are not merged. They, their fix and its test are [a patch](patches/groups-on-a-hot-row.patch).
 
 ## What was found
 
@@ -45,9 +46,9 @@ The first build has no head starts, loads through files or warm standbys, and it
 
 | breaches of the second record | what the record shows |
 |---|---|
-| B6 and D203, by one read | It took 4.7 s and was right. That was 90 s into a `scale`, with the cores 97% busy and an unoptimized build. **Its cause was not found** |
+| B6 and D203, by one read | It took 4.7 s and was right. That was 90 s into a `scale`, with the cores 97% busy and an unoptimized build. **Its cause was not found.** No other single read was as slow, and its gateway was running a load and a rewrite, so it may have been paced as long work |
 | Six requests without an answer (D9), and two listeners that heard no more (D33) | All were at a gateway whose machine was replaced, and the six began within 0.15 s before that. A machine that is gone closes no connection, [as the promises say](../docs/promises.md#the-limit-of-two-seconds). The judge excuses that only if a fault lasts 30 s |
-| An `UPDATE … WHERE k = 12` found no row at PostgreSQL's READ COMMITTED (D39) | A rival had meanwhile deleted that row and given another row its key. PostgreSQL finds none then either, since it rechecks only the row that it waited for. The judge's model goes by keys |
+| An `UPDATE … WHERE k = 12` found no row at PostgreSQL's READ COMMITTED (D39) | A rival had meanwhile deleted that row and given another row its key. PostgreSQL, on which that was tried, finds none then either. The judge's model goes by keys |
 
 ## The probes
 
@@ -63,6 +64,7 @@ Most ran on unoptimized builds of the authors' branches, on three overloaded cor
 | Files | Loads of 50 MB, partitioned too, and three indexes beside writers, under kills and pauses. Compares the indexes, a slot and a promoted standby with the table | Three runs. Two also scaled, and one began its backup midway | Held |
 | An index beside migrations | 12 other changes of its table during the scan | Once each, after a first run in which every build was refused for its function's language | Held. Three were refused with 0A000, and two ended after the build |
 | Healing | Wipes a store four times beside writers, and kills it while it copies | Two runs | Held, but only one heal of eight is known to have borrowed a peer's files |
+| Relays | 11 gateways, of which the last three are beyond those that the sequencer answers if they only read. No read may be older than an earlier answer, and no draw lower | 53,202 reads and 5,799 draws, under 44 kills and pauses | Held |
 | The rolling upgrade | Tickets and a load of 40 MB, from 0.4.1 to the end of `ledgerline upgrade` | Once | Held. No file was sent before the upgrade |
 | A forgotten cut | The test above | 9 rounds, and 3 on a build that still waited for the cut | Held in 6. The others had no acknowledged commit, so the test now sets its scene up to five times |
 
@@ -96,4 +98,4 @@ In the third, `SKIP LOCKED` passed over two rows that PostgreSQL's serial replay
 
 ## Not tried
 
-Relayed snapshots and the readers' replica were only read, since they need more than eight gateways. So were held draws beyond a few gateways, the recovery after an override, and an import's single `COPY`.
+The readers' own replica was not tried, since it needs machines that only store. The recovery after an override and an import's single `COPY` were only read.
