@@ -580,7 +580,9 @@ fn a_commit_whose_lock_has_moved_is_acknowledged_once_that_is_free() {
     let [checkers, journals] =
         [Role::Checker, Role::Journal].map(|role| Vec::from_iter(world.cluster.topology().nodes_in(role)));
     delay_stream(&mut world, checkers[0]);
-    hold(&mut world, &journals, &gateway, 160);
+    // Either could tell the gateway of its commit.
+    let routers = Vec::from_iter(world.cluster.topology().nodes_in(Role::Router));
+    hold(&mut world, &[journals, routers].concat(), &gateway, 160);
     let mut commit = Box::pin(holder.ask("COMMIT"));
     world.cluster.block_on(select(commit.as_mut(), Box::pin(other.wait(25))));
     world.cluster.rearrange(give_all_keys_to_checker(1));
