@@ -76,6 +76,7 @@ EXPLAIN SELECT id FROM orders o WHERE NOT EXISTS (SELECT FROM orders e WHERE e.f
 EXPLAIN UPDATE orders SET total = 0 WHERE id = 7 AND id IN (SELECT fan FROM orders WHERE total = 3);
 --> QUERY PLAN:text
 --> Update on orders
+-->   No Delta: it sets a value. Write a counter's change as n = n - x, where x calls nothing volatile and no subquery
 -->   ->  Index Scan using orders_pkey on orders
 -->         Index Cond: id = 7
 -->         Filter: (SubPlan 1)
