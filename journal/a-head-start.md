@@ -42,6 +42,8 @@ An ordinary role's latency over a round trip of 40 ms, with each role in network
 | Before | 2.1 | 1.2 | 5.7 | 6.9 | 4.7 | 3.6 |
 | After | 2.1 | 1.2 | 5.6 | **4.7** | 4.6 | 3.4 |
 
+Without the kept cut, one run on eight quiet cores gave 2.0, 1.1, 4.4, 3.4, 3.2 and 3.2. The same build on overloaded cores gave 2.4, 1.7, 7.6, 4.9, 5.1 and 6.7.
+
 ## Locks that a client holds across statements
 
 The goal for an ORM's checkout, which locks a row and then sends six statements, was 1.5 times PostgreSQL's rate. **It is missed.** These are single runs over a round trip of 3 ms, of builds with little optimization, beside an optimized PostgreSQL, so they are low and rough.
