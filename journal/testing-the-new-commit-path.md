@@ -64,6 +64,7 @@ Most ran on unoptimized builds of the authors' branches, on three overloaded cor
 | Files | Loads of 50 MB, partitioned too, and three indexes beside writers, under kills and pauses. Compares the indexes, a slot and a promoted standby with the table | Three runs. Two also scaled, and one began its backup midway | Held |
 | An index beside migrations | 12 other changes of its table during the scan | Once each, after a first run in which every build was refused for its function's language | Held. Three were refused with 0A000, and two ended after the build |
 | Healing | Wipes a store four times beside writers, and kills it while it copies | Two runs | Held, but only one heal of eight is known to have borrowed a peer's files |
+| Late locks at a warm heir | A transaction reads, a rival commits, the checker is frozen, and the transaction locks. It must see the rival's work or get 40001 | 18 cases at each of 5 warm takeovers. Six earlier rounds killed the checker, and had no warm takeover | Held. The four cases with an outdated read got 40001 |
 | Relays | 11 gateways, of which the last three are beyond those that the sequencer answers if they only read. No read may be older than an earlier answer, and no draw lower | 53,202 reads and 5,799 draws, under 44 kills and pauses | Held |
 | The rolling upgrade | Tickets and a load of 40 MB, from 0.4.1 to the end of `ledgerline upgrade` | Once | Held. No file was sent before the upgrade |
 | A forgotten cut | The test above | 9 rounds, and 3 on a build that still waited for the cut | Held in 6. The others had no acknowledged commit, so the test now sets its scene up to five times |
@@ -93,7 +94,10 @@ In the third, `SKIP LOCKED` passed over two rows that PostgreSQL's serial replay
 | `a_number_costs_one_round_trip…` | It was weaker, since nothing bounded an insert of one row any more. Its author has added that bound |
 | `whatever_has_policies_or_looks_at_rights_always_asks` | As strict. Each case that now passes has a test of its loss |
 | The tests of stragglers | Stricter. All old cases are there, and one now names its second |
-| Functions that a table cannot call | As strict. Only the examples changed |
+| `lock_holders`, with no heirs | As strict for a cold takeover, but **none of them now tries a warm one,** which is the usual kind. The probe above did, once |
+| `lock_holders`, which now holds the receipt too | As strict |
+| Functions that a table cannot call, or that must stay calls | As strict. Only the examples changed |
+| `an_inlined_function_gives_the_rows_of_a_call` | Stricter. It compares both queries with the call |
 | `revokes_in_open_transactions.story` | As strict. It asks for the order that it had assumed |
 
 ## Not tried
