@@ -10,9 +10,10 @@ use std::ops::Range;
 /// Hidden, since they are only for trials. They mean what they do for `bench load`.
 #[derive(clap::Args)]
 pub struct PastOrders {
-    /// Add so many past orders to a backup of the benchmark's tables
+    /// Add so many past orders to a backup of the benchmark's tables [default: none]
     #[arg(long, hide = true, requires = "accounts", conflicts_with_all = ["table", "follow"], value_parser = value_parser!(i64).range(1..1 << 40))]
     history: Option<i64>,
+    /// How many accounts the backup has [default: none, which is only without --history]
     #[arg(long, hide = true, requires = "history", value_parser = value_parser!(i64).range(1..1 << 40))]
     accounts: Option<i64>,
     /// Unless this is 0, `orders` needs a last column `details`
