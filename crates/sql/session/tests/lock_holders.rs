@@ -232,6 +232,8 @@ fn lock_after_a_move(first: &str, meanwhile: &str, last: &str) -> String {
     assert_eq!(world.ask(&mut rival, "COMMIT"), "COMMIT");
     world.cluster.block_on(rival.wait(2000));
     world.cluster.rearrange(give_all_keys_to_checker(2));
+    // Until the news has spread, the old checker answers, and has the statement run on the rival's rows.
+    world.cluster.block_on(rival.wait(20));
     let answer = world.ask(&mut holder, last);
     // The new checker may have been told of the rival's lock. Then it is not left to the commit to find what was missed.
     if answer == "ERROR 40001" && meanwhile.contains("FOR UPDATE") && last.starts_with("SELECT") {
