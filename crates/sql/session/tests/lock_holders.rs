@@ -493,6 +493,23 @@ fn a_row_is_not_skipped_for_a_lock_that_has_ended() {
     }
 }
 
+#[test]
+fn a_later_statement_skips_no_row_for_a_commit_that_its_checker_has_yet_to_see() {
+    for (clause, expected) in [("", "1; 2"), ("LIMIT 1", "1")] {
+        let mut world = World::new();
+        let (mut holder, mut next) = (world.set_up(SETUP), world.connect());
+        world.ask(&mut holder, "BEGIN; UPDATE jobs SET note = 'x' WHERE id = 1");
+        world.ask(&mut next, "BEGIN; TABLE done");
+        world.cluster.block_on(holder.wait(20));
+        let routers = world.cluster.topology().nodes_in(Role::Router).collect();
+        disturb(&mut world, routers, Effect::Hold, 60);
+        assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
+        assert_eq!(world.ask(&mut next, &format!("{FREE} {clause}")), expected);
+        let left = if clause.is_empty() { "" } else { "2" };
+        assert_eq!(world.ask(&mut holder, &format!("SELECT concat(({FREE} LIMIT 1))")), left);
+    }
+}
+
 /// The last shard's routers are late, so that the checker hears of a new topology before it sees any commit.
 fn delay_stream(world: &mut World, checker: NodeId) {
     let late = world.cluster.topology().shards.values().last().unwrap().clone();

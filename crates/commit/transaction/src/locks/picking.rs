@@ -32,6 +32,8 @@ pub(super) struct Picked {
     pub taken: Vec<usize>,
     /// Nobody holds these, but they have changed since the snapshot.
     changed: Vec<usize>,
+    /// Somebody holds these, as far as their checkers know.
+    busy: Vec<usize>,
 }
 
 impl Transaction {
@@ -66,12 +68,12 @@ impl Transaction {
             let batch = &open[..open.len().min(MOST_KEYS_AT_ONCE)];
             let firsts: Vec<_> = batch.iter().map(|&row| rows[row].as_ref().first()).collect();
             let (wanted, firsts) =
-                (want - taken.len(), self.pick_some(&firsts, want - taken.len(), mode.queue_mode()).await?);
+                (want - taken.len(), self.pick_rows(&firsts, want - taken.len(), mode.queue_mode()).await?);
             let others = |&place: &usize| {
                 rows[batch[place]].as_ref().iter().skip(1).map(move |key| (place, Some(key)))
             };
             let (owners, others): (Vec<_>, Vec<_>) = firsts.taken.iter().flat_map(others).unzip();
-            let others = self.pick_some(&others, others.len(), mode.queue_mode()).await?;
+            let others = self.pick_rows(&others, others.len(), mode.queue_mode()).await?;
             let missed = (0..owners.len()).filter(|index| others.taken.binary_search(index).is_err());
             let failed: BTreeSet<usize> = missed.map(|index| owners[index]).collect();
             taken.extend(
@@ -142,6 +144,33 @@ impl Transaction {
         Err(rerun)
     }
 
+    /// As [`Self::pick_some`], but passes over no row for a holder that ended before the statement began.
+    ///
+    /// A commit is acknowledged before its checkers see it and free its locks. A checker catches up with the snapshot
+    /// before it calls a row busy, which is not enough if that is an earlier statement's.
+    async fn pick_rows(&self, candidates: &[Option<&Key>], want: usize, mode: QueueMode) -> Result<Picked> {
+        let mut picked = self.pick_some(candidates, want, mode).await?;
+        let (mut passed, is_too_few) = (std::mem::take(&mut picked.busy), picked.taken.len() < want);
+        passed.retain(|index| is_too_few || Some(index) < picked.taken.last());
+        let is_fresh = matches!(self.state().skipping, Skipping::Fresh);
+        if passed.is_empty() || is_fresh || self.isolation() == Isolation::ReadCommitted {
+            return Ok(picked);
+        }
+        passed.sort_unstable();
+        let keys = Vec::from_iter(passed.iter().map(|&index| candidates[index]));
+        let mut one_of_each = BTreeMap::new();
+        for &key in keys.iter().flatten() {
+            one_of_each.insert(self.database.checker_of(key).await?, key);
+        }
+        try_join_all(one_of_each.values().map(|key| self.database.await_stream_of_checker(key))).await?;
+        let again = Box::pin(self.pick_some(&keys, want, mode)).await?;
+        picked.changed.extend(again.changed.into_iter().map(|index| passed[index]));
+        picked.taken.extend(again.taken.into_iter().map(|index| passed[index]));
+        picked.taken.sort_unstable();
+        picked.taken.truncate(want);
+        Ok(picked)
+    }
+
     /// Holds the first `want` candidates that are free, provisionally. One that is `None` needs no lock.
     pub(super) async fn pick_some(
         &self,
@@ -172,6 +201,7 @@ impl Transaction {
             };
             picked.taken.extend(with(Pick::Taken).map(|index| indexes[index]));
             picked.changed.extend(with(Pick::Changed).map(|index| indexes[index]));
+            picked.busy.extend(with(Pick::Busy).map(|index| indexes[index]));
             (open, seem_free) = (with(Pick::Free).collect(), true);
         }
         picked.taken.extend((0..candidates.len()).filter(|index| indexes.binary_search(index).is_err()));
