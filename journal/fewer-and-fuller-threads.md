@@ -50,7 +50,7 @@ Sessions cannot move between threads. But if the threads shared fewer cores whil
 | With the cache, 16 threads | 19,373 | 898 |
 | With the cache, ten threads | 17,573 | 807 |
 
-Sharing cores gained nothing. Fewer threads take 5 to 17% less time for a commit, and make 9 to 14% fewer. With four times the clients, the 16 threads are nearly as cheap by themselves.
+Sharing cores gained nothing. Here fewer threads took 5 to 17% less time for a commit, and made 9 to 14% fewer. In the first table, ten threads saved 13% and lost only 3%. With four times the clients, the 16 threads are nearly as cheap by themselves.
 So a default of fewer threads would improve this figure, and serve fewer users. `--gateway-threads` remains for a machine that is shared with other work.
 
 ## Where it stands
