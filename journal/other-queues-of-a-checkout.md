@@ -1,6 +1,6 @@
 # Other queues of a checkout
 
-Four smaller changes from issue 72. Each removes a wait or a failure that PostgreSQL does not have.
+Each of these four smaller changes removes a wait or a failure that PostgreSQL does not have.
 
 | problem | decision |
 |---|---|
