@@ -41,6 +41,7 @@ Each has about 110 clients, five machines in network namespaces and eight quiet 
 |---|--:|--:|--:|--:|--:|---|
 | 6412a3ae, optimized | 7601 | 191,650 | 10 | 1.715 s | 0.37 s | Held |
 | 62ae31f9 and healing from table files, unoptimized | 7602 | 229,387 | 10 | 4.728 s | 0.44 s | **11 breaches,** of which 2 count |
+| c2e73f61, optimized | 7603 | 262,929 | 11 | 6.806 s | 0.34 s | **Failed B6 and D203,** by three reads. All else held |
 
 The first build has no head starts, loads through files or warm standbys, and its commits still wait for a kept cut. The second has all of those. **Neither has groups,** which the recorder's slot would turn off anyway.
 
@@ -49,6 +50,14 @@ The first build has no head starts, loads through files or warm standbys, and it
 | B6 and D203, by one read | It took 4.7 s and was right. That was 90 s into a `scale`, with the cores 97% busy and an unoptimized build. **Its cause was not found.** No other single read was as slow, and its gateway was running a load and a rewrite, so it may have been paced as long work |
 | Six requests without an answer (D9), and two listeners that heard no more (D33) | All were at a gateway whose machine was replaced, and the six began within 0.15 s before that. A machine that is gone closes no connection, [as the promises say](../docs/promises.md#the-limit-of-two-seconds). The judge excuses that only if a fault lasts 30 s |
 | An `UPDATE … WHERE k = 12` found no row at PostgreSQL's READ COMMITTED (D39) | A rival had meanwhile deleted that row and given another row its key. PostgreSQL, on which that was tried, finds none then either. The judge's model goes by keys |
+
+**The third record** is of all that was merged, but for the later fix of `SKIP LOCKED`. No commit was lost, and no answer was wrong. Three reads gave the right rows after 6.8, 5.9 and 2.6 s.
+The first two were in a rolling restart, with the cores 97% busy, and the third was at a machine that was losing packets. All three, and the slow read of the second record, were joins of eight rows by key. No other single read took 2 s.
+**The cause was not found.** One guess is that they were taken for long work, whose wait for a step has no deadline. The first record had that pacing too, with the cores 69% busy, and held.
+
+On that build the tests of a repeated migration and of a forgotten cut hold too.
+
+`SKIP LOCKED` has since been found to skip a row whose holder's commit a lagging checker had yet to see. That may be what the third failed run of Tickets saw, which was then a real flaw and was dismissed too soon.
 
 ## The probes
 
@@ -99,6 +108,8 @@ In the third, `SKIP LOCKED` passed over two rows that PostgreSQL's serial replay
 | Functions that a table cannot call, or that must stay calls | As strict. Only the examples changed |
 | `an_inlined_function_gives_the_rows_of_a_call` | Stricter. It compares both queries with the call |
 | `revokes_in_open_transactions.story` | As strict. It asks for the order that it had assumed |
+| `lock_after_a_move`, which now waits 20 ms | As strict for the new checker, and no assertion changed. It no longer asks at the moment of the move, where a new row and `COMMIT` are right too. Heirs were not the cause, so `names_heirs` could go, and these tests would then try a warm takeover |
+| `everyday_queries_take_their_indexes` | As strict. It gains a line of `EXPLAIN` |
 
 ## Not tried
 
