@@ -31,13 +31,14 @@ UNCOUNTED = ("gateway_wait_", "gateway_statement_", "gateway_row_", "process_", 
 
 
 def machine():
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, _, iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     devices = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     # The busiest device, because a tunnel's packets are also those of the device beneath it.
     packets = max((int(device[2]) + int(device[10]) for device in devices if device[0] != "lo"), default=0)
     wire_bytes = max((int(device[1]) + int(device[9]) for device in devices if device[0] != "lo"), default=0)
-    busy = user + nice + system + irq + softirq
-    return {"busy": busy * PERCENT_PER_TICK, "steal": steal * PERCENT_PER_TICK, "packets": packets, "wire_mb": wire_bytes / 1e6}
+    kernel = system + irq + softirq
+    ticks = {"busy": user + nice + kernel, "kernel": kernel, "iowait": iowait, "steal": steal}
+    return {name: count * PERCENT_PER_TICK for name, count in ticks.items()} | {"packets": packets, "wire_mb": wire_bytes / 1e6}
 
 
 def disk():

@@ -16,6 +16,7 @@ However a trial ends, each host then runs `host.py stop`.
 """
 
 import contextlib
+import json
 import os
 import shlex
 import signal
@@ -29,7 +30,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from string import Template
 
-from here import NAME
+from here import NAME, OUT, keep
 
 HOST_PY = Path(__file__).with_name("host.py")
 PORT = int(os.environ.get("FLEET_TRIAL_PORT", "9390"))
@@ -119,18 +120,20 @@ class Meeting:
 
 def main(path: str, hosts: list[str]) -> str | None:
     lines = list(parse(Path(path).read_text()))
+    OUT.mkdir(parents=True, exist_ok=True)
     meeting = Meeting(hosts)
     began = time.monotonic()
     try:
         if not meeting.all_held(True, began + GATHERING_S):
             return "the hosts did not meet"
-        for steps in lines:
+        for number, steps in enumerate(lines):
             title = " & ".join(shlex.join(step.arguments)[:80] for step in steps)
             if meeting.leads:
                 print(f"== {time.monotonic() - began:.0f} s: {title}", flush=True)
-            deadline = time.monotonic() + max(step.seconds for step in steps)
+            deadline, step_began = time.monotonic() + max(step.seconds for step in steps), time.time()
             with ThreadPoolExecutor(len(steps)) as pool:
                 held = all(pool.map(Step.run, steps))
+            keep("steps", json.dumps({"step": number, "title": title, "began": step_began, "ended": time.time()}) + "\n")
             if not meeting.all_held(held, deadline):
                 return f"the trial ends, since this failed on some host: {title}"
     finally:
