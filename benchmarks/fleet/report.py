@@ -17,6 +17,8 @@ ROLES = ("gateway", "storage", "checker", "router", "journal", "sequencer")
 LATENCIES = ("commit", "refusal", "read")
 MEASURES = {"busy": "busy %", "steal": "steal %", "lateness": "lateness, us", "packets": "packets/s", "gap": "switch's gap, us"}
 TRAFFIC = {"wire_mb": "network, MB/s", "written_mb": "written, MB/s", "disk_reads": "disk reads/s", "disk_read_ms": "their ms/s"}
+LINK_COLUMNS = ("data out", "bare out", "data in", "bare in", "repeated")
+BUYERS_COMMITS_PER_S = 100
 
 
 def read(directories, pattern):
@@ -133,6 +135,21 @@ def round_trip(samples, window):
         "local gaps": wait_ms("storage", "switch/local_requests") + wait_ms("gateway", "switch/local_answers"),
     }
     return parts | {"nodes and hand-offs": wait_ms("gateway", "lookup") - sum(parts.values())}
+
+
+def describe_links(samples, window):
+    """The packets of the mean host of each role. A gateway that commits counts as a buyer."""
+    roles = defaultdict(list)
+    for lines in samples.values():
+        for line in (lines[at] for at in window if "links" in lines.get(at, {})):
+            is_buyer = line["counts"].get("gateway", {}).get("gateway_commits_total", 0) > BUYERS_COMMITS_PER_S
+            present = [role for role in ("gateway", *ROLES) if role in line["processes"]]
+            roles["buyer" if is_buyer else next(iter(present), "none")].append(line)
+    for role, lines in sorted(roles.items()):
+        yield f"packets a second at a {role}'s host: {mean(line['packets'] for line in lines):.0f}; {', '.join(LINK_COLUMNS)}"
+        for kind in sorted({kind for line in lines for kind in line["links"]}):
+            columns = zip(*(line["links"][kind] for line in lines if kind in line["links"]))
+            yield f"  {kind:18}" + "".join(f"{sum(column) / len(lines):7.0f}" for column in columns)
 
 
 def layout(samples, window):
@@ -283,6 +300,7 @@ def main():
     faults = [it | {"recovery_s": recovery_s(run["timeline"], it["at"])} for it in events if run["began"] <= it["at"] < ended]
     subscriber = [it["event"] for it in events if it["at"] < first and it["event"].startswith("subscriber")]
     lines = list(describe(run, figures, used, faults, pauses))
+    lines += describe_links(samples, window)
     lines += ["a subscriber was frozen when the round began"] * (subscriber[-1:] == ["subscriber frozen"])
     print(*lines, sep="\n")
 

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from here import HOME, NAME, OUT, Metrics, nodes, started, stat
+from links import Links
 
 PAGE_BYTES = os.sysconf("SC_PAGESIZE")
 SECTOR_BYTES = 512
@@ -92,7 +93,7 @@ class Rates:
         return round(max(0, count - before) / (now - then))
 
 
-def sample(metrics, rates):
+def sample(metrics, links, rates):
     line = {"at": int(time.time()) - 1, "cores": os.cpu_count(), "processes": {}, "messages": {}, "waits": {}, "counts": {}}
     line |= {name: rates.of(name, count) for name, count in (machine() | disk()).items()}
     others = {pid: name for name in ("supervisor", "bench", "faults", "sampler") for pid in started(name)}
@@ -102,6 +103,9 @@ def sample(metrics, rates):
             line["processes"].setdefault(role, []).append([cpu, int(fields[21]) * PAGE_BYTES >> 20])
             if role not in ("supervisor", "sampler", "faults"):
                 add_waits(line, f"core/{role}", [rates.of((pid, unit), it) for unit, it in enumerate(run_queue(pid, role))])
+    for kind, ends, totals in links.read() if line["at"] % PAGE_INTERVAL_S == 1 else ():
+        sums = line.setdefault("links", {}).setdefault(kind, [0] * len(totals))
+        sums[:] = [sums[column] + rates.of((ends, column), total) for column, total in enumerate(totals)]
     switch = metrics.read(metrics.switch)
     if switch:
         for stage in (stage for name, stage in switch if name == "switch_waits_total"):
@@ -132,12 +136,12 @@ def sample(metrics, rates):
 
 
 def main():
-    metrics, rates = Metrics(), Rates()
+    metrics, links, rates = Metrics(), Links(), Rates()
     # A file for each life, since one that is cut off cannot be continued.
     with gzip.open(OUT / f"{NAME}.{time.time():.0f}.samples.gz", "wt") as samples:
         while True:
             time.sleep(1 - time.time() % 1)
-            print(json.dumps(sample(metrics, rates), separators=(",", ":")), file=samples, flush=True)
+            print(json.dumps(sample(metrics, links, rates), separators=(",", ":")), file=samples, flush=True)
 
 
 if __name__ == "__main__":
