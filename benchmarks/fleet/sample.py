@@ -8,6 +8,7 @@ import gzip
 import json
 import os
 import time
+from itertools import pairwise
 from pathlib import Path
 
 from here import HOME, NAME, OUT, Metrics, nodes, started, stat
@@ -40,6 +41,21 @@ def machine():
     kernel = system + irq + softirq
     ticks = {"busy": user + nice + kernel, "kernel": kernel, "iowait": iowait, "steal": steal}
     return {name: count * PERCENT_PER_TICK for name, count in ticks.items()} | {"packets": packets, "wire_mb": wire_bytes / 1e6}
+
+
+def stolen_ticks():
+    """The time that the host has withheld from each core."""
+    return [int(line.split()[8]) for line in Path("/proc/stat").read_text().splitlines()[1:] if line.startswith("cpu")]
+
+
+def wait_for_next_second():
+    """Returns the ticks that were stolen meanwhile in each tenth of the second, and those stolen from each core."""
+    second, readings = int(time.time()), [stolen_ticks()]
+    for tenth in range(1, 11):
+        time.sleep(max(0, second + tenth / 10 - time.time()))
+        readings.append(stolen_ticks())
+    by_tenth = [sum(late) - sum(early) for early, late in pairwise(readings)]
+    return {"stolen_by_tenth": by_tenth, "stolen_by_core": [late - early for early, late in zip(readings[0], readings[-1])]}
 
 
 def disk():
@@ -140,8 +156,8 @@ def main():
     # A file for each life, since one that is cut off cannot be continued.
     with gzip.open(OUT / f"{NAME}.{time.time():.0f}.samples.gz", "wt") as samples:
         while True:
-            time.sleep(1 - time.time() % 1)
-            print(json.dumps(sample(metrics, links, rates), separators=(",", ":")), file=samples, flush=True)
+            stolen = wait_for_next_second()
+            print(json.dumps(sample(metrics, links, rates) | stolen, separators=(",", ":")), file=samples, flush=True)
 
 
 if __name__ == "__main__":
