@@ -3,6 +3,10 @@ import json
 from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
+from typing import Any
+
+Op = dict[str, Any]  # one line of a record
+Record = dict[str, list[Op]]  # its lines, by their kinds
 
 
 def load(directory):

@@ -35,6 +35,7 @@ class Wire:
     async def connect(cls, url, **parameters):
         self, parts = cls(), urlsplit(url)
         self.reader, self._transport = await asyncio.open_connection(parts.hostname, parts.port)
+        self.statements = {}
         await self.secure(parts.hostname)
         parameters = dict(user=parts.username, database=parts.path[1:]) | parameters
         self.send(message(b"", struct.pack(">I", 3 << 16) + "".join(f"{name}\0{value}\0" for name, value in parameters.items()).encode() + b"\0"))
@@ -104,6 +105,18 @@ class Wire:
         self.send(b"".join(message(b"P", b"\0" + text.encode() + b"\0\0\0") + message(b"B", bytes(8)) + message(b"E", struct.pack(">xI", most_rows))
                            for text in statements) + message(b"S" if sync else b"H"))
         return await self.answers(answers, None if sync else len(answers) + len(statements))
+
+    async def prepared_pipeline(self, texts, types, values):
+        """Every statement gets the same parameters. Each is prepared once, beforehand."""
+        for text in texts:
+            if text not in self.statements:
+                name = f"p{len(self.statements)}\0".encode()
+                self.send(message(b"P", name + text.encode() + struct.pack(f">xH{len(types)}I", len(types), *types)) + message(b"S"))
+                await self.answers([])
+                self.statements[text] = name
+        values = struct.pack(">HH", 0, len(values)) + b"".join(struct.pack(">I", len(str(value))) + str(value).encode() for value in values) + bytes(2)
+        self.send(b"".join(message(b"B", b"\0" + self.statements[text] + values) + message(b"E", bytes(5)) for text in texts) + message(b"S"))
+        return await self.answers([])
 
     async def execute(self, text):
         self.send(message(b"Q", text.encode() + b"\0"))
