@@ -38,8 +38,11 @@ thread_local! {
 #[derive(Clone, Copy)]
 pub(crate) enum Break {
     For(Duration),
-    /// For as long as the host wants a long statement to rest after this slice.
-    After(Duration),
+    /// For as long as the host wants a long statement to rest after this slice, up to the longest.
+    After {
+        slice: Duration,
+        longest: Duration,
+    },
 }
 
 /// A poll in progress, as its checkpoints see it. It lies at the base of the fiber's stack.
@@ -86,7 +89,7 @@ impl Running<'_> {
         let yielder = match (self.yielder, length) {
             (Some(yielder), _) => yielder,
             (None, Break::For(duration)) => return std::thread::sleep(duration),
-            (None, Break::After(_)) => return,
+            (None, Break::After { .. }) => return,
         };
         self.leave();
         let _reenter = Reenter(self);
@@ -179,7 +182,7 @@ impl<'a, F: Future> Governed<'a, F> {
             CoroutineResult::Yield(length) => {
                 let mut pause = match length {
                     Break::For(duration) => host.pause(duration),
-                    Break::After(slice) => host.rest_after(slice),
+                    Break::After { slice, longest } => host.rest_after(slice, longest),
                 };
                 if pause.as_mut().poll(task).is_ready() {
                     task.waker().wake_by_ref();

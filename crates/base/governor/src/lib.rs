@@ -50,7 +50,10 @@ pub use memory::{
     Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
     release_free_memory, set_process_limit,
 };
-pub use priority::{Priority, count_time_elsewhere, is_beside_traffic, is_long, is_urgent, without_rests};
+pub use priority::{
+    Priority, count_rest, count_work_elsewhere, is_beside_traffic, is_long, is_urgent, rest_left,
+    without_rests,
+};
 pub use turns::{Pace, STEPS_PER_TURN, in_turns};
 pub use working_set::{WorkingSet, boxed, pinned, prefetch};
 
@@ -70,8 +73,8 @@ pub trait Host {
         false
     }
 
-    /// Waits until a long statement, which has had the thread for `slice`, may have it again.
-    fn rest_after(&self, _slice: Duration) -> Pause {
+    /// Waits until a long statement, which has had the thread for `slice`, may have it again. That takes the `longest` time at most.
+    fn rest_after(&self, _slice: Duration, _longest: Duration) -> Pause {
         self.pause(Duration::ZERO)
     }
 
@@ -123,8 +126,8 @@ pub struct Governor {
     running_micros: Cell<u64>,
     /// While that is being counted: when the latest poll began, or the counting if that was later.
     counted_from: Cell<Option<i64>>,
-    /// What the present statement has cost, but for any last part of a slice.
-    work_micros: Cell<u64>,
+    /// That of the present statement.
+    effort: Cell<priority::Effort>,
     priority: Cell<Priority>,
     /// The session is within [`without_rests`].
     takes_no_rests: Cell<bool>,
@@ -142,7 +145,7 @@ impl Governor {
             is_stoppable: Cell::new(false),
             running_micros: Cell::new(0),
             counted_from: Cell::new(None),
-            work_micros: Cell::new(0),
+            effort: Cell::default(),
             priority: Cell::default(),
             takes_no_rests: Cell::new(false),
             last_job: RefCell::default(),
@@ -168,7 +171,7 @@ impl Governor {
     #[inline]
     pub fn begin_statement(&self, limits: Limits) {
         self.limits.set(limits);
-        self.work_micros.set(0);
+        self.effort.take();
         self.account.begin_statement();
     }
 

@@ -40,8 +40,8 @@ impl Host for World {
         self.is_awaited.get()
     }
 
-    fn rest_after(&self, slice: Duration) -> Pause {
-        self.pause(slice)
+    fn rest_after(&self, slice: Duration, longest: Duration) -> Pause {
+        self.pause(slice.min(longest))
     }
 
     fn is_cancelled(&self) -> bool {
@@ -83,8 +83,8 @@ fn only_a_long_statement_rests_and_only_beside_clients_who_do_not_wait_for_it() 
         assert_eq!(run(Limits::NONE, || stoppable(spin), meanwhile), Err(Stop::Cancelled));
         !rested.is_zero()
     };
-    assert_eq!([rests(10, true, false), rests(100, false, false), rests(100, true, true)], [false; 3]);
-    assert!(rests(100, true, false));
+    assert_eq!([rests(390, true, false), rests(450, false, false), rests(450, true, true)], [false; 3]);
+    assert!(rests(450, true, false));
 }
 
 #[test]

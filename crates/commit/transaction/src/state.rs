@@ -184,6 +184,8 @@ pub(crate) struct State {
     pub notifications: Seldom<crate::stream::notifications::Sent>,
     /// The two marks below are those of a statement that has ended.
     pub is_between_statements: bool,
+    /// The statement has begun, and is no [short read](short_read) any more.
+    has_outgrown_short_read: bool,
     statement_reads: usize,
     statement_writes: usize,
     /// What the write set took when the last statement ended.
@@ -448,7 +450,7 @@ impl Transaction {
             Some(permit) => (permit, Duration::ZERO),
             None => {
                 if governor::is_long() {
-                    drop(rarely(|| self.database.await_step()).await);
+                    drop(rarely(|| self.database.await_step_of_read()).await);
                     self.database.charge_step(Cost::of_reading(0, 0));
                 }
                 self.database.admit(class, self.count_wait(Duration::ZERO)).await?
@@ -491,6 +493,7 @@ impl Transaction {
         state.searches.begin_statement();
         state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
+        state.has_outgrown_short_read = false;
         state.statements.begin();
         state.schema.begin_statement();
         self.settle_queue_entries(&mut state);
@@ -550,7 +553,7 @@ impl Transaction {
     pub fn end_statement(&self) {
         let mut state = self.state();
         state.waited = Duration::ZERO;
-        state.short_read = None;
+        (state.short_read, state.has_outgrown_short_read) = (None, false);
         state.is_between_statements = true;
         self.park_permit(&mut state);
         state.take_retraction_back();
@@ -869,13 +872,13 @@ impl Transaction {
     ) -> Result<Answers> {
         // The gateway's own transaction is either awaited, or part of a step that has had its turn.
         let is_step = governor::is_long() && !self.is_internal();
-        let _permit = if is_step { Some(self.database.await_step().await) } else { None };
+        let _permit = if is_step { Some(self.database.await_step_of_read().await) } else { None };
         let answers = self.look_up(items, lookup, earlier).await?;
         let cost = Cost::of_answers(answers.iter().flatten());
         if governor::is_long() {
             self.database.charge_step(cost);
         }
-        governor::count_time_elsewhere(cost.time());
+        cost.count_for_statement();
         Ok(answers)
     }
 

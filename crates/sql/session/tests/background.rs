@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::support::{Connection, World};
 use futures_util::future::{Either, join, select};
+use protocol::Role;
 
 /// Its slices take no simulated time, and its rests do.
 const LONG: &str = "SELECT count(md5(n::text)) FROM generate_series(1, 2000000) n";
@@ -71,5 +72,68 @@ fn a_long_statement_does_not_give_way_while_its_lock_is_awaited() {
     for lock in ["UPDATE", "SHARE"] {
         let awaited = time(&format!("SELECT FROM t WHERE id = 1 FOR {lock}"));
         assert!(alone > 2 * awaited, "{alone:?}, and {awaited:?} before FOR {lock}");
+    }
+}
+
+/// The order of this join is in doubt, so its planning samples both tables.
+const JOIN: &str = "SELECT count(*) FROM wide, numbers WHERE i BETWEEN 8 AND 15 AND k = i";
+
+fn set_up_join(world: &mut World) -> Connection {
+    world.set_up(
+        "CREATE TABLE numbers (i int PRIMARY KEY, team int); CREATE INDEX ON numbers (team);
+         CREATE TABLE wide (k int, pad text) PARTITION BY RANGE (k);
+         CREATE TABLE first PARTITION OF wide (PRIMARY KEY (k)) FOR VALUES FROM (0) TO (1200);
+         CREATE TABLE last PARTITION OF wide (PRIMARY KEY (k)) DEFAULT;
+         INSERT INTO numbers SELECT i, i / 8 FROM generate_series(0, 1599) i;
+         INSERT INTO wide SELECT i, repeat(md5(i::text), 100) FROM numbers",
+    )
+}
+
+#[test]
+fn a_read_of_few_rows_does_not_queue_behind_long_work() {
+    let few_long_rows = "SELECT sum(length(md5(pad))) FROM letters";
+    for read in [JOIN, few_long_rows] {
+        let mut world = World::new();
+        let gateway = set_up_join(&mut world);
+        let (mut session, database) = (gateway.neighbour(), &gateway.database);
+        let letters = "CREATE TABLE letters AS SELECT repeat(pad, 10) AS pad FROM wide WHERE k < 200";
+        world.ask(&mut session, letters);
+        let load = async || {
+            loop {
+                let _permit = database.await_step().await;
+                database.charge_step(transaction::Cost::of_time(SECOND / 10));
+                gateway.wait(1).await;
+            }
+        };
+        let time = time_beside_clients(&mut world, &gateway, async {
+            select(pin!(join(load(), load())), pin!(session.run(read))).await;
+        });
+        assert!(time < SECOND / 2, "{time:?} for {read}");
+    }
+}
+
+#[test]
+fn the_waits_of_a_sample_count_towards_the_limit_of_its_read() {
+    let mut world = World::new();
+    let mut session = set_up_join(&mut world);
+    world.ask(&mut session, "CREATE FUNCTION joined() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM wide, numbers WHERE i BETWEEN 8 AND 15 AND k = i); END'");
+    for read in [JOIN, "SELECT joined()"] {
+        let mut session = world.connect();
+        world.ask(&mut session, "SELECT FROM numbers WHERE i = 1");
+        let database = session.database.clone();
+        let (began, mut answer) = (database.now(), pin!(session.ask(read)));
+        let mut run_for = |world: &mut World, time| {
+            matches!(world.cluster.block_on(select(&mut answer, pin!(database.sleep(time)))), Either::Left(_))
+        };
+        // Storage stands still for 0.9 s at a time, and runs for a moment in between.
+        loop {
+            world.cluster.pause(Role::Storage);
+            let is_answered = run_for(&mut world, SECOND * 9 / 10);
+            world.cluster.resume(Role::Storage);
+            if is_answered || run_for(&mut world, SECOND / 10_000) {
+                break;
+            }
+        }
+        assert!(database.now() - began < 2 * SECOND, "{:?} for {read}", database.now() - began);
     }
 }

@@ -41,39 +41,50 @@ const PERMITS: usize = 16;
 
 /// About how much processor time a step takes, on all machines together. It need only be right to within a factor of two or three.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Cost(Duration);
+pub struct Cost {
+    time: Duration,
+    rows: usize,
+}
 
 impl Cost {
     /// Of work on this thread.
     pub fn of_time(time: Duration) -> Cost {
-        Cost(time)
+        Cost { time, rows: 0 }
     }
 
     /// Of one exchange, in which storage has looked at `rows`, and has sent `bytes`.
     pub fn of_reading(rows: usize, bytes: usize) -> Cost {
-        Cost(Duration::from_nanos(100_000 + 500 * rows as u64 + 4 * bytes as u64))
+        Cost { time: Duration::from_nanos(100_000 + 500 * rows as u64 + 4 * bytes as u64), rows }
     }
 
     /// Of one commit, or of one file that the stores take in.
     pub fn of_writing(rows: usize, bytes: usize) -> Cost {
-        Cost(Duration::from_nanos(500_000 + 3_000 * rows as u64 + 15 * bytes as u64))
+        Cost { time: Duration::from_nanos(500_000 + 3_000 * rows as u64 + 15 * bytes as u64), rows }
     }
 
-    pub(crate) fn time(self) -> Duration {
-        self.0
+    /// Counts it towards making the running statement a long one.
+    pub(crate) fn count_for_statement(self) {
+        governor::count_work_elsewhere(self.time, self.rows);
     }
 
     pub(crate) fn of_answers<'a>(answers: impl Iterator<Item = &'a Answer>) -> Cost {
-        let size = |answer: &Answer| match answer {
-            Answer::Page(page) => {
-                (page.examined.max(page.rows.len()), page.rows.iter().map(|(_, row)| row.len()).sum())
+        /// A search costs as much as so many further rows of a scan.
+        const ROWS_PER_SEARCH: usize = 8;
+        let (mut scanned, mut searches, mut bytes) = (0, 0, 0);
+        for answer in answers {
+            match answer {
+                Answer::Page(page) => {
+                    scanned += page.examined.max(page.rows.len());
+                    bytes += page.rows.iter().map(|(_, row)| row.len()).sum::<usize>();
+                }
+                Answer::Row(row) => {
+                    searches += 1;
+                    bytes += row.as_ref().map_or(0, |row| row.len());
+                }
+                _ => scanned += 1,
             }
-            // A search costs more than the next row of a scan.
-            Answer::Row(row) => (8, row.as_ref().map_or(0, |row| row.len())),
-            _ => (1, 0),
-        };
-        let (rows, bytes) = answers.map(size).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-        Cost::of_reading(rows, bytes)
+        }
+        Cost { rows: scanned + searches, ..Cost::of_reading(scanned + ROWS_PER_SEARCH * searches, bytes) }
     }
 }
 
@@ -134,7 +145,7 @@ impl Background {
         now < self.has_clients_until.max(self.is_unsure_until)
     }
 
-    fn charge(&mut self, Cost(time): Cost, now: Time) {
+    fn charge(&mut self, Cost { time, .. }: Cost, now: Time) {
         if self.is_pacing(now) {
             let room = now + LONGEST_DEBT - self.bucket.ready_at().clamp(now, now + LONGEST_DEBT);
             let micros = time.as_micros() as u64;
@@ -244,6 +255,14 @@ impl Database {
         self.await_step_until(Time::NEVER).await
     }
 
+    /// The same, for a statement's reading. That waits only in proportion to what the statement has done.
+    pub(crate) async fn await_step_of_read(&self) -> Permit {
+        let (began, longest) = (self.now(), governor::rest_left().min(timing::CLIENT_ABSENCE));
+        let permit = self.await_step_until(began + longest).await;
+        governor::count_rest(self.now() - began);
+        permit
+    }
+
     /// The same, for work that must go on at a `deadline` whatever it costs.
     pub(crate) async fn await_step_until(&self, deadline: Time) -> Permit {
         let is_urgent = || self.now() >= deadline || governor::is_urgent();
@@ -267,10 +286,10 @@ impl Database {
     }
 
     /// Charges for a `slice` of the thread, and waits for the next. No wait is so long that a lock or a time limit would notice.
-    pub fn await_slice(&self, slice: Duration) -> impl Future<Output = ()> + use<> {
+    pub fn await_slice(&self, slice: Duration, longest: Duration) -> impl Future<Output = ()> + use<> {
         // Its own clients have no other thread to turn to, so this one's time counts for more.
         self.charge_step(Cost::of_time(slice * OWN_THREAD_WEIGHT));
-        let (turn, longest) = (self.queue_for_step(), self.sleep(timing::STALL));
+        let (turn, longest) = (self.queue_for_step(), self.sleep(longest.min(timing::STALL)));
         async move { _ = select(pin!(turn), pin!(longest)).await }
     }
 

@@ -70,7 +70,7 @@ impl Transaction {
             state.writes.iter().len() + state.loaded.iter().count()
         };
         let cost = Cost::of_writing(rows, self.entry_bytes());
-        governor::count_time_elsewhere(cost.time());
+        cost.count_for_statement();
         if !self.is_internal() {
             self.database.await_step().await;
         }

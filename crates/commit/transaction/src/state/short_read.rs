@@ -28,9 +28,7 @@ pub(crate) struct ShortRead {
     rows: usize,
     /// What is left of the scans that have had a page cut short. With too many, the statement is long.
     unfinished: Vec<KeyRange>,
-    /// For how long some lookup or snapshot has gone unanswered. That is part of [`State::waited`].
-    unanswered: Duration,
-    /// The part of that which is given back at the next snapshot, since such waits do not add up.
+    /// The part of [`State::waited`] that is given back at the next snapshot, since such waits do not add up.
     usual_snapshot_wait: Duration,
     snapshots: usize,
     /// The short waits that count only while the statement has taken few snapshots.
@@ -49,7 +47,6 @@ impl ShortRead {
     fn count_snapshot(&mut self, wait: Duration, distance: Duration) {
         self.rows += 1;
         self.snapshots += 1;
-        self.unanswered = self.unanswered + wait - self.usual_snapshot_wait;
         let short_wait = if wait < timing::FAILURE_TIMEOUT { wait } else { Duration::ZERO };
         if self.snapshots <= MOST_EXCHANGES {
             self.usual_snapshot_wait = short_wait.min(ROUND_TRIPS_PER_SNAPSHOT * distance);
@@ -61,6 +58,17 @@ impl ShortRead {
 
     fn has_become_long(&self) -> bool {
         self.exchanges > MOST_EXCHANGES || self.rows > MOST_ROWS || self.unfinished.len() > limits::SHORT_LIST
+    }
+}
+
+/// Gives a transaction its short read back when it is dropped.
+struct SetAside<'a>(&'a Transaction, Option<ShortRead>);
+
+impl Drop for SetAside<'_> {
+    fn drop(&mut self) {
+        if let Some(read) = self.1.take() {
+            self.0.state().short_read = Some(read);
+        }
     }
 }
 
@@ -94,12 +102,17 @@ impl Transaction {
         }
     }
 
-    /// Counts the wait for a `lookup` that precedes the statement against its timeout, but for the time in which rows arrive.
+    /// For a `lookup` that only prepares the statement, or a part of it. Its rows do not make a read long, and its wait counts
+    /// against the timeout of a short one, but for the time in which they arrive.
     pub async fn count_wait_for<T>(&self, lookup: impl Future<Output = T>) -> T {
         let arriving = || self.state().inflow.borrow().time;
         let (began, arriving_before) = (self.database.now(), arriving());
+        let short_read = SetAside(self, self.state().short_read.take());
         let answer = lookup.await;
-        self.count_wait((self.database.now() - began).saturating_sub(arriving() - arriving_before));
+        drop(short_read);
+        if !self.state().has_outgrown_short_read {
+            self.count_wait((self.database.now() - began).saturating_sub(arriving() - arriving_before));
+        }
         answer
     }
 }
@@ -113,7 +126,6 @@ impl State {
         read.rows += rows;
         let silence = (wait.end - wait.start.max(read.counted_until)).saturating_sub(arriving);
         if read.unfinished.is_empty() || silence >= STALL {
-            read.unanswered += silence;
             self.waited += silence;
         }
         read.counted_until = wait.end;
@@ -135,8 +147,8 @@ impl State {
     /// Gives the time back once the statement is long. Writers and patient reads have a limit of their own.
     fn end_short_read_if_long(&mut self) {
         let is_patient = self.statement_is_writing || self.reads_patiently;
-        if let Some(read) = self.short_read.take_if(|read| is_patient || read.has_become_long()) {
-            self.waited = self.waited.saturating_sub(read.unanswered);
+        if self.short_read.take_if(|read| is_patient || read.has_become_long()).is_some() {
+            (self.waited, self.has_outgrown_short_read) = (Duration::ZERO, true);
         }
     }
 }

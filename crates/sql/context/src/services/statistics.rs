@@ -3,6 +3,9 @@
 //! Nothing is stored, and nothing runs in the background. Rows are spread over buckets by a hash, so a few
 //! whole buckets are a fair sample, and reading them costs less than the statement that wants them. The same
 //! buckets are read each time, so a table that has not changed keeps its plans.
+//!
+//! A sample serves the whole thread, and may be far larger than what its statement reads. So it does not make that a long
+//! one, which would rest beside clients and lose its limit of two seconds. A statement that is short of time cuts it short.
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
@@ -12,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use planner::plan::{Assumption, Layout, Statistics};
-use protocol::message::read::Scan;
+use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fold, Goal, Group, Measure, Reduction};
 use protocol::row::{self, Columns};
 use protocol::term::Term;
@@ -31,6 +34,9 @@ const ENOUGH_ROWS: usize = 4096;
 /// The pages of one bucket that are read, and how many more are only counted. The rest is overlooked.
 const READ_PAGES: usize = 4;
 const COUNTED_PAGES: usize = 32;
+
+/// A statement with less time left than this needs it for its own rows.
+const LEAST_TIME_LEFT: Duration = Duration::from_millis(700);
 
 /// What is kept of each table, and for how many tables. The one that would expire first makes way.
 const KEPT_ROWS: usize = 1024;
@@ -138,7 +144,14 @@ impl Samples {
         }
         for &layout in &stale {
             layout.definitions.iter().for_each(|&definition| transaction.use_schema(definition));
+            if is_hurried(transaction) && self.get(layout).is_some() {
+                continue;
+            }
             let statistics = Rc::new(sample(transaction, layout).await?);
+            let is_whole = !is_hurried(transaction);
+            if !is_whole && self.get(layout).is_some() {
+                continue;
+            }
             let mut tables = self.tables.borrow_mut();
             let is_steady =
                 |old: &&Known| (old.statistics.rows - statistics.rows).abs() <= statistics.rows / 4.0;
@@ -152,7 +165,7 @@ impl Samples {
             let known = Known {
                 statistics,
                 types: types_of(layout).collect(),
-                expires: now + lifetime.min(LONGEST_LIFETIME),
+                expires: now + lifetime.min(if is_whole { LONGEST_LIFETIME } else { SHORTEST_LIFETIME }),
                 kept_until: now + SHORTEST_LIFETIME,
                 patience,
             };
@@ -165,12 +178,24 @@ impl Samples {
     }
 }
 
+fn is_hurried(transaction: &Transaction) -> bool {
+    transaction.time_left() < LEAST_TIME_LEFT
+}
+
+async fn scan(transaction: &Transaction, scans: &[Scan]) -> Outcome<Vec<Page>> {
+    Ok(transaction.count_wait_for(transaction.scan(scans, Reading::Schema)).await?)
+}
+
 async fn sample(transaction: &Transaction, layout: &Layout) -> Outcome<Statistics> {
+    governor::without_rests(take_sample(transaction, layout)).await
+}
+
+async fn take_sample(transaction: &Transaction, layout: &Layout) -> Outcome<Statistics> {
     let bucket = |bucket| KeyRange::with_prefix(Key::new(bucket, layout.indexes[0].storage, &[]));
     let glances: Vec<_> =
         (0..=u8::MAX).map(|at| Scan { limit: GLANCE_ROWS, ..Scan::whole(bucket(at)) }).collect();
     let (mut rows, mut large) = (Vec::new(), Vec::new());
-    for (glance, page) in glances.iter().zip(transaction.scan(&glances, Reading::Schema).await?) {
+    for (glance, page) in glances.iter().zip(scan(transaction, &glances).await?) {
         match page.rest {
             Some(_) => large.push(glance.range.clone()),
             None => rows.extend(page.rows.into_iter().map(|row| row.1)),
@@ -181,6 +206,9 @@ async fn sample(transaction: &Transaction, layout: &Layout) -> Outcome<Statistic
         let next = (2 * visited).max(FIRST_BUCKETS).min(large.len());
         counted += read_buckets(transaction, &large[visited..next], &mut rows).await?;
         visited = next;
+        if is_hurried(transaction) {
+            break;
+        }
     }
     let buckets_per_visit = large.len().max(1) as f64 / visited.max(1) as f64;
     let total =
@@ -215,9 +243,9 @@ async fn read_buckets(
     let (mut ranges, mut counted) = (buckets.to_vec(), 0);
     for round in 0..READ_PAGES + COUNTED_PAGES {
         let reduction = (round >= READ_PAGES).then(|| count.clone());
-        let scan = |range| Scan { reduction: reduction.clone(), bulk: true, ..Scan::whole(range) };
-        let scans: Vec<_> = ranges.drain(..).map(scan).collect();
-        for page in transaction.scan(&scans, Reading::Schema).await? {
+        let scan_of = |range| Scan { reduction: reduction.clone(), bulk: true, ..Scan::whole(range) };
+        let scans: Vec<_> = ranges.drain(..).map(scan_of).collect();
+        for page in scan(transaction, &scans).await? {
             if reduction.is_some() {
                 let folded =
                     page.groups.iter().flat_map(|group| Group::read_partials(&group.partials).flatten());
@@ -226,6 +254,9 @@ async fn read_buckets(
                 rows.extend(page.rows.into_iter().map(|row| row.1));
             }
             ranges.extend(page.rest);
+        }
+        if ranges.is_empty() || is_hurried(transaction) {
+            break;
         }
     }
     Ok(counted)

@@ -44,8 +44,8 @@ impl governor::Host for Thread {
         self.services.database.is_beside_clients()
     }
 
-    fn rest_after(&self, slice: Duration) -> Pause {
-        Box::pin(self.services.database.await_slice(slice))
+    fn rest_after(&self, slice: Duration, longest: Duration) -> Pause {
+        Box::pin(self.services.database.await_slice(slice, longest))
     }
 
     fn is_awaited(&self) -> bool {
