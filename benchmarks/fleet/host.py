@@ -10,7 +10,9 @@
   sql STATEMENT             On the leading host, run it with psql
   interrupt                 End this host's part of the benchmark. A load can go on with --resume
   disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, kill the sequencer's leader, or lose a store's host
-  calm                      End every disturbance
+  calm                      End every disturbance, and the consumer
+  slot [drop]               On the leading host, make a slot of logical replication, or drop it
+  consume SECONDS           There, in the background, begin to read that slot after so long
   record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
   ledgerline ARGUMENT...    On the leading host, run status, verify or the like
   watch SECONDS             On the leading host, print a line whenever health changes, and storage's totals every 10 s
@@ -29,6 +31,7 @@ The leading host is the first that has a gateway. It prints the results, and the
   LEDGERLINE         the binary (default: target/release/ledgerline)
 """
 
+import gzip
 import hashlib
 import json
 import os
@@ -40,6 +43,7 @@ import sys
 import time
 from pathlib import Path
 
+import consume as consumer
 import disturb as disturbances
 from here import BINARY, CREDENTIALS, DATA, HOME, NAME, OUT, PLAN
 from here import birth, hosts, is_leading, keep, launch, nodes, port, run, started, url
@@ -128,7 +132,18 @@ def disturb(*arguments):
 
 
 def calm():
-    end(lambda: started("disturbance"), signal.SIGTERM)
+    end(lambda: started("disturbance") + started("consumer"), signal.SIGTERM)
+    if (lines := OUT / f"{NAME}.consumer.gz").exists():
+        print(gzip.decompress(lines.read_bytes()).decode(), end="")
+
+
+def slot(verb="create"):
+    return run(*consumer.options(), f"--{verb}-slot", binary="pg_recvlogical") if is_leading() else 0
+
+
+def consume(delay):
+    if is_leading():
+        launch("consumer", sys.executable, consumer.__file__, delay)
 
 
 def record(*options):
@@ -197,7 +212,7 @@ def end(survivors, number):
 
 
 def main(command="", *arguments):
-    functions = start, init, scale, bench, restore, sql, interrupt, disturb, calm, record, ledgerline, watch, logs, stop
+    functions = start, init, scale, bench, restore, sql, interrupt, disturb, calm, slot, consume, record, ledgerline, watch, logs, stop
     commands = {it.__name__: it for it in functions}
     if command not in commands:
         return __doc__
