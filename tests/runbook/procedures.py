@@ -117,7 +117,7 @@ def balance_the_load(site, _sale):
     shipped = (Path(__file__).parents[2] / "deploy/haproxy.cfg").read_text()
     servers = "".join(f"    server {it.host} {it.host}:{CLIENTS}\n" for it in gateways)
     file.write_text(re.sub(r"(?m)^ +server .*\n", "", shipped).replace("bind :5432", f"bind {balancer}:{CLIENTS}")
-                    .replace("port 8433", f"port {BALANCER}").replace("maxconn 8000", "maxconn 200") + servers)
+                    .replace("port 8433", f"port {BALANCER}").replace("fd-hard-limit 1048576", "maxconn 200") + servers)
     site.session().must("CREATE DATABASE balanced")
     url = gateways[0].url().replace("/ledgerline?", f"/balanced?hostaddr={balancer}&").replace("verify-full", "verify-ca")
     weight = lambda: subprocess.run(["curl", "-s", "-m5", f"{gateways[0].host}:{BALANCER}/ready"], capture_output=True, text=True).stdout.strip()

@@ -1,8 +1,10 @@
 # Built from deploy/Dockerfile, and pushed to a registry of yours.
 image: ledgerline:latest
+# Such as [{name: registry-key}].
+imagePullSecrets: []
 
-# The output of `ledgerline plan`, given by --set-file. Its hosts must be RELEASE-0.RELEASE, RELEASE-1.RELEASE and so
-# on, in that order, each with a gateway. There is one pod for each.
+# The output of `ledgerline plan`, given by --set-file. There is one pod for each host. The hosts are RELEASE-0.RELEASE,
+# RELEASE-1.RELEASE and so on, or RELEASE-GROUP-0.RELEASE and so on for each of several groups.
 clusterFile: ""
 
 # The Secret that holds what `ledgerline certificates` made. By default it is named after the release.
@@ -11,6 +13,9 @@ credentialsSecret: ""
 # While this is true, the sequencer's three pods found a new cluster if their disks are all empty. Set it for
 # the first installation only, and turn it off as soon as the pods are ready. That restarts nothing.
 newCluster: false
+
+# Who may log in from where, in the format of pg_hba.conf, given by --set-file. By default anybody may, with a password.
+hostRules: ""
 
 # Further options of `ledgerline run`, such as --storage-memory=4096.
 options: []
@@ -39,6 +44,11 @@ resources:
 onePodPerNode: true
 nodeSelector: {}
 tolerations: []
+# A host that has a zone in the cluster file runs only on the nodes on which this label has that value.
+zoneLabel: topology.kubernetes.io/zone
+
+# Other resources, disk, options, nodeSelector or tolerations for some groups, such as {gw: {disk: {size: 10Gi}}}.
+groups: {}
 
 # Of the Service for clients, RELEASE-sql.
 serviceType: ClusterIP

@@ -6,11 +6,15 @@ metadata:
 data:
   cluster.toml: | {{- .Values.clusterFile | nindent 4 }}
   new-cluster: {{ .Values.newCluster | quote }}
+  {{- with .Values.hostRules }}
+  pg_hba.conf: | {{- . | nindent 4 }}
+  {{- end }}
   # Runs before Ledgerline does. Only this sees all the machines' keys.
   prepare.sh: |
     set -eu
     umask 077
     for name in authority.pem password metrics-token revoked.pem; do cp "/secret/$name" /credentials; done
+    [ ! -e /secret/client-authority.pem ] || cp /secret/client-authority.pem /credentials
     cp "/secret/$HOST.pem" /credentials/node.pem
     cp "/secret/$HOST.key" /credentials/node.key
     if [ "$(cat /etc/ledgerline/new-cluster)" = true ] && [ ! -e /var/lib/ledgerline/data/topology ]; then

@@ -23,7 +23,7 @@ fn start_haproxy(fleet: &Fleet, shipped: &str) -> Process {
         .replace(":5433\n", &format!(":{}\n", fleet.port - 1))
         .replace(":5432", &format!(":{}", fleet.port))
         .replace("port 8433", &format!("port {}", fleet.port - 1))
-        .replace("maxconn 8000", "maxconn 200");
+        .replace("fd-hard-limit 1048576", "maxconn 200");
     let file = fleet.directory.path().join("haproxy.cfg");
     std::fs::write(&file, config).unwrap();
     let path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap());
