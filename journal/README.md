@@ -224,6 +224,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
 - [Formats that last, and upgrades without a stop](upgrades.md): the encoding by name, the cluster version, and the tests that remember each release
+- [An auditor's controls](an-auditors-controls.md): host rules, the PROXY protocol, wrong passwords, operators' logins and commands, and a removed machine's key
 - [Audits and certificates](audits-and-certificates.md): when a change is logged, and how certificates are renewed
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long
 

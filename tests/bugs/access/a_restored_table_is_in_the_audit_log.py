@@ -5,7 +5,6 @@ Cause: `own_session::open` (crates/operate/extract) runs the session in the comm
 shell has that variable too, and then to the terminal. By reading, the checks and indexes that `upgrade` renews go the same way.
 It showed in every run, and on 0.4.0. CONTROL=1 makes the copy by SQL, and holds.
 """
-# Expected to fail until its bug is fixed.
 import os
 import time
 

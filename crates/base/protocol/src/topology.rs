@@ -105,8 +105,19 @@ pub struct Topology {
     /// cut begins a generation, whoever makes it. From version 10 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_just_recovered: bool,
+    /// The machines that `scale` has taken out of the cluster. From version 10 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub removals: BTreeMap<String, Removal>,
     #[serde(skip)]
     pub lineage: Lineage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removal {
+    /// The machine may still have nodes, and `scale` itself may run there.
+    Begun,
+    /// The other machines refuse its key.
+    Done,
 }
 
 /// The cluster's part in a pair of a primary and a standby.
@@ -294,6 +305,7 @@ impl Topology {
             sealed_for: BTreeMap::new(),
             is_handed_over: false,
             has_just_recovered: false,
+            removals: BTreeMap::new(),
             unsealed: Epoch::default(),
             cold_starts: Vec::new(),
             distance: Duration::ZERO,

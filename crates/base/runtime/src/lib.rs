@@ -19,7 +19,7 @@ mod lateness;
 mod link;
 mod listener;
 pub mod log;
-mod machine;
+pub mod machine;
 mod mailbox;
 mod metrics;
 mod nap;
@@ -49,7 +49,7 @@ pub use metrics::{note_crashes, resident_bytes, watch_disk};
 pub use nearby::Nearby;
 pub use pin::{has_own_cores, keep_to_core, thread_times};
 pub use protocols::NoCommonProtocol;
-pub use security::{Certificates, Pem, Revocations, Security, Tls};
+pub use security::{Certificates, Pem, Revocations, Security, Tls, certified_name};
 pub use switch::{Switch, SwitchAddress};
 pub use vanished::{hang_up_if_vanished, is_all_received};
 

@@ -20,14 +20,21 @@ fn socket_for(address: &str) -> io::Result<(Socket, SockAddr)> {
 }
 
 /// Fails at once if nobody listens, or if the listener's backlog is full.
-pub fn dial(address: &str) -> io::Result<UnixStream> {
+pub(crate) fn dial(address: &str) -> io::Result<UnixStream> {
     let (socket, name) = socket_for(address)?;
     socket.connect(&name)?;
     of_our_own_user(UnixStream::from_std(socket.into())?)
 }
 
+/// The same without an event loop, and for a caller that trusts the listener with nothing.
+pub fn dial_blocking(address: &str) -> io::Result<std::os::unix::net::UnixStream> {
+    let (socket, name) = socket_for(address)?;
+    socket.connect(&name)?;
+    socket.set_nonblocking(false).map(|()| socket.into())
+}
+
 /// For a connection whose every message is to wake its reader.
-pub fn plain(socket: UnixStream) -> io::Result<Stream> {
+pub(crate) fn plain(socket: UnixStream) -> io::Result<Stream> {
     Ok(Box::new(local::Stream::new(socket.into_std()?)?))
 }
 

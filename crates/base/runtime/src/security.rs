@@ -13,7 +13,7 @@ use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use sha2::{Digest, Sha256, Sha384, Sha512};
@@ -34,7 +34,7 @@ pub struct Security {
 }
 
 /// The texts that a node's TLS is made from.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Pem {
     /// All that are trusted.
     pub authorities: String,
@@ -43,6 +43,10 @@ pub struct Pem {
     pub key: String,
     /// Any number of revocation lists.
     pub revoked: String,
+    /// Those that vouch for clients, and for no node. Without any, no client is asked for a certificate.
+    pub client_authorities: String,
+    /// The hosts that have been taken out of the cluster, one on each line. Their certificates count as revoked.
+    pub removed_hosts: String,
 }
 
 /// What one version of the [`Pem`] gives.
@@ -52,7 +56,7 @@ pub struct Tls {
     verifier: Arc<Verifier>,
     /// The revoked ones too.
     authorities: Arc<[CertificateDer<'static>]>,
-    /// For those who prove who they are in another way, such as a password.
+    /// For those who may prove who they are in another way, such as a password.
     pub from_clients: TlsAcceptor,
     /// The certificate's `tls-server-end-point` of RFC 5929, if its kind of signature has one.
     pub channel_binding: Option<Vec<u8>>,
@@ -81,13 +85,12 @@ impl TimeProvider for Calendar {
 
 impl Tls {
     pub fn new(pem: &Pem) -> Result<Tls, Error> {
-        let mut roots = RootCertStore::empty();
-        let revocations = Revocations::from_pem(&pem.revoked)?;
-        let authorities = sections::<CertificateDer>(&pem.authorities)?;
-        revocations.spare(&authorities).into_iter().try_for_each(|authority| roots.add(authority.clone()))?;
-        let (roots, provider) = (Arc::new(roots), provider());
         let chain: Vec<CertificateDer> = sections(&pem.chain)?;
         let (own, intermediates) = chain.split_first().ok_or("the node has no certificate")?;
+        let revocations = Revocations::from_pem(&pem.revoked)?.with_hosts(&pem.removed_hosts, own);
+        let authorities = sections::<CertificateDer>(&pem.authorities)?;
+        let (roots, provider) = (roots(&authorities, &revocations)?, provider());
+        let client_roots = self::roots(&sections(&pem.client_authorities)?, &revocations)?;
         let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())?;
         let verifier = Arc::new(Verifier {
             callees: WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?,
@@ -103,13 +106,24 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let server = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
+        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?;
         let from_peers = server
             .clone()
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let from_clients = server.with_no_client_auth().with_single_cert(chain, key)?;
+        let from_clients = if client_roots.is_empty() {
+            server.with_no_client_auth().with_single_cert(chain, key)?
+        } else {
+            let callers = WebPkiClientVerifier::builder_with_provider(client_roots, provider);
+            let clients =
+                Verifier { callers: callers.allow_unauthenticated().build()?, ..(*verifier).clone() };
+            let mut config =
+                server.with_client_cert_verifier(Arc::new(clients)).with_single_cert(chain, key)?;
+            // A resumed session would outlast its certificate.
+            (config.session_storage, config.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
+            config
+        };
         Ok(Tls {
             to_peers: Arc::new(to_peers).into(),
             from_peers: Arc::new(from_peers).into(),
@@ -126,6 +140,8 @@ impl Tls {
 impl Security {
     /// The name that a node's certificate must carry, whatever its host is called.
     pub const NODE_NAME: &str = "node.ledgerline.invalid";
+    /// What comes before the host in the common name of a certificate that Ledgerline issues.
+    pub const NAME_PREFIX: &str = "Ledgerline ";
 
     pub fn mutual_tls(certificates: Certificates) -> Security {
         Security { certificates: Some(certificates) }
@@ -157,6 +173,23 @@ impl Security {
         theirs.and_then(|theirs| verify_server_name(&theirs, &node_name())).map_err(io::Error::other)?;
         Ok(Screened::boxed(stream, certificates, &tls))
     }
+}
+
+fn roots(authorities: &[CertificateDer], revocations: &Revocations) -> Result<Arc<RootCertStore>, Error> {
+    let mut roots = RootCertStore::empty();
+    revocations.spare(authorities).into_iter().try_for_each(|authority| roots.add(authority.clone()))?;
+    Ok(Arc::new(roots))
+}
+
+/// The common name in the certificate that a client of [`Tls::from_clients`] has shown. Empty if that has none, or several.
+pub fn certified_name(connection: &rustls::ServerConnection) -> Option<String> {
+    Some(common_name(connection.peer_certificates()?.first()?).unwrap_or_default())
+}
+
+fn common_name(certificate: &[u8]) -> Option<String> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let [name] = Vec::from_iter(certificate.subject().iter_common_name())[..] else { return None };
+    name.as_str().ok().map(String::from)
 }
 
 fn node_name() -> ServerName<'static> {

@@ -4,9 +4,8 @@
 //! machine has one does not spend its time on being asked how it is.
 
 use crate::activity::Activity;
+use crate::guard::{Client, Guard, Refusal, Visitor};
 use crate::{Monitor, Scope};
-use base64::Engine;
-use futures_util::future::LocalBoxFuture;
 use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response, StatusCode, header};
@@ -15,10 +14,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
-use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::either::Either;
@@ -32,44 +29,10 @@ const GREETING_TIME: Duration = Duration::from_secs(5);
 /// How long the survey goes on after the last visit.
 const ATTENTION_SPAN: Duration = Duration::from_secs(300);
 
-/// What keeps strangers out.
-pub struct Guard {
-    pub certificates: runtime::Certificates,
-    pub passwords: Box<dyn Passwords>,
-    /// A bearer token that opens `/metrics` and nothing else.
-    pub metrics_token: Option<String>,
-}
-
-const OPERATOR: &str = "ledgerline";
-/// The SQLSTATE that a gateway logs for the same.
-const INVALID_PASSWORD: &str = "28P01";
-
-/// Knows the password of the user `ledgerline`, which may change.
-pub trait Passwords {
-    /// `None` if it cannot tell.
-    fn check<'a>(&'a self, password: &'a str) -> LocalBoxFuture<'a, Option<bool>>;
-
-    /// Runs for as long as the console does.
-    fn keep_current(&self) -> LocalBoxFuture<'_, Infallible>;
-}
-
-/// Why a request is not served.
-enum Refusal {
-    Stranger,
-    CannotTell,
-}
-
-/// Who has been let in.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Visitor {
-    Operator,
-    /// Has the token for metrics, and so is shown nothing of any row.
-    Scraper,
-}
-
 struct Console {
     monitor: Monitor,
     guard: Option<Guard>,
+    failures: login::Failures,
     activity: RefCell<Activity>,
     last_visit: Cell<Option<Instant>>,
 }
@@ -82,14 +45,19 @@ pub async fn serve(
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let console =
-        Rc::new(Console { monitor, guard, activity: RefCell::default(), last_visit: Cell::default() });
+    let console = Rc::new(Console {
+        monitor,
+        guard,
+        failures: Default::default(),
+        activity: RefCell::default(),
+        last_visit: Cell::default(),
+    });
     let mut connections = JoinSet::new();
     let mut strangers = VecDeque::<(AbortHandle, Rc<Cell<bool>>, Instant)>::new();
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     let mut upkeep = match &console.guard {
-        Some(guard) => guard.passwords.keep_current(),
+        Some(guard) => guard.accounts.keep_current(),
         None => Box::pin(std::future::pending()),
     };
     loop {
@@ -122,15 +90,19 @@ pub async fn serve(
 
 impl Console {
     async fn converse(self: Rc<Self>, socket: TcpStream, is_let_in: Rc<Cell<bool>>) -> io::Result<()> {
-        let client = socket.peer_addr()?;
+        let mut client = Client { address: socket.peer_addr()?, certified_name: None };
         let stream = match &self.guard {
             Some(guard) => {
                 let handshake = guard.certificates.current().from_clients.accept(socket);
-                Either::Left(tokio::time::timeout(GREETING_TIME, handshake).await??)
+                let stream = tokio::time::timeout(GREETING_TIME, handshake).await??;
+                client.certified_name = runtime::certified_name(stream.get_ref().1);
+                Either::Left(stream)
             }
             None => Either::Right(socket),
         };
-        let service = hyper::service::service_fn(|request| self.answer(request, client, &is_let_in));
+        let logged_in = RefCell::default();
+        let service =
+            hyper::service::service_fn(|request| self.answer(request, &client, &is_let_in, &logged_in));
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(GREETING_TIME)
@@ -143,31 +115,34 @@ impl Console {
     async fn answer(
         &self,
         request: Request<Incoming>,
-        client: SocketAddr,
+        client: &Client,
         is_let_in: &Cell<bool>,
+        logged_in: &RefCell<Option<String>>,
     ) -> Result<Response<Full<Bytes>>, Infallible> {
         let response = Response::builder()
             .header(header::CACHE_CONTROL, "no-store")
             .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
-        let (response, kind, body) = match self.admit(&request).await {
+        let (response, kind, body) = match self.admit(&request, client).await {
             Ok(visitor) => {
-                // As in SQL, a connection logs in once.
-                if !is_let_in.replace(true) && self.guard.is_some() && matches!(visitor, Visitor::Operator) {
-                    let client = client.to_string();
-                    tracing::info!(target: "audit", user = OPERATOR, client, application = "console", password = true, "logged in");
+                is_let_in.set(true);
+                // As in SQL, a user logs in once for a connection.
+                if let Visitor::Operator(Some(user)) = &visitor
+                    && logged_in.replace(Some(user.clone())).as_ref() != Some(user)
+                {
+                    let client = client.address.to_string();
+                    tracing::info!(target: "audit", user, client, application = "console", password = true, "logged in");
                 }
                 let (status, kind, body) = self.page(request.uri().path(), visitor).await;
                 (response.status(status), kind, body)
             }
             Err(Refusal::Stranger) => {
-                // A browser first asks without a password.
-                if let Some(offered) = request.headers().get(header::AUTHORIZATION) {
-                    let user = operators_password(offered.as_bytes()).map(|_| OPERATOR);
-                    tracing::warn!(user, %client, code = %INVALID_PASSWORD, reason = "the console was given a wrong password or token", "refused a login");
-                }
                 let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
                 let challenge = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="Ledgerline""#);
-                (challenge, "text/plain", "Sign in as ledgerline, with its password in SQL.\n".into())
+                (
+                    challenge,
+                    "text/plain",
+                    "Sign in as a superuser or a member of pg_monitor, with its password in SQL.\n".into(),
+                )
             }
             Err(Refusal::CannotTell) => {
                 let response =
@@ -181,16 +156,11 @@ impl Console {
         Ok(response.body(Full::new(body)).expect("the headers are valid"))
     }
 
-    async fn admit(&self, request: &Request<Incoming>) -> Result<Visitor, Refusal> {
-        let Some(guard) = &self.guard else { return Ok(Visitor::Operator) };
-        let offered = request.headers().get(header::AUTHORIZATION).ok_or(Refusal::Stranger)?.as_bytes();
-        if let Some(password) = operators_password(offered) {
-            let is_right = guard.passwords.check(&password).await.ok_or(Refusal::CannotTell)?;
-            return is_right.then_some(Visitor::Operator).ok_or(Refusal::Stranger);
-        }
-        let token = guard.metrics_token.as_ref().filter(|_| request.uri().path() == "/metrics");
-        let is_right = token.is_some_and(|token| offered.ct_eq(format!("Bearer {token}").as_bytes()).into());
-        is_right.then_some(Visitor::Scraper).ok_or(Refusal::Stranger)
+    async fn admit(&self, request: &Request<Incoming>, client: &Client) -> Result<Visitor, Refusal> {
+        let Some(guard) = &self.guard else { return Ok(Visitor::Operator(None)) };
+        // A browser first asks without a password, which is not worth a line in the log.
+        let offered = request.headers().get(header::AUTHORIZATION).ok_or(Refusal::Stranger)?;
+        guard.admit(offered.as_bytes(), request.uri().path(), client, &self.failures).await
     }
 
     async fn page(&self, path: &str, visitor: Visitor) -> (StatusCode, &'static str, Bytes) {
@@ -218,7 +188,7 @@ impl Console {
             "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
             "/console.js" => ok("text/javascript", include_str!("../page/console.js").into()),
             "/metrics" => {
-                ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(visitor == Visitor::Operator).into())
+                ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(visitor != Visitor::Scraper).into())
             }
             "/overview.json" => {
                 let (status, activity) = (self.monitor.status(), self.activity.borrow().summary());
@@ -236,10 +206,4 @@ impl Console {
             _ => (StatusCode::NOT_FOUND, "text/plain", "There is no such page.\n".into()),
         }
     }
-}
-
-/// The password in an `Authorization` header, if that is for the user `ledgerline`.
-fn operators_password(header: &[u8]) -> Option<String> {
-    let login = base64::prelude::BASE64_STANDARD.decode(header.strip_prefix(b"Basic ")?).ok()?;
-    String::from_utf8(login.strip_prefix(b"ledgerline:")?.to_vec()).ok()
 }

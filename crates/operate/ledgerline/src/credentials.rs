@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! authority.pem, password, metrics-token, revoked.pem    what every machine needs
+//! client-authority.pem                                   likewise, if the operator has put one there
 //! node.pem, node.key                                     an operator's identity, and that of `up`
 //! authority.key                                          issues and revokes certificates
 //! names                                                  every `--name` so far
@@ -15,6 +16,7 @@ use crate::cluster_file::ClusterFile;
 use crate::durable;
 use crate::privacy;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use login::HostRules;
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
@@ -31,6 +33,8 @@ use x509_parser::pem::parse_x509_pem;
 const AUTHORITY: &str = "authority.pem";
 /// Needed only to issue certificates, so it stays off the machines.
 const AUTHORITY_KEY: &str = "authority.key";
+/// Vouches for the certificates of clients.
+const CLIENT_AUTHORITY: &str = "client-authority.pem";
 const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
 /// Of the user `ledgerline`, in SQL and at the console, until `ALTER ROLE` changes or removes it.
@@ -81,7 +85,7 @@ impl Authority {
     fn certify(&self, owner: &str, names: &[String]) -> Result<(String, String)> {
         let always = [Security::NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
         let mut parameters = CertificateParams::new([names, &always].concat())?;
-        parameters.distinguished_name.push(DnType::CommonName, format!("Ledgerline {owner}"));
+        parameters.distinguished_name.push(DnType::CommonName, format!("{}{owner}", Security::NAME_PREFIX));
         parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
         // It signs each client's handshake, which takes ten times as long on the next larger curve.
@@ -131,39 +135,55 @@ impl Credentials {
         Credentials(self.0.join(MACHINES).join(host))
     }
 
-    pub fn security(&self) -> Result<Security> {
-        self.certificates().map(Security::mutual_tls)
+    pub fn security(&self, removed_hosts: Option<PathBuf>) -> Result<Security> {
+        self.certificates(removed_hosts).map(Security::mutual_tls)
     }
 
-    fn certificates(&self) -> Result<Certificates> {
+    fn certificates(&self, removed_hosts: Option<PathBuf>) -> Result<Certificates> {
         let (files, lists) = (self.clone(), self.0.join(REVOCATION_LIST));
         let read_revoked =
             move || String::from_utf8_lossy(&fs::read(&lists).unwrap_or_default()).into_owned();
-        Certificates::new(move || Ok(files.pem()?), read_revoked)
+        let read = move || {
+            // Damage must not keep a process from starting. The supervisor writes the file anew.
+            let removed_hosts = removed_hosts.iter().flat_map(fs::read_to_string).collect();
+            Ok(Pem { removed_hosts, ..files.pem()? })
+        };
+        Certificates::new(read, read_revoked)
             .map_err(|error| anyhow!("cannot use the certificates in {}: {error:#}", self.0.display()))
     }
 
-    /// All that [`Self::security`] is made from.
+    /// What this directory gives to [`Self::security`].
     pub fn pem(&self) -> Result<Pem> {
         Ok(Pem {
             authorities: self.read(AUTHORITY)?,
             chain: self.read(CERTIFICATE)?,
             key: self.read(KEY)?,
             revoked: self.read_if_there(REVOCATION_LIST)?.unwrap_or_default(),
+            client_authorities: self.read_if_there(CLIENT_AUTHORITY)?.unwrap_or_default(),
+            ..Pem::default()
         })
     }
 
-    pub fn console_guard(&self, passwords: impl console::Passwords + 'static) -> Result<console::Guard> {
+    pub fn console_guard(
+        &self,
+        accounts: impl console::Accounts + 'static,
+        rules: Option<HostRules>,
+    ) -> Result<console::Guard> {
         let token = self.read_if_there(METRICS_TOKEN)?.map(|token| token.trim_end().to_owned());
         Ok(console::Guard {
-            certificates: self.certificates()?,
-            passwords: Box::new(passwords),
+            certificates: self.certificates(None)?,
+            accounts: Box::new(accounts),
+            rules,
             metrics_token: token.filter(|token| !token.is_empty()),
         })
     }
 
-    pub fn gateway_guard(&self, cluster: &protocol::Topology) -> Result<gateway::Guard> {
-        Ok(gateway::Guard::new(self.certificates()?, &self.password()?, cluster))
+    pub fn gateway_guard(
+        &self,
+        rules: Option<HostRules>,
+        cluster: &protocol::Topology,
+    ) -> Result<gateway::Guard> {
+        Ok(gateway::Guard::new(self.certificates(None)?, &self.password()?, rules, cluster))
     }
 
     /// New ones in `path`, for a cluster that nobody is to reach but this process and its children.
@@ -237,7 +257,7 @@ impl Credentials {
         };
         // A trial, before any file is replaced.
         let (key, chain) = authority.certify(OPERATOR, &[])?;
-        let trial = Tls::new(&Pem { authorities, chain, key, revoked: String::new() });
+        let trial = Tls::new(&Pem { authorities, chain, key, ..Pem::default() });
         match trial.map_err(|error| anyhow!(error))?.flaw {
             Some(flaw) => {
                 bail!("what {AUTHORITY_KEY} signs as the first of {AUTHORITY} does not verify: {flaw}")
@@ -342,6 +362,11 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
         for name in [AUTHORITY, PASSWORD, METRICS_TOKEN, REVOCATION_LIST] {
             machine.write(name, &out.read(name)?)?;
         }
+        match out.read_if_there(CLIENT_AUTHORITY)? {
+            Some(text) => machine.write(CLIENT_AUTHORITY, &text)?,
+            None if machine.has(CLIENT_AUTHORITY) => durable::remove_file(&machine.0.join(CLIENT_AUTHORITY))?,
+            None => {}
+        }
     }
 
     println!("In {}:", out.0.display());
@@ -360,7 +385,7 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
             "The {PASSWORD} and the {METRICS_TOKEN} are new, and each machine takes them when it restarts."
         );
         println!(
-            "A machine refuses a revoked key once it has its new {REVOCATION_LIST}. Open connections last until it restarts."
+            "A machine refuses a revoked key once it has its new {REVOCATION_LIST}. It closes the connections that were made with it."
         );
     }
     Ok(())

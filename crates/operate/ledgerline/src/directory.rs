@@ -7,6 +7,7 @@
 //! machine.json         which machine of many this is
 //! founder              only from `init` until the cluster is founded
 //! replaced             only once the cluster has gone on without this directory
+//! removed-hosts        the machines whose keys are refused, once there are any
 //! running.json         what the supervisor runs, for its children and for the other commands
 //! running.spare        the same as of the last start, synced, in case a loss of power has emptied the other
 //! unfinished-restore   only while a backup is being loaded
@@ -54,6 +55,9 @@ pub struct Site {
     pub credentials: Option<Credentials>,
     #[serde(default)]
     pub tuning: Tuning,
+    /// The file of [`crate::removals`]. A cluster on one host has none.
+    #[serde(default)]
+    pub removed_hosts: Option<PathBuf>,
 }
 
 /// What only the operator knows about a machine.
@@ -113,6 +117,12 @@ pub struct Tuning {
     /// The most sessions that each gateway keeps. The last three are for superusers
     #[arg(long, value_name = "N", default_value_t = Tuning::default().max_connections, value_parser = clap::value_parser!(u16).range(1..=i64::from(gateway::MOST_SESSIONS)))]
     pub max_connections: u16,
+    /// Who may log in from where, in the format of pg_hba.conf. Changes to the file count within a second [default: anybody, with a password]
+    #[arg(long, value_name = "FILE", requires = "credentials", value_parser = |text: &str| std::path::absolute(text))]
+    pub host_rules: Option<PathBuf>,
+    /// The addresses or networks of load balancers that name their clients by the PROXY protocol. They then must [default: none]
+    #[arg(long, value_name = "NETWORK,…", value_delimiter = ',')]
+    pub proxy_from: Vec<login::Network>,
 }
 
 impl Default for Tuning {
@@ -136,6 +146,8 @@ impl Default for Tuning {
             beat: None,
             nap: None,
             max_connections: 30_000,
+            host_rules: None,
+            proxy_from: Vec::new(),
         }
     }
 }
@@ -161,6 +173,8 @@ pub struct Running {
     pub console: String,
     pub pids: BTreeMap<u64, u32>,
     pub urls: BTreeMap<u64, String>,
+    #[serde(default)]
+    pub audit: Option<crate::audit::Relay>,
 }
 
 impl Site {
@@ -213,8 +227,13 @@ impl Site {
         }
     }
 
+    pub fn host_rules(&self) -> Result<Option<login::HostRules>> {
+        Ok(self.tuning.host_rules.as_deref().map(login::HostRules::open).transpose()?)
+    }
+
     pub fn access(&self) -> Result<Access> {
-        let security = self.credentials.as_ref().map(Credentials::security).transpose()?.unwrap_or_default();
+        let security = self.credentials.as_ref().map(|it| it.security(self.removed_hosts.clone()));
+        let security = security.transpose()?.unwrap_or_default();
         Ok(Access { route: self.route(), security, compresses: self.tuning.compress })
     }
 }
@@ -222,6 +241,11 @@ impl Site {
 impl Directory {
     pub fn new(root: PathBuf) -> Directory {
         Directory { root }
+    }
+
+    /// The one that a command's `--dir` names.
+    pub fn named_in(options: &clap::ArgMatches) -> Option<Directory> {
+        ["root", "dir"].into_iter().find_map(|id| options.try_get_one(id).ok()?).cloned().map(Directory::new)
     }
 
     pub fn path(&self) -> &Path {
@@ -270,6 +294,10 @@ impl Directory {
     /// While this file exists, the cluster holds only part of a backup.
     pub fn unfinished_restore(&self) -> PathBuf {
         self.root.join("unfinished-restore")
+    }
+
+    pub fn removed_hosts(&self) -> PathBuf {
+        self.root.join("removed-hosts")
     }
 
     pub fn restore_keys(&self) -> PathBuf {
@@ -362,6 +390,7 @@ fn is_our_entry(name: &str) -> bool {
         "machine.json",
         "founder",
         "replaced",
+        "removed-hosts",
         "running.json",
         "running.spare",
         "unfinished-restore",

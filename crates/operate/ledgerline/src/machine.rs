@@ -4,11 +4,11 @@
 //! `run` on an empty directory learns the topology from the cluster, and its replicas catch up.
 
 use crate::cluster_file::ClusterFile;
-use crate::console_password::ConsolePassword;
+use crate::console_accounts::ConsoleAccounts;
 use crate::credentials::Credentials;
 use crate::directory::{Directory, MachineAddress, Mark, Place, Site, Tuning};
 use crate::supervisor::Supervisor;
-use crate::{joining, node, ports, switch, upgrade};
+use crate::{audit, joining, node, ports, removals, switch, upgrade};
 use anyhow::{Result, bail, ensure};
 use console::{Monitor, Scope};
 use protocol::{Role, Topology};
@@ -56,7 +56,12 @@ impl Arguments {
             switch_port: file.ports.switch(),
         };
         let credentials = self.credentials.as_ref().map(|credentials| credentials.of_machine(&host));
-        let site = Site { place, credentials, tuning: Tuning::default() };
+        let site = Site {
+            place,
+            credentials,
+            tuning: Tuning::default(),
+            removed_hosts: Some(self.directory.removed_hosts()),
+        };
         site.access()?;
         Ok((file, host, site))
     }
@@ -75,16 +80,18 @@ pub fn init(arguments: Arguments) -> Result<()> {
 pub fn run(arguments: Arguments, tuning: Tuning) -> Result<()> {
     let (file, host, site) = arguments.open()?;
     let site = Site { tuning, ..site };
+    site.host_rules()?;
     let directory = &arguments.directory;
     let _lock = directory.lock()?;
     let console = ports::listen(&format!("{host}:{}", file.ports.console))?;
     take_directory(directory, &file, &host, &site)?;
     let (home, port) = (directory.clone(), ports::listen(&format!("{host}:{}", file.ports.switch()))?);
     let switch = crate::on_thread(move || switch::supervise(&home, &port));
-    let access = site.access()?;
+    let (access, removed_hosts) = (site.access()?, directory.removed_hosts());
     supervise(directory, site, file.ports.clients, console, async |monitor| {
         tokio::select! {
             outcome = switch => outcome,
+            never = removals::keep(&removed_hosts, monitor) => match never {},
             never = joining::keep_in_touch(monitor, &arguments.file, file, &host, &access) => match never {},
         }
     })
@@ -141,12 +148,16 @@ pub fn supervise(
     let console_url = format!("{scheme}://{}:{}", site.host(), console.local_addr()?.port());
     let monitor = Monitor::new(directory.topology()?, scope);
     let endpoint = Endpoint::visitor(site.access()?);
-    let secrets = site.credentials.as_ref().zip(ConsolePassword::of(&site, &monitor)?);
-    let guard = secrets.map(|(credentials, password)| credentials.console_guard(password)).transpose()?;
-    let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url)?;
+    let secrets = site.credentials.as_ref().zip(ConsoleAccounts::of(&site, &monitor)?);
+    let guard = secrets
+        .map(|(credentials, accounts)| credentials.console_guard(accounts, site.host_rules()?))
+        .transpose()?;
+    let (relay, audit_lines) = audit::Relay::open()?.unzip();
+    let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url, relay)?;
     runtime::block_on(async {
         tokio::select! {
             outcome = supervisor.run(&monitor) => outcome,
+            never = audit::serve(audit_lines) => match never {},
             outcome = meanwhile(&monitor) => outcome,
             outcome = console::serve(monitor.clone(), console, guard) => Ok(outcome?),
             fatal = runtime::drive(monitor.clone(), endpoint) => Err(fatal.into()),

@@ -1,8 +1,9 @@
 //! The one binary: every command, and every role.
 
+mod audit;
 mod backups;
 mod cluster_file;
-mod console_password;
+mod console_accounts;
 mod credentials;
 mod demo;
 mod directory;
@@ -19,6 +20,7 @@ mod origin;
 mod plan;
 mod ports;
 mod privacy;
+mod removals;
 mod restart;
 mod scale;
 mod seat;
@@ -29,7 +31,7 @@ mod up;
 mod upgrade;
 mod verify;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::Write;
 use std::process::ExitCode;
@@ -96,16 +98,39 @@ enum Command {
     Switch(switch::Arguments),
 }
 
+impl Command {
+    /// Whether it changes a running cluster, or copies its data, without logging in.
+    fn is_audited(&self) -> bool {
+        use Command::*;
+        match self {
+            Scale(_) | Restart(_) | Upgrade(_) | Maintenance(_) | ForceRejoin(_) => true,
+            Backup(_) | Restore(_) | Promote(_) | Demote(_) | Export(_) => true,
+            Status(_) | Verify(_) | Import(_) | Plan(_) | Certificates(_) | Bench(_) | Faults(_) => false,
+            Demo(_) | Up(_) | Init(_) | Run { .. } | Node(_) | Switch(_) => false,
+        }
+    }
+}
+
 fn main() -> ExitCode {
     refuse_huge_pages();
-    let command = Command::parse();
-    log::start();
+    let matches = Command::command().get_matches();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let audited =
+        command.is_audited().then(|| directory::Directory::named_in(matches.subcommand()?.1)).flatten();
+    log::start(audited.as_ref().and_then(audit::Relay::of));
     raise_file_limit();
     // A benchmark writes nothing but its results.
     if !matches!(command, Command::Bench(_)) {
         privacy::create_files_privately();
     }
-    let outcome = match command {
+    let outcome = if audited.is_some() { audit::record(|| run(command)) } else { run(command) };
+    let outcome = outcome.inspect_err(log::last_words);
+    runtime::log::drain();
+    outcome.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Up(arguments) => up::run(arguments),
         Command::Status(arguments) => status::run(arguments),
@@ -129,10 +154,7 @@ fn main() -> ExitCode {
         Command::Faults(arguments) => faults::run(*arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Switch(arguments) => switch::run(arguments),
-    };
-    let outcome = outcome.inspect_err(log::last_words);
-    runtime::log::drain();
-    outcome.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+    }
 }
 
 /// The first touch of one stops the thread while it is cleared, which in a virtual machine can take 8 ms.

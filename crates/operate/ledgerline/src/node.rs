@@ -91,7 +91,12 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                     Place::Loopback(_) => 0,
                     _ => crate::seat::seat(&data, Path::new("/")),
                 },
-                guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
+                guard: site
+                    .credentials
+                    .as_ref()
+                    .map(|it| it.gateway_guard(site.host_rules()?, &seed))
+                    .transpose()?,
+                proxies: site.tuning.proxy_from.clone(),
                 seed,
                 endpoint,
                 client_listener,

@@ -8,7 +8,7 @@ mod tests;
 use crate::cluster_file::{ClusterFile, Machine, Ports};
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
-use crate::{joining, status, up};
+use crate::{joining, removals, status, up};
 use anyhow::{Context, Result, bail, ensure};
 use console::{Condition, Monitor};
 use futures_util::future::join_all;
@@ -52,10 +52,22 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
                     file.ports.switch() == switch_port,
                     "a cluster's `first_node` port cannot be changed"
                 );
+                let has_keys = site.credentials.is_some();
+                // First, since the processes that are drained may be the last trace of their machine.
+                if has_keys {
+                    note_removals(monitor, &access, &file, false).await?;
+                }
                 tokio::select! {
-                    outcome = change(monitor, &access, file.ports, |_| Ok(file.machines.clone())) => outcome,
+                    outcome = change(monitor, &access, file.ports, |_| Ok(file.machines.clone())) => outcome?,
                     never = invite_the_silent(monitor, &access, &file) => match never {},
                 }
+                if has_keys && note_removals(monitor, &access, &file, true).await? {
+                    tokio::time::sleep(removals::TAKES_EFFECT_IN).await;
+                    eprintln!(
+                        "This cluster refuses the removed machines' keys. `ledgerline certificates --revoke` also replaces the passwords that they knew."
+                    );
+                }
+                Ok(())
             }
             (Place::Loopback(_), Some(_)) => {
                 bail!("a cluster on one host is scaled by counts, not by a file")
@@ -65,6 +77,30 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
             }
         }
     })
+}
+
+/// Returns whether that has changed anything.
+async fn note_removals(
+    monitor: &Monitor,
+    access: &Access,
+    file: &ClusterFile,
+    is_settled: bool,
+) -> Result<bool> {
+    let (started, mut has_proposed) = (Instant::now(), false);
+    loop {
+        let current = monitor.topology();
+        let mut next = Topology::clone(&current);
+        removals::note(&mut next, &file.machines, is_settled);
+        if next.removals == current.removals {
+            return Ok(has_proposed);
+        }
+        ensure!(
+            started.elapsed() < PROPOSAL_TIME,
+            "the cluster does not accept the change; see `ledgerline status`"
+        );
+        propose(&current, next, access).await?;
+        has_proposed = true;
+    }
 }
 
 /// A new machine looks for the cluster only on the machines of its file, and all of those may be new.

@@ -3,6 +3,7 @@
 //! Invariant: no child outlives the supervisor. Every role survives being killed at any moment, so
 //! killing is also how a child is stopped.
 
+use crate::audit::Relay;
 use crate::directory::{Directory, Mark, Place, Running, Site};
 use crate::name::Name;
 use crate::{machine, origin, ports, restart};
@@ -77,8 +78,14 @@ impl Drop for Child {
 
 impl Supervisor {
     /// Opens the ports for clients, and starts nothing yet.
-    pub fn new(directory: Directory, site: Site, client_port: u16, console: String) -> Result<Supervisor> {
-        let running = Running { site, console, pids: BTreeMap::new(), urls: BTreeMap::new() };
+    pub fn new(
+        directory: Directory,
+        site: Site,
+        client_port: u16,
+        console: String,
+        audit: Option<Relay>,
+    ) -> Result<Supervisor> {
+        let running = Running { site, console, pids: BTreeMap::new(), urls: BTreeMap::new(), audit };
         let topology = directory.topology()?;
         let mut supervisor = Supervisor {
             directory,

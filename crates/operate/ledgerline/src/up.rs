@@ -65,7 +65,7 @@ pub fn serve(
     }
     directory.convert_if_outdated()?;
     let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
-    let site = Site { place: Place::Loopback(loopback), credentials, tuning };
+    let site = Site { place: Place::Loopback(loopback), credentials, tuning, removed_hosts: None };
     let usual_console = (port == Ports::DEFAULT.clients)
         .then(|| TcpListener::bind((Ipv4Addr::LOCALHOST, Ports::DEFAULT.console)).ok());
     let console = usual_console.flatten().map_or_else(|| ports::listen_on_spare(port), Ok)?;

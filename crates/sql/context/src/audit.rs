@@ -1,4 +1,4 @@
-//! The audit log: logins, changes of schema and changes of rights, each with who and from where. And the log of statements.
+//! The audit log: logins, denials, uses of slots, and changes of schema and of rights, each with who and from where. And the log of statements.
 //!
 //! Invariant: a change is logged before its commit is sent, so a crash leaves none without a line.
 
@@ -114,6 +114,19 @@ impl Context {
             Some(_) => "failed",
         };
         log_for_session!("audit", Level::INFO, self, outcome, "ended a commit of changes");
+    }
+
+    #[cold]
+    pub fn audit_denial(&self, error: &Error) {
+        // A routine can raise any text.
+        let reason =
+            &error.message[..error.message.floor_char_boundary(protocol::limits::SHORT_MESSAGE_BYTES)];
+        log_for_session!("audit", Level::INFO, self, reason, "denied a statement");
+    }
+
+    /// It is logged before it is tried, since no rollback undoes it.
+    pub(crate) fn audit_slot(&self, action: &str, slot: &str) {
+        log_for_session!("audit", Level::INFO, self, action, slot, "using a replication slot");
     }
 
     pub(crate) fn audit_login(&self) {

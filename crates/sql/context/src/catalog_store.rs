@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use catalog::format::{self, tombstone};
-use catalog::{CATALOG, Catalog, FOUNDER, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
+use catalog::{CATALOG, Catalog, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId};
@@ -37,15 +37,25 @@ pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> 
     Ok(from_rows(scan_rows(transaction, CATALOG, Reading::Schema).await?, database)?)
 }
 
-/// The first superuser, without its rights.
-pub async fn load_founder(transaction: &Transaction) -> Outcome<Role> {
-    let key = object_key(FOUNDER);
-    let stored = transaction.get(std::slice::from_ref(&key), Reading::Schema).await?.remove(0);
-    let row = stored.or_else(|| implied_rows().remove(&key)).unwrap_or_default();
-    match decode(&key, &row)? {
-        Some(Entry::Object(Object::Role(role))) => Ok(Role::clone(&role)),
-        _ => Err(corrupt("the catalog lacks its first superuser").into()),
+/// Those of these roles that exist, and all that they are members of, without their rights. It scans nothing.
+pub async fn load_roles(
+    transaction: &Transaction,
+    mut wanted: BTreeSet<Oid>,
+) -> Outcome<BTreeMap<Oid, Role>> {
+    let (mut roles, mut implied, mut asked) = (BTreeMap::new(), implied_rows(), BTreeSet::new());
+    while !wanted.is_empty() {
+        let keys = Vec::from_iter(wanted.iter().map(|oid| object_key(*oid)));
+        asked.append(&mut wanted);
+        for (key, stored) in keys.iter().zip(transaction.get(&keys, Reading::Schema).await?) {
+            if let Some(row) = stored.or_else(|| implied.remove(key))
+                && let Some(Entry::Object(Object::Role(role))) = decode(key, &row)?
+            {
+                wanted.extend(role.member_of.difference(&asked));
+                roles.insert(role.oid, Role::clone(&role));
+            }
+        }
     }
+    Ok(roles)
 }
 
 /// The catalog's rows, for a statement that waits for them. The first pages share that statement's time limit. Each

@@ -307,6 +307,7 @@ impl Context {
             let full = Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use");
             return Err(full.with_hint("Drop one.").into());
         }
+        self.audit_slot("create", name);
         let mut mark = self.mark_slot(name);
         let (database, catalog) =
             (self.database, services.catalog(&services.database.begin_internal(), self.database).await?);
@@ -353,6 +354,7 @@ impl Context {
             return Err(no_slot(name).into());
         }
         mark.is_kept = true;
+        self.audit_slot("consume", name);
         Ok(HeldSlot { context: self, slot })
     }
 
@@ -360,6 +362,7 @@ impl Context {
     pub async fn drop_slot(&self, name: &str, waits: bool) -> Outcome<()> {
         let slot = self.services.find_slot(name).await?;
         self.await_other_users(name, waits).await?;
+        self.audit_slot("drop", name);
         self.services.remove_slot(&slot).await?;
         self.release_slot(name);
         Ok(())

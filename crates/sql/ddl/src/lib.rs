@@ -217,7 +217,9 @@ pub async fn run(
             editor.drop_objects(drop)?
         }
         Syntax::TruncateStmt(truncate) => {
-            return Ok((Box::pin(editor.truncate_with_triggers(truncate)).await?, Vec::new()));
+            let tag = Box::pin(editor.truncate_with_triggers(truncate)).await?;
+            context.audit_change(tag, || statement.clone());
+            return Ok((tag, Vec::new()));
         }
         Syntax::RenameStmt(rename) => editor.rename(rename, is_alone)?,
         Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,

@@ -59,13 +59,14 @@ async fn serve(
     worker: &Worker,
 ) {
     let socket = Socket::new(port.clone(), is_local, worker.unfinished.clone());
-    let greeting =
-        tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, address, &mut slot, worker)));
+    let greeting = tokio::time::timeout(
+        STARTUP_TIME,
+        Box::pin(startup::greet(socket, address, &mut slot, permit, worker)),
+    );
     let greeted = tokio::select! {
         greeted = greeting => greeted,
         () = eviction.wait() => return,
     };
-    drop(permit);
     let Ok(Some((socket, session))) = greeted else { return };
     conveyor::set_urgent(false);
     let shedding = Rc::new(Shedding {
@@ -331,7 +332,9 @@ impl Conversation<'_> {
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         conveyor::set_urgent(is_busy);
         self.shedding.is_busy.set(is_busy);
-        self.shedding.is_movable.set(!is_busy && !self.session.holds_locks_or_cursors());
+        self.shedding
+            .is_movable
+            .set(!is_busy && !self.session.holds_locks_or_cursors() && !self.session.is_listening());
         self.worker.busy_sessions.update(|count| count + usize::from(is_busy) - usize::from(was_busy));
     }
 
@@ -396,6 +399,7 @@ impl Conversation<'_> {
             _ => &self.worker.counters.errors,
         };
         counter.update(|count| count + 1);
+        self.session.audit_error(&error);
         self.socket.error("ERROR", &error);
         self.session.fail();
         Ok(())

@@ -67,19 +67,30 @@ pub struct Config {
     pub pack_file: transaction::PackFile,
     /// If set, clients must use TLS and give a password.
     pub guard: Option<Guard>,
+    /// The load balancers whose connections begin with the PROXY protocol's header.
+    pub proxies: Vec<login::Network>,
 }
 
-#[derive(Clone)]
 pub struct Guard {
     certificates: Certificates,
     initial: session::Verifier,
+    /// Without them, anybody may log in with a password.
+    rules: Option<login::HostRules>,
+    failures: login::Failures,
 }
 
 impl Guard {
     /// `password` is the first superuser's, until it is changed in SQL.
-    pub fn new(certificates: Certificates, password: &str, cluster: &Topology) -> Guard {
+    pub fn new(
+        certificates: Certificates,
+        password: &str,
+        rules: Option<login::HostRules>,
+        cluster: &Topology,
+    ) -> Guard {
         Guard {
             certificates,
+            rules,
+            failures: login::Failures::default(),
             initial: session::Verifier::new(password, format!("{:016x}", cluster.cluster).into_bytes()),
         }
     }

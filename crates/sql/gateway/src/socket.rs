@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use conveyor::Port;
 use futures_util::future::poll_immediate;
+use login::proxy;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -149,6 +150,36 @@ impl Socket {
         };
         let stream = handshakes.accept(port, acceptor).await.map_err(lost)?;
         Ok(Socket::over(Stream::Encrypted(Rc::new(stream.into())), true, self.unfinished))
+    }
+
+    /// Reads the PROXY protocol's header, and returns the client that it names.
+    pub async fn receive_proxy_header(&mut self) -> Result<Option<std::net::SocketAddr>> {
+        const {
+            assert!(
+                proxy::MOST_BYTES <= IDLE_BYTES,
+                "beyond that, `fill` expects one of PostgreSQL's messages"
+            )
+        };
+        loop {
+            match proxy::read(&self.input) {
+                proxy::Header::Incomplete => self.fill().await?,
+                proxy::Header::Whole { bytes, client } => {
+                    self.input.advance(bytes);
+                    return Ok(client);
+                }
+                proxy::Header::Malformed => {
+                    return Err(frontend::violation(
+                        "this address must begin with the PROXY protocol's header",
+                    ));
+                }
+            }
+        }
+    }
+
+    /// See [`runtime::certified_name`].
+    pub fn certified_name(&self) -> Option<String> {
+        let Stream::Encrypted(stream) = &self.stream else { return None };
+        runtime::certified_name(stream.borrow().get_ref().1)
     }
 
     /// `port` is the one under its stream, and `session` wakes the task that has it.

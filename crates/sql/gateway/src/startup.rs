@@ -3,9 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use login::{Attempt, Proof};
 use session::{CancelKey, Question, Session, Stop};
+use transaction::Permit;
 use types::{Error, Result, code};
 
+use crate::Guard;
 use crate::backend::Authentication;
 use crate::connections::Slot;
 use crate::frontend::Reader;
@@ -26,10 +29,18 @@ const VERSION: u32 = 3 << 16;
 /// None if there is to be no session. The client has then been told why, where that is possible.
 pub async fn greet(
     mut socket: Socket,
-    address: Option<SocketAddr>,
+    mut address: Option<SocketAddr>,
     slot: &mut Slot,
+    permit: Permit,
     worker: &Worker,
 ) -> Option<(Socket, Session)> {
+    // The header is never optional. If it were, a client could send its own through a balancer that sends none.
+    if address.is_some_and(|peer| worker.crew.proxies.iter().any(|proxy| proxy.contains(peer.ip()))) {
+        match socket.receive_proxy_header().await {
+            Ok(client) => address = client.or(address),
+            Err(error) => return refuse(socket, &[], address, &error).await,
+        }
+    }
     let (mut asked, mut binding) = (Vec::new(), None);
     let outcome = loop {
         let body = match socket.receive_untagged(MAX_STARTUP_BYTES).await {
@@ -61,7 +72,7 @@ pub async fn greet(
             (Ok(version), _) => match parameters(version, body, &mut socket) {
                 Ok(parameters) => {
                     asked = parameters;
-                    break open(&asked, address, binding.as_deref(), slot, &mut socket, worker).await;
+                    break open(&asked, address, binding.as_deref(), slot, permit, &mut socket, worker).await;
                 }
                 Err(error) => break Err(error),
             },
@@ -70,12 +81,19 @@ pub async fn greet(
     };
     match outcome {
         Ok(session) => Some((socket, session)),
-        Err(error) => {
-            log_refusal(&asked, address, &error);
-            socket.error("FATAL", &error);
-            socket.flush().await.ok().and(None)
-        }
+        Err(error) => refuse(socket, &asked, address, &error).await,
     }
+}
+
+async fn refuse<T>(
+    mut socket: Socket,
+    parameters: &[(String, String)],
+    address: Option<SocketAddr>,
+    error: &Error,
+) -> Option<T> {
+    log_refusal(parameters, address, error);
+    socket.error("FATAL", error);
+    socket.flush().await.ok().and(None)
 }
 
 /// A client that merely hangs up is not worth a line: health checks do, and so does psql to ask for a password.
@@ -97,6 +115,7 @@ async fn open(
     address: Option<SocketAddr>,
     binding: Option<&[u8]>,
     slot: &mut Slot,
+    permit: Permit,
     socket: &mut Socket,
     worker: &Worker,
 ) -> Result<Session> {
@@ -107,10 +126,9 @@ async fn open(
         ));
     }
     let mut session = Session::new(worker.engine.clone(), slot.process_id(), parameters)?;
+    let mut permit = Some(permit);
     if let Some(guard) = &worker.crew.guard {
-        session
-            .log_in(&guard.initial, async |verifier| scram::challenge(socket, verifier, binding).await)
-            .await?;
+        authenticate(&mut session, guard, address, binding, &mut permit, socket).await?;
     }
     socket.authentication(Authentication::Ok, &[]);
     let login = session.enter_database(parameters, address).await?;
@@ -128,6 +146,43 @@ async fn open(
     socket.cancel_key(login.key);
     socket.ready(&mut session);
     Ok(session)
+}
+
+/// Sends nothing that tells whether a password was right. The caller does.
+async fn authenticate(
+    session: &mut Session,
+    guard: &Guard,
+    address: Option<SocketAddr>,
+    binding: Option<&[u8]>,
+    permit: &mut Option<Permit>,
+    socket: &mut Socket,
+) -> Result<()> {
+    let claim = session.claim().await?;
+    let groups = guard.rules.as_ref().map_or(Vec::new(), |_| claim.groups());
+    let certified_name = socket.certified_name();
+    let attempt = Attempt {
+        address: address.map(|address| address.ip()),
+        user: &claim.user,
+        database: &claim.database,
+        groups: &groups,
+        certified_name: certified_name.as_deref(),
+    };
+    let proof = guard.rules.as_ref().map_or(Ok(Proof::Password), |rules| rules.judge(&attempt));
+    let refused =
+        |why: login::Refusal| Error::new(code::INVALID_AUTHORIZATION_SPECIFICATION, why.to_string());
+    if proof.map_err(refused)? == Proof::Nothing {
+        return Ok(());
+    }
+    let challenge = async |verifier: &_| {
+        let is_right = scram::challenge(socket, verifier, binding).await?;
+        let sleep = async |delay| {
+            *permit = None;
+            tokio::time::sleep(delay).await
+        };
+        guard.failures.hold_back(&attempt, is_right, sleep).await;
+        Ok(is_right)
+    };
+    session.log_in(&claim, &guard.initial, challenge).await
 }
 
 fn parameters(version: u32, mut body: Reader, socket: &mut Socket) -> Result<Vec<(String, String)>> {

@@ -71,6 +71,7 @@ pub struct Crew {
     /// How many helpers one load may use: up to half the cores.
     load_threads: usize,
     pub guard: Option<Guard>,
+    pub proxies: Vec<login::Network>,
     pub gateway: NodeId,
     /// See [`session::PassHolder`].
     seat: u64,
@@ -133,7 +134,8 @@ impl Crew {
             stopping: AtomicBool::new(false),
             rankings: Mutex::default(),
             snapshot_requests: RequestCount::default(),
-            guard: config.guard.clone(),
+            guard: config.guard.take(),
+            proxies: config.proxies.clone(),
             gateway: config.endpoint.id(),
             seat: config.seat,
             process: rand::random(),
@@ -149,7 +151,7 @@ impl Crew {
             let thread =
                 std::thread::Builder::new().name(format!("worker {index}")).stack_size(session::STACK_BYTES);
             let core = config.first_core.map(|first| first + index);
-            let signer = config.guard.as_ref().map(|_| Signer::start()).transpose()?;
+            let signer = crew.guard.as_ref().map(|_| Signer::start()).transpose()?;
             thread.spawn(move || {
                 let _span = span.entered();
                 governor::recycle_small_blocks();
@@ -251,7 +253,7 @@ pub struct Counters {
 
 /// What a session and its worker tell each other about closing it for balance, or nudging it.
 pub struct Shedding {
-    /// None for a Unix socket.
+    /// The other end of the socket, which may be a balancer. None for a Unix socket.
     pub client: Option<IpAddr>,
     /// The one that has logged in.
     pub role: u32,

@@ -22,5 +22,5 @@ pub use context::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
 pub use publisher::{Duplex, Incoming};
-pub use session::{Engine, Exchange, Exchangeable, Login, Session, Termination};
+pub use session::{Claim, Engine, Exchange, Exchangeable, Login, Session, Termination};
 pub use transaction::Notification;

@@ -58,7 +58,7 @@ use self::control::Open;
 pub use self::engine::Engine;
 pub use self::exchange::{Exchange, Exchangeable};
 use self::literals::{Labels, Literals, plan_once};
-pub use self::login::Login;
+pub use self::login::{Claim, Login};
 use self::portal::{HeldCursors, Portal, Progress};
 use self::replay::{History, Replaying};
 use self::sink::Sink;

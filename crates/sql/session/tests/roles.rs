@@ -156,7 +156,8 @@ fn a_dropped_role_does_not_inherit_from_its_namesake() {
     let initial = Verifier::new("cluster", vec![0; 16]);
     let startup = [("user".into(), "clerk".into()), ("database".into(), "ledgerline".into())];
     clerk.session = Session::new(clerk.engine.clone(), 99, &startup).unwrap();
-    world.cluster.block_on(clerk.session.log_in(&initial, async |_| Ok(true))).unwrap();
+    let claim = world.cluster.block_on(clerk.session.claim()).unwrap();
+    world.cluster.block_on(clerk.session.log_in(&claim, &initial, async |_| Ok(true))).unwrap();
     world.cluster.block_on(clerk.session.enter_database(&startup, None)).unwrap();
     world.ask(&mut root, "DROP ROLE clerk; CREATE USER clerk SUPERUSER");
     assert_eq!(world.ask(&mut clerk, "SELECT * FROM wallets"), "ERROR 42501");
@@ -489,7 +490,8 @@ fn the_first_password_does_not_come_back() {
         let mut session =
             Session::new(root.engine.clone(), 99, &[("user".into(), "ledgerline".into())]).unwrap();
         let first = Verifier::new("first", vec![0; 16]);
-        let login = session.log_in(&first, async |verifier| Ok(verifier.accepts("first")));
+        let claim = world.cluster.block_on(session.claim()).unwrap();
+        let login = session.log_in(&claim, &first, async |verifier| Ok(verifier.accepts("first")));
         assert_eq!(world.cluster.block_on(login).unwrap_err().code, "28P01");
     }
 }

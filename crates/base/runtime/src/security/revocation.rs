@@ -6,7 +6,7 @@
 //! A list comes from the same directory as the authorities, and can only take trust away. So it counts whoever has
 //! signed it, even an authority that is no longer trusted.
 
-use super::{Error, sections};
+use super::{Error, Security, common_name, sections};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
@@ -20,9 +20,13 @@ use x509_parser::{parse_x509_certificate, parse_x509_crl};
 /// authority revoke what an old one has issued, whose key may be gone.
 const UNIQUE_SERIAL_BYTES: usize = 16;
 
-/// Each serial number that is listed, with the names of the authorities that list it.
-#[derive(Debug, Default)]
-pub struct Revocations(BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>);
+#[derive(Clone, Debug, Default)]
+pub struct Revocations {
+    /// Each that is listed, with the names of the authorities that list it.
+    serials: BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>,
+    /// The common names of removed machines.
+    names: BTreeSet<String>,
+}
 
 impl Revocations {
     pub fn from_pem(lists: &str) -> Result<Revocations, Error> {
@@ -32,7 +36,7 @@ impl Revocations {
                 parse_x509_crl(&list).map_err(|error| format!("a bad revocation list: {error}"))?;
             for revoked in list.iter_revoked_certificates() {
                 revocations
-                    .0
+                    .serials
                     .entry(revoked.raw_serial().into())
                     .or_default()
                     .insert(list.issuer().as_raw().into());
@@ -41,11 +45,25 @@ impl Revocations {
         Ok(revocations)
     }
 
+    /// Also covers the certificates of these hosts. But machines may share one, so the name in our `own` is spared.
+    pub(super) fn with_hosts(mut self, hosts: &str, own: &[u8]) -> Revocations {
+        self.names.extend(
+            hosts.lines().flat_map(|host| ["", Security::NAME_PREFIX].map(|it| format!("{it}{host}"))),
+        );
+        self.names.remove(&common_name(own).unwrap_or_default());
+        self
+    }
+
     /// One that cannot be parsed may be any of those that are listed.
     pub fn covers(&self, certificate: &[u8]) -> bool {
-        let Ok((_, certificate)) = parse_x509_certificate(certificate) else { return !self.0.is_empty() };
+        if !self.names.is_empty() && common_name(certificate).is_some_and(|name| self.names.contains(&name)) {
+            return true;
+        }
+        let Ok((_, certificate)) = parse_x509_certificate(certificate) else {
+            return !self.serials.is_empty();
+        };
         let serial = certificate.raw_serial();
-        self.0.get(serial).is_some_and(|issuers| {
+        self.serials.get(serial).is_some_and(|issuers| {
             serial.len() >= UNIQUE_SERIAL_BYTES || issuers.contains(certificate.issuer().as_raw())
         })
     }
@@ -67,9 +85,9 @@ impl Revocations {
     /// Whether `other` adds nothing to these.
     pub fn includes(&self, other: &Revocations) -> bool {
         other
-            .0
+            .serials
             .iter()
-            .all(|(serial, issuers)| self.0.get(serial).is_some_and(|ours| ours.is_superset(issuers)))
+            .all(|(serial, issuers)| self.serials.get(serial).is_some_and(|ours| ours.is_superset(issuers)))
     }
 
     /// The `intermediates` that may still vouch for `own`. A chain may also hold some that it does not depend on.
@@ -90,7 +108,7 @@ pub(super) fn names_as_issuer(certificate: &[u8], issuer: &[u8]) -> bool {
 }
 
 /// The library's verifiers, which get to see only what has not been revoked.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Verifier {
     pub callees: Arc<WebPkiServerVerifier>,
     pub callers: Arc<dyn ClientCertVerifier>,
@@ -148,6 +166,10 @@ impl ClientCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
         self.callers.verify_client_cert(own, &self.revocations.screen(own, intermediates)?, now)
+    }
+
+    fn client_auth_mandatory(&self) -> bool {
+        self.callers.client_auth_mandatory()
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {

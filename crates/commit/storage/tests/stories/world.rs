@@ -135,6 +135,7 @@ impl World {
             sealed_for: Default::default(),
             is_handed_over: false,
             has_just_recovered: false,
+            removals: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),

@@ -28,7 +28,7 @@ pub const NOBODY: Oid = 0;
 pub const FOUNDER: Oid = 10;
 pub const FOUNDER_NAME: &str = "ledgerline";
 /// `pg_monitor`, which monitoring tools ask for.
-const MONITOR: Oid = 3373;
+pub const MONITOR: Oid = 3373;
 /// `pg_read_all_stats`. Its members see what every session is doing.
 pub const READ_ALL_STATS: Oid = 3375;
 /// `pg_signal_backend`. Its members may stop any session but a superuser's.

@@ -19,14 +19,34 @@ pub struct Login {
     pub is_superuser: bool,
 }
 
+/// Who a client says that it is, and where it wants to go.
+pub struct Claim {
+    pub user: String,
+    pub database: String,
+    catalog: Rc<Catalog>,
+}
+
+impl Claim {
+    /// The names of the user's role, and of all that it is a member of.
+    pub fn groups(&self) -> Vec<String> {
+        let groups = self.catalog.role_named(&self.user).map(|role| self.catalog.all_memberships(role.oid));
+        groups.into_iter().flatten().filter_map(|oid| Some(self.catalog.role(oid)?.name.clone())).collect()
+    }
+}
+
 impl Session {
-    /// Has the client prove who it is, by `challenge`. The founder's password is `initial` until it is changed.
+    pub async fn claim(&self) -> Result<Claim> {
+        let (user, database) = (self.context.user.clone(), self.context.database_name.clone());
+        Ok(Claim { user, database, catalog: self.fresh_catalog().await? })
+    }
+
+    /// Has the client prove its claim, by `challenge`. The founder's password is `initial` until it is changed.
     pub async fn log_in(
         &mut self,
+        Claim { catalog, .. }: &Claim,
         initial: &Verifier,
         challenge: impl AsyncFnOnce(&Verifier) -> Result<bool>,
     ) -> Result<()> {
-        let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
         let now = context.services.host.now_micros();
         let role = catalog.role_named(&context.user).filter(|role| role.may_give_password_at(now));
@@ -87,6 +107,13 @@ impl Session {
     pub fn serve_command(&mut self, imposed_rules: Option<catalog::Rules>) {
         let context = self.context_mut();
         (context.is_commands_own, context.imposed_rules) = (true, imposed_rules);
+    }
+
+    /// To be called with each error that the client is sent.
+    pub fn audit_error(&self, error: &Error) {
+        if error.code == code::INSUFFICIENT_PRIVILEGE {
+            self.context.audit_denial(error);
+        }
     }
 
     fn context_mut(&mut self) -> &mut Context {

@@ -86,6 +86,7 @@ impl TryFrom<v7::Topology> for Topology {
             sealed_for: Default::default(),
             is_handed_over: false,
             has_just_recovered: false,
+            removals: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),
