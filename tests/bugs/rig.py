@@ -205,7 +205,7 @@ class Postgres:
 def postgres(user="postgres"):
     def control(tool, *words):
         owner = ["runuser", "-u", "nobody", "--"] * (os.geteuid() == 0)
-        subprocess.run([*owner, POSTGRES / tool, "-D", folder / "data", *words], cwd="/", check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*owner, "prlimit", f"--as={8 << 30}", POSTGRES / tool, "-D", folder / "data", *words], cwd="/", check=True, stdout=subprocess.DEVNULL)
 
     with scratch() as folder:
         os.chmod(folder, 0o777)

@@ -201,3 +201,16 @@ fn a_refusal_that_was_caught_counts_as_a_read() {
         a COMMIT    => COMMIT / ERROR 40001",
     );
 }
+
+/// As in PostgreSQL, which locks no row that its own statement has changed.
+#[test]
+fn a_lock_beside_an_update_of_a_counter_passes_over_its_row() {
+    tell(
+        SHOP,
+        &format!(
+            "
+            a WITH taken AS ({TAKE} RETURNING id), held AS (SELECT unsold FROM taken JOIN tiers USING (id) FOR UPDATE OF tiers) SELECT count(*) FROM held => 0
+            a SELECT unsold FROM tiers WHERE id = 1     => 9"
+        ),
+    );
+}

@@ -110,6 +110,22 @@ fn a_file_that_every_replica_has_forgotten_is_built_again() {
 }
 
 #[test]
+fn a_range_whose_writes_are_held_back_for_a_lost_file_takes_another() {
+    let (mut cluster, database, replicas) = closed();
+    let (start, lost) = (keys_of(0).start, cluster.block_on(send_all(&database)));
+    replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
+    cluster.restart(Role::Storage);
+    cluster.block_on(async {
+        attach(&database, &start, &lost).await.unwrap().unwrap();
+        database.sleep(Duration::from_secs(10)).await;
+        let again = send_all(&database).await;
+        attach(&database, &start, &again).await.unwrap().unwrap();
+        assert!(advance(&database, &again).await.unwrap());
+        assert_eq!(read_now(&database).await, rows());
+    });
+}
+
+#[test]
 fn a_run_that_was_overtaken_neither_moves_the_cursor_nor_attaches_behind_it() {
     let (mut cluster, database, _) = closed();
     cluster.block_on(async {
@@ -162,6 +178,14 @@ fn a_replica_may_lose_its_disk_at_any_moment() {
 #[test]
 fn all_replicas_may_restart_at_any_moment() {
     at_every_moment(|cluster, _| cluster.restart(Role::Storage));
+}
+
+#[test]
+fn all_replicas_may_forget_their_files_at_any_moment() {
+    at_every_moment(|cluster, replicas| {
+        replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
+        cluster.restart(Role::Storage);
+    });
 }
 
 #[test]
