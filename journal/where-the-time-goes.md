@@ -7,3 +7,79 @@ One machine can answer none of these. It has no wire, no limit on packets and no
 1. **Where does the time go at the target's rate, now that the pass and the readers' own replica are in?** The smallest cluster that has made that rate has 99 machines of 8 cores.
 2. **Does half the tick gain there, or do its packets cost more?** The settings take turns within one sale, so that all meet the same hosts.
 3. **What do a loss of power, a cut and the death of the sequencer's leader cost at that rate?**
+
+## The first run, on a bad day
+
+The build was 4b4d3a08 with a fresh profile and [settings that change while it runs](patches/target-variants.patch), set as in 4b4d3a08 but for one router for each machine's stores.
+`plan --rate 150000` laid out 99 virtual machines, taken as they came. Settings were the defaults, with TLS, an ordinary role, 26 buyers, pausing journals and a frozen subscriber. It took 197 core-hours.
+
+| offered | seconds | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 | echo p50 / p99 | withheld: median, worst host |
+|--:|--:|--:|--:|---|--:|--:|---|---|
+| [110,000](../benchmarks/results/99-bad-day-110000.json) | 25 | 99,791 | 1,102,186 | 61 / 214 | 237 | 324 | 4.7 / 40 | 14%, 63% |
+| 165,000 | 25 | 137,375 | 1,606,652 | 92 / 589 | 722 | 2,376 | 4.7 / 37 | 11%, 65% |
+| [140,000](../benchmarks/results/99-bad-day-collapse.json), settings in turn | 120 | 114,437 | 1,374,972 | 2,109 / 11,305 | 11,633 | 10,158 | 5.1 / 47 | 12%, 70% |
+
+All 22.9 million acknowledged commits were found. There was no audit. In the last row 2.6 million requests timed out, and the stock ran low.
+
+### Against the limit
+
+The limit of a wait is that of bare echoes between random hosts in the same seconds, drawn independently: four in a row for a checkout, and two for a read. It leaves out syncs, work and queues for seats.
+The limit of processor time is 310 µs for a commit and its ten reads, which adds up [the measured costs of its parts](../docs/budget.md). These are from the first row.
+
+| | measured | limit | ratio |
+|---|--:|--:|--:|
+| A typical commit, ms | 61 | 25 | 2.4 |
+| The slowest 1% of commits begin at | 214 | 94 | 2.3 |
+| A typical read | 46 | 11 | 4.1 |
+| The slowest 1% of reads begin at | 324 | 61 | 5.3 |
+| Processor time for a commit, in the database's processes, µs | 1,953 | 310 | 6.3 |
+| The same with the load generators and the tunnels | 3,222 | | |
+
+**On such a day four bare echoes alone take 94 ms at the p99.** So the target can hold only if the work keeps off the starved hosts.
+
+### The phases
+
+`phases.py` gives these. Times are from each step's start, and the shares are of all 792 cores until nine hosts in ten were done.
+
+| phase | half done, s | 90% | last | computing | kernel | disk | withheld | idle | why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Starting | 6 | 6 | 14 | 5% | 5% | 0% | 5% | 85% | The leading host waits for health |
+| Loading 180 million rows | 48 | 58 | 78 | 7% | 10% | 0% | 11% | 72% | Two hosts withheld 39 and 51%, and had equal shares. Then one host analyzes |
+| Two rounds, and finding their orders | 106 | 107 | 107 | 16% | 18% | 0% | 17% | 50% | All end together |
+
+### The cores during the sale
+
+Sending is most of the kernel's share. The tunnels, which no process of ours includes, are 11 of the 41 busy points.
+
+| hosts of | count | computing | kernel | disk | withheld | idle | packets/s, mean and most |
+|---|--:|--:|--:|--:|--:|--:|---|
+| gateways, with the load generators | 58 | 20% | 24% | 0% | 23% | 34% | 16,201 and 30,799 |
+| storage | 18 | 26% | 21% | 0% | 17% | 36% | 21,149 and 25,542 |
+| checkers | 5 | 24% | 17% | 0% | 8% | 51% | 20,553 and 27,739 |
+| journals' followers | 6 | 7% | 20% | 5% | 12% | 55% | 13,130 and 15,621 |
+| the sequencer | 6 | 3% | 11% | 0% | 5% | 80% | 13,608 and 31,959 |
+| routers | 6 | 12% | 19% | 0% | 12% | 57% | 29,651 and 32,552 |
+| all | 99 | 19% | 22% | 0% | 18% | 41% | 17,793 and 32,552 |
+
+### What requests waited for
+
+| ms | a connection | `BEGIN` | the first statement | the others | `COMMIT` | contested |
+|---|--:|--:|--:|--:|--:|--:|
+| A typical commit | 0.7 | 1.4 | 15.7 | 19.1 | 23.2 | 14% |
+| A slow commit | 2.1 | 7.2 | 70.0 | 60.7 | 60.8 | 46% |
+| A slow refusal | 1.2 | 4.2 | 213.6 | | 19.5 | 100% |
+| A typical read | 1.0 | | 41.5 | | | |
+| A slow read | 232.4 | | 109.3 | | | |
+
+The mean waits were 17.6 ms for a lookup, 15.8 for a lock, 15.3 for a snapshot and 20.2 for a verdict. A lookup's were 6.8 on the wire, 3.0 for the stream, 2.5 for beats and 5.3 in nodes and hand-offs.
+
+### Why the slowest were slowest
+
+- **Work stayed on starved hosts.** Buyers were spread over 40 gateways. Verdicts took 17 ms on calm ones, and 28 to 88 on those that withheld over 24%. A storage machine that withheld 59% still served 13,000 reads a second.
+- **The routers were full.** Each took 0.7 to 0.8 of its one thread and up to 32,000 packets a second, of which 21,000 were the gateways'. They relay the readers' snapshots, and the stream waits behind those.
+- **Overload did not end by itself.** Three of the five checkers' machines did nearly all their work. In the long run one checker's thread fell behind, queues for seats grew, and the cluster stayed slow for two minutes at a rate that it had nearly carried before.
+
+### What went wrong with the trial
+
+The settings' turns say nothing, since the collapse swamped them. We should have chosen their rate after seeing the day's first round.
+To change the later steps we killed the running script on all hosts. Those that noticed first took that for the trial's end and deleted their data, as they are meant to. So the faults were never tried, and 75 core-hours bought nothing. `trial.py` can now leave its cluster running for a further file of steps.

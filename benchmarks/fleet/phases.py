@@ -51,13 +51,13 @@ def describe_last(host: str, lines: list[Line]) -> str:
 
 
 def by_step(directories: list[Path], samples: Samples) -> Iterator[str]:
-    steps: dict[int, dict[str, Line]] = defaultdict(dict)
+    steps: dict[tuple[str, int], dict[str, Line]] = defaultdict(dict)
     for host, lines in read(directories, "steps.gz").items():
         for line in lines:
-            steps[line["step"]][host] = line
+            steps[line["title"], line["step"]][host] = line
     yield f"| step | began | hosts | half, s | 90% | last | {' | '.join(PARTS)} | the last hosts |"
     yield "|---|" + "--:|" * (5 + len(PARTS)) + "---|"
-    for _, hosts in sorted(steps.items()):
+    for hosts in sorted(steps.values(), key=lambda hosts: min(it["began"] for it in hosts.values())):
         first = min(hosts.values(), key=lambda it: it["began"])
         began = first["began"]
         done = sorted((it["ended"], host) for host, it in hosts.items() if it["ended"] - it["began"] >= LEAST_PART_S)

@@ -12,7 +12,8 @@ A line of STEPS is one of these, and may use the environment's variables:
   STEP & STEP…               Runs several side by side
 
 A host that falls silent is left behind, so a trial outlasts the loss of any machine but the first.
-However a trial ends, each host then runs `host.py stop`.
+However a trial ends, each host then runs `host.py stop`, unless FLEET_STAY is set. That leaves the cluster to a further trial,
+whose rates may follow from this one's.
 """
 
 import contextlib
@@ -137,7 +138,7 @@ def main(path: str, hosts: list[str]) -> str | None:
             if not meeting.all_held(held, deadline):
                 return f"the trial ends, since this failed on some host: {title}"
     finally:
-        subprocess.run([sys.executable, HOST_PY, "stop"], check=False)
+        subprocess.run([sys.executable, HOST_PY, "logs" if os.environ.get("FLEET_STAY") else "stop"], check=False)
     return None
 
 
