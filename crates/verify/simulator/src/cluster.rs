@@ -47,6 +47,8 @@ pub struct Cluster {
     visitors_machines: BTreeMap<NodeId, String>,
     /// What each proxy's process shares with the threads that start while it runs.
     cuts_seen: BTreeMap<NodeId, SharedCutsSeen>,
+    /// The threads on these machines learn together, and count their requests for snapshots together, as a gateway's do.
+    pub(crate) shared_by_threads: BTreeMap<String, (transaction::Shapes, router::RequestCount)>,
     /// Since when each member that is not running has been down.
     down_since: BTreeMap<NodeId, Time>,
     visitors: u64,
@@ -231,6 +233,7 @@ impl Cluster {
             dice,
             visitors_machines: BTreeMap::new(),
             cuts_seen: BTreeMap::new(),
+            shared_by_threads: BTreeMap::new(),
             down_since: BTreeMap::new(),
             visitors: 0,
         };
@@ -373,11 +376,13 @@ impl Cluster {
         if let Some(cache) = cache.clone() {
             self.world.start(feeder_of(id), Box::new(cache::Feeder::new(cache, self.seed())), None);
         }
+        let (shapes, requests) =
+            machine.and_then(|it| self.shared_by_threads.get(it)).cloned().unwrap_or_default();
         let config = transaction::Config {
             cache,
             proxy,
             cuts_seen: proxy.and_then(|proxy| self.cuts_seen.get(&proxy).cloned()).unwrap_or_default(),
-            shapes: Default::default(),
+            shapes,
             machine: machine.map(str::to_owned),
             ..self.plan.settings.gateway.clone()
         };
@@ -385,7 +390,7 @@ impl Cluster {
         let (gateway, config) =
             (Gateway::new(database.clone(), tasks(&database)), self.plan.settings.router.clone());
         let node: Box<dyn Node> = match proxy {
-            Some(proxy) => Box::new(router::ProxyBypass::new(gateway, proxy, Default::default(), config)),
+            Some(proxy) => Box::new(router::ProxyBypass::new(gateway, proxy, requests, config)),
             None => Box::new(gateway),
         };
         self.world.start(id, node, None);

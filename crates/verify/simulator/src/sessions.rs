@@ -145,6 +145,13 @@ impl Connection {
         self.sync(result).await
     }
 
+    /// Parse and Sync, for [`Self::execute_prepared`].
+    async fn prepare(&mut self, text: &str) -> Result<Rows> {
+        let result = self.session.prepare(text, text, &[]).await;
+        self.prepared.extend(result.is_ok().then(|| text.into()));
+        self.sync(result).await
+    }
+
     /// Bind, Execute and Sync, after the session has waited for them. The statement is prepared the first time.
     async fn execute_prepared(&mut self, text: &str, parameters: &[i64]) -> Result<Rows> {
         let Connection { session, inbox, prepared } = self;
@@ -206,6 +213,8 @@ struct Inbox {
     /// How many rows the client has seen, which no retry can take back.
     sent: usize,
     copy_data: Vec<Bytes>,
+    /// `None` if they are not wanted.
+    notices: Option<Vec<String>>,
 }
 
 impl session::Client for Inbox {
@@ -248,11 +257,14 @@ impl session::Client for Inbox {
         std::future::ready(Ok(self.copy_data.pop())).boxed_local()
     }
 
+    fn notice(&mut self, _: &'static str, notice: &Error) {
+        self.notices.iter_mut().for_each(|notices| notices.push(notice.message.clone()));
+    }
+
     fn columns(&mut self, _: &[OutputColumn], _: &Formats) {}
     fn complete(&mut self, _: Completion) {}
     fn empty(&mut self) {}
     fn suspended(&mut self) {}
-    fn notice(&mut self, _: &'static str, _: &Error) {}
     fn begin_copy_in(&mut self, _: usize, _: bool) {}
     fn begin_copy_out(&mut self, _: usize, _: bool) {}
     fn write_copy_data(&mut self, _: &[u8]) {}

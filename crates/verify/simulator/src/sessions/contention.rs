@@ -5,6 +5,7 @@
 //! Processors are infinitely fast here, unless checkers are given a cost for each message.
 
 mod checkers_hosts;
+mod steps;
 mod wide;
 
 use super::{Connection, engine};
@@ -35,6 +36,15 @@ const THREADS_PER_GATEWAY: usize = 4;
 const RISE_TIME: Duration = Duration::from_millis(200);
 /// How many rows one statement of the load inserts.
 const LOAD_ROWS: usize = 50_000;
+
+const TAKE: &str = "UPDATE seats SET order_id = $1
+    WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price";
+const RECORD: &str = "INSERT INTO orders VALUES ($1, $2, $3, 2, $4, 'paid')";
+const FIND: &str = "SELECT coalesce(order_id, 0) FROM seats WHERE event_id = 0 AND seat_no = $1 FOR UPDATE";
+const FREE: &str = "UPDATE seats SET order_id = NULL WHERE event_id = 0 AND seat_no BETWEEN $1 AND $2";
+const CANCEL: &str = "UPDATE orders SET status = 'refunded' WHERE order_id = $1 RETURNING total, account_id";
+/// Those that may begin a transaction. To prepare one there would take the snapshot at once.
+const FIRST_STATEMENTS: [&str; 2] = [TAKE, FIND];
 
 /// How much of the real sale is simulated.
 struct Size {
@@ -132,6 +142,9 @@ pub struct Contention {
     /// Fans have an ordinary role, and prepare each statement only once, as the real benchmark does
     #[arg(long)]
     ordinary_role: bool,
+    /// That role earns no pass, so each later statement asks about its rights
+    #[arg(long, requires = "ordinary_role")]
+    without_passes: bool,
     /// Lets placement draw the checkers' partitions by load
     #[arg(long)]
     placement: bool,
@@ -142,6 +155,9 @@ pub struct Contention {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Also show when each step of a request ends
+    #[arg(long)]
+    steps: bool,
     #[command(flatten)]
     wide: wide::Wide,
 }
@@ -171,6 +187,7 @@ struct Tally {
     errors: BTreeMap<String, u64>,
     /// When each request arrived that took longer than [`TARGET_LATENCY`].
     slow_arrivals: Vec<Duration>,
+    steps: steps::Steps,
     /// The messages that each checker received and sent, by kind.
     checkers: BTreeMap<NodeId, [BTreeMap<&'static str, u64>; 2]>,
 }
@@ -261,6 +278,7 @@ impl Contention {
             };
             let share = Rc::new(RefCell::new(share));
             let topology = cluster.topology();
+            cluster.shared_by_threads.entry(machine.clone()).or_default();
             let (id, _) = cluster.start_gateway(Some(machine), |database| {
                 let engine = engine(database, clock.clone(), dice.fork());
                 let fan = |_| Fan {
@@ -268,10 +286,13 @@ impl Contention {
                     clock: clock.clone(),
                     warm_up,
                     is_ordinary: self.ordinary_role,
+                    is_traced: self.steps && thread < buying_threads,
                     round_trip: Duration::from_micros(self.client_round_trip_micros),
                 };
                 let fans = (0..self.clients / scale as usize / threads).map(fan);
-                fans.map(|fan| fan.serve(start, share.clone(), tally.clone()).boxed_local()).collect()
+                let fans = fans.map(|fan| fan.serve(start, share.clone(), tally.clone()).boxed_local());
+                let tended = (self.ordinary_role && !self.without_passes).then(|| engine.clone());
+                fans.chain(tended.map(|it| async move { it.tend_passes().await }.boxed_local())).collect()
             });
             let beside = topology.nodes.iter().filter(|(_, spec)| spec.machine == *machine);
             cluster.world.network.neighbours.extend(beside.map(|(node, _)| [id, *node]));
@@ -500,6 +521,7 @@ struct Fan {
     warm_up: Duration,
     round_trip: Duration,
     is_ordinary: bool,
+    is_traced: bool,
 }
 
 impl Fan {
@@ -509,7 +531,12 @@ impl Fan {
         requests: Rc<RefCell<Vec<(Duration, Request)>>>,
         tally: Rc<RefCell<Tally>>,
     ) {
+        while self.is_traced && self.connection.simple("SET ledgerline.trace = on").await.is_err() {}
+        self.connection.inbox.notices = self.is_traced.then(Vec::new);
         while self.is_ordinary && self.connection.simple("SET ROLE shop").await.is_err() {}
+        for text in FIRST_STATEMENTS.into_iter().filter(|_| self.is_ordinary) {
+            while self.connection.prepare(text).await.is_err() {}
+        }
         while let Some((arrival, request)) = std::iter::from_fn(|| requests.borrow_mut().pop()).next() {
             self.clock.sleep(start + arrival - self.clock.now()).await;
             let committed = loop {
@@ -532,6 +559,11 @@ impl Fan {
             let latency = self.clock.now() - (start + arrival);
             if arrival >= self.warm_up && latency > TARGET_LATENCY {
                 tally.borrow_mut().slow_arrivals.push(arrival - self.warm_up);
+            }
+            let notices = self.connection.inbox.notices.as_mut().map(std::mem::take).unwrap_or_default();
+            if arrival >= self.warm_up {
+                let events = notices.iter().flat_map(|notice| steps::events_of(notice)).collect();
+                tally.borrow_mut().steps.add(kinds[kinds.len() - 1], latency, events);
             }
             for &kind in kinds.iter().filter(|_| arrival >= self.warm_up) {
                 tally.borrow_mut().latencies.entry(kind).or_default().push(latency);
@@ -557,14 +589,11 @@ impl Fan {
 
     async fn checkout(&mut self, order: i64, account: i64, event: i64, seat: i64) -> Result<bool> {
         self.ask("BEGIN", &[]).await?;
-        let take = "UPDATE seats SET order_id = $1
-            WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price";
-        let total = self.ask(take, &[order, event, seat, seat + 1]).await?.iter().sum();
+        let total = self.ask(TAKE, &[order, event, seat, seat + 1]).await?.iter().sum();
         if total > 0 {
-            let record = "INSERT INTO orders VALUES ($1, $2, $3, 2, $4, 'paid')";
             self.ask("UPDATE wallets SET balance = balance - $1 WHERE account_id = $2", &[total, account])
                 .await?;
-            self.ask(record, &[order, account, event, total]).await?;
+            self.ask(RECORD, &[order, account, event, total]).await?;
             self.ask("UPDATE inventory SET remaining = remaining - 2 WHERE event_id = $1", &[event]).await?;
         }
         Ok(total > 0)
@@ -572,14 +601,10 @@ impl Fan {
 
     async fn refund(&mut self, seat: i64) -> Result<bool> {
         self.ask("BEGIN", &[]).await?;
-        let find = "SELECT coalesce(order_id, 0) FROM seats WHERE event_id = 0 AND seat_no = $1 FOR UPDATE";
-        let order = self.ask(find, &[seat]).await?[0];
+        let order = self.ask(FIND, &[seat]).await?[0];
         if order > 0 {
-            let free = "UPDATE seats SET order_id = NULL WHERE event_id = 0 AND seat_no BETWEEN $1 AND $2";
-            let cancel =
-                "UPDATE orders SET status = 'refunded' WHERE order_id = $1 RETURNING total, account_id";
-            self.ask(free, &[seat, seat + 1]).await?;
-            let payment = self.ask(cancel, &[order]).await?;
+            self.ask(FREE, &[seat, seat + 1]).await?;
+            let payment = self.ask(CANCEL, &[order]).await?;
             self.ask("UPDATE wallets SET balance = balance + $1 WHERE account_id = $2", &payment).await?;
             self.ask("UPDATE inventory SET remaining = remaining + 2 WHERE event_id = 0", &[]).await?;
         }
@@ -688,6 +713,6 @@ impl Tally {
                 "{count} took over {TARGET_LATENCY:?}, and came from {first:.2?} to {last:.2?}"
             ));
         }
-        lines.join("\n")
+        self.steps.report() + &lines.join("\n")
     }
 }

@@ -34,25 +34,32 @@ pub struct Wide {
     /// With --gateways, how many real requests each one stands for
     #[arg(long, default_value_t = 10)]
     scale: u32,
+    /// With --gateways, the stores on the 18 storage machines. Fewer are quicker to simulate
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(18..))]
+    stores: u64,
     /// With --gateways, their --beat
     #[arg(long, default_value_t = 3)]
     beat_millis: u64,
 }
 
 /// What the machines of one kind have each second: the most that any of them has.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Traffic {
     pub machines: usize,
     pub packets: f64,
     /// Gateways' machines, or for one of those storage machines.
     pub peers: usize,
     pub lookups: f64,
+    /// The packets of the one that has the most, by the kind of machine at the other end.
+    pub with: BTreeMap<String, f64>,
 }
 
 /// Each packet has its sender's machine, its receiver's, and the moment that it shares with others.
 #[derive(Default)]
 struct Packets {
     all: HashSet<(usize, usize, u64)>,
+    /// The direct connections on which one packet has gone unanswered. TCP acknowledges a second in a packet of its own.
+    unanswered: HashSet<(NodeId, NodeId)>,
     /// By receiver: those of buyers, and those of gateways without any.
     lookups: HashMap<usize, [u64; 2]>,
 }
@@ -60,10 +67,10 @@ struct Packets {
 impl Contention {
     /// Runs the sale on the target's layout. Returns its report, and the traffic of each kind of machine.
     pub fn run_wide(&self) -> Option<(String, BTreeMap<String, Traffic>)> {
-        let Wide { gateways, buyers, threads, scale, beat_millis } = self.wide;
+        let Wide { gateways, buyers, threads, scale, stores, beat_millis } = self.wide;
         let (gateways, measured) = (gateways?, Duration::from_secs(self.seconds));
         let buyers = buyers.unwrap_or(gateways).min(gateways);
-        let mut plan = layout(gateways, buyers, self.round_trip_micros / 3);
+        let mut plan = layout(gateways, buyers, stores as usize / 3, self.round_trip_micros / 3);
         plan.settings.gateway.most_patience = Duration::from_millis(beat_millis);
         if self.placement {
             let topology = Arc::make_mut(&mut plan.topology);
@@ -95,8 +102,9 @@ impl Contention {
 }
 
 /// The gateways' machines come first, and those with buyers lead the journals.
-fn layout(gateways: usize, buyers: usize, latency_micros: u64) -> Plan {
-    let fleet = Fleet { gateways, partitions: 24, shards: 3, journals: 48, storage: 300, is_packed: false };
+fn layout(gateways: usize, buyers: usize, trios: usize, latency_micros: u64) -> Plan {
+    let fleet =
+        Fleet { gateways, partitions: 24, shards: 3, journals: 48, storage: 3 * trios, is_packed: false };
     let mut plan = Plan::fleet(fleet, latency_micros);
     let Topology { nodes, journals, ranges, .. } = Arc::make_mut(&mut plan.topology);
     let mut place = |node: NodeId, role: Role, host: usize| {
@@ -107,7 +115,7 @@ fn layout(gateways: usize, buyers: usize, latency_micros: u64) -> Plan {
         (1..3).for_each(|rank| place(journal.replicas[rank], Role::Journal, (2 * number + rank) % 6));
     }
     for (number, RangeSpec { replicas, .. }) in ranges.values().enumerate() {
-        (0..3).for_each(|rank| place(replicas[rank], Role::Storage, 10 + number * 6 / 100 * 3 + rank));
+        (0..3).for_each(|rank| place(replicas[rank], Role::Storage, 10 + number * 6 / trios * 3 + rank));
     }
     let checkers = nodes.values_mut().filter(|spec| spec.role == Role::Checker);
     checkers.enumerate().for_each(|(number, spec)| spec.machine = format!("checker{}", number % 7));
@@ -136,13 +144,17 @@ fn count(
         (std::mem::replace(&mut cluster.world.wiretap, Box::new(|_, _, _| {})), clock.now() + long);
     cluster.world.wiretap = Box::new(move |from, to, message| {
         other(from, to, message);
-        let (now, Packets { all, lookups }) = (clock.now(), &mut *packets.borrow_mut());
+        let (now, Packets { all, unanswered, lookups }) = (clock.now(), &mut *packets.borrow_mut());
         let (Some(&here), Some(&there)) = (places.get(&from), places.get(&to)) else { return };
         let role = |node| topology.nodes.get(&node).map_or(Role::Gateway, |spec| spec.role);
         let moment = |period: Duration| now.micros.next_multiple_of(period.as_micros() as u64);
         if here == there || now >= end {
         } else if runtime::direct_peers(role(from)).contains(&role(to)) {
-            all.insert((here, there, now.micros));
+            unanswered.remove(&(to, from));
+            if all.insert((here, there, now.micros)) && !unanswered.insert((from, to)) {
+                unanswered.remove(&(from, to));
+                all.insert((there, here, now.micros + 1));
+            }
         } else if from.is_visitor() {
             all.extend([(here, there, moment(round(here))), (there, here, moment(round(here)))]);
             lookups.entry(there).or_default()[usize::from(here >= buyers)] +=
@@ -168,6 +180,12 @@ impl Packets {
             links[to][from] += 1.0 / measured.as_secs_f64();
         }
         let mut kinds = BTreeMap::<String, Traffic>::new();
+        let with_journals = |machine: &usize| {
+            let links = names.iter().zip(&links[*machine]).filter(|(name, _)| name.starts_with("journal"));
+            links.map(|(_, packets)| *packets as u64).sum::<u64>()
+        };
+        let leader =
+            (0..names.len()).filter(|it| names[*it].starts_with("sequencer")).max_by_key(with_journals);
         for (machine, (name, links)) in names.iter().zip(links).enumerate() {
             let [of_buyers, of_readers] = self.lookups.get(&machine).copied().unwrap_or_default();
             let kind = match name.trim_end_matches(char::is_numeric) {
@@ -183,8 +201,14 @@ impl Packets {
                         *other < gateways
                     }
             };
+            let kind = if Some(machine) == leader { "sequencer's leader" } else { kind };
             let most = kinds.entry(kind.to_owned()).or_default();
+            let mut with = BTreeMap::<String, f64>::new();
+            for (name, packets) in names.iter().zip(&links) {
+                *with.entry(name.trim_end_matches(char::is_numeric).to_owned()).or_default() += packets;
+            }
             *most = Traffic {
+                with: if links.iter().sum::<f64>() > most.packets { with } else { most.with.clone() },
                 machines: most.machines + 1,
                 packets: most.packets.max(links.iter().sum()),
                 peers: most.peers.max(links.iter().enumerate().filter(is_peer).count()),
@@ -198,9 +222,11 @@ impl Packets {
 }
 
 pub fn describe(kinds: &BTreeMap<String, Traffic>) -> String {
-    let line = |(kind, Traffic { machines, packets, peers, lookups }): (&String, &Traffic)| {
-        format!("{kind:30} {machines:8} {packets:9.0} {peers:6} {lookups:9.0}")
+    let line = |(kind, Traffic { machines, packets, peers, lookups, with }): (&String, &Traffic)| {
+        let with = with.iter().filter(|(_, packets)| **packets >= LEAST_PACKETS);
+        let with = Vec::from_iter(with.map(|(kind, packets)| format!("{kind} {packets:.0}"))).join(", ");
+        format!("{kind:30} {machines:8} {packets:9.0} {peers:6} {lookups:9.0}  {with}")
     };
-    let head = format!("{:30} machines packets/s  peers lookups/s", "at most");
+    let head = format!("{:30} machines packets/s  peers lookups/s  packets with", "at most");
     Vec::from_iter([head].into_iter().chain(kinds.iter().map(line))).join("\n")
 }
