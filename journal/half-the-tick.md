@@ -1,7 +1,7 @@
 # Half the tick
 
 **The problem.** In the target's layout a cut comes every 5 ms, because `Topology::tick` allows a router 100 µs for each of its 50 stores. A verdict and a snapshot each wait for part of a tick.
-**The decision.** None yet. A tick of 2.5 ms is [kept as a patch](patches/half-the-tick.patch), until real machines can compare the two at the target's size.
+**The decision.** A tick of 3.6 ms, with answers that share the cuts' packets.
 **The number.** In the simulator it takes the commits' p99 from 103 ms to 79, and on a bad day from 445 to 229. It also gives the sequencer's machines 70% more packets, and those already have 27,000 a second on real machines.
 
 ## What the patch does

@@ -19,6 +19,12 @@ use std::time::Duration;
 /// Of the sequencer, of each journal and, unless it is hot, of each range.
 pub const REPLICAS: usize = 3;
 pub const ROUTERS_PER_SHARD: usize = 2;
+/// What the [tick](Topology::tick) allows a router for each store, and for each machine.
+const MICROS_PER_BATCH: usize = 60;
+const MICROS_PER_PACKET: usize = 70;
+/// Gateways alone make no tick longer than this.
+const WIDE_TICK: Duration = Duration::from_micros(2_500);
+const SPACING_PER_ROUTER: Duration = Duration::from_micros(400);
 
 /// A cluster is born with version 0, which every process is given as a seed from which to find the
 /// current one.
@@ -343,17 +349,38 @@ impl Topology {
             && (version <= self.version && is_later || version >= self.version && is_earlier)
     }
 
-    /// The least time between cuts. Each cut costs three packets to every gateway and one to every other
-    /// subscriber, so it grows with the cluster, from 1 ms to 2.5 ms at thirteen gateways or five hundred nodes.
-    /// It is longer where routers are few, so that sending takes no more than about a third of their time.
+    /// The least time between cuts. It grows with the cluster, from 1 ms to 2.5 ms at thirteen gateways or five hundred
+    /// nodes. The sequencer lengthens it further if very many gateways listen to the cuts.
+    ///
+    /// It is longer where a router streams to many machines, so that this takes no more than about a third of its time
+    /// or of its machine's packets. A machine's stores share a router, and their batches a packet.
     pub fn tick(&self) -> Duration {
-        let routers = self.shards.values().map(Vec::len).sum::<usize>().max(1);
-        let gateways = self.nodes_in(Role::Gateway).count();
-        // The sequencer's followers send each cut to every gateway that has writers.
-        let for_gateways = (gateways * 200).min(2500).max((gateways * 70).min(3500));
-        let for_routers = self.nodes_in(Role::Storage).count() * 100 / routers;
+        let (shards, routers) =
+            (self.shards.values().count(), self.shards.values().map(Vec::len).sum::<usize>().max(1));
+        let stores = self.nodes_in(Role::Storage).count();
+        // On one machine there is no switch, and each batch is a write of its own.
+        let writes = match self.storage_machines().len() {
+            0 | 1 => stores,
+            machines => stores.min(machines * shards),
+        };
+        let for_routers = (stores * MICROS_PER_BATCH + writes * MICROS_PER_PACKET) / routers;
+        let for_gateways = (self.nodes_in(Role::Gateway).count() * 200).min(WIDE_TICK.as_micros() as usize);
         let micros = (self.nodes.len() * 5).max(for_gateways).max(for_routers);
         Duration::from_micros((micros as u64).clamp(1000, 10_000))
+    }
+
+    /// The least time between a journal's batches, and between a router's reports. Each costs a packet for each router, so
+    /// in a wide cluster they are no more frequent than the cuts. Elsewhere two come for each cut.
+    pub fn spacing(&self) -> Duration {
+        let (tick, routers) = (self.tick(), self.shards.values().flatten().count() as u32);
+        let by_width = (2 * tick).saturating_sub(WIDE_TICK).min(WIDE_TICK);
+        by_width.min(SPACING_PER_ROUTER * routers).max(tick / 2)
+    }
+
+    /// Those that have stores, each once, in the order of their first.
+    pub fn storage_machines(&self) -> Vec<&str> {
+        let (stores, mut seen) = (self.nodes.values().filter(|it| it.role == Role::Storage), BTreeSet::new());
+        stores.map(|spec| spec.machine.as_str()).filter(|machine| seen.insert(*machine)).collect()
     }
 
     /// The highest ids of this version and all before it.

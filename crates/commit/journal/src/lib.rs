@@ -47,7 +47,7 @@ pub struct Config {
     pub backlog_bytes: u64,
     /// While this many batches are on their way to a quorum, appends gather into the next.
     pub batches_in_flight: u64,
-    /// The least time between batches that are neither full nor on the beat. `None` is half of the topology's tick.
+    /// The least time between batches that are neither full nor on the beat. `None` is the topology's spacing.
     pub batch_spacing: Option<Duration>,
     /// The most log that is put in one batch, or read for one slice.
     pub batch_bytes: u64,

@@ -35,9 +35,9 @@ pub struct Pacer {
 impl Pacer {
     pub fn adopt(&mut self, topology: &Topology, spacing: Option<Duration>) {
         self.tick = topology.tick();
-        // Cuts cannot use many more batches than one a tick. A wait too short for a timer to keep is not worth having.
-        let half_a_tick = Some(self.tick / 2).filter(|wait| *wait >= timing::RESOLUTION);
-        self.spacing = spacing.or(half_a_tick).unwrap_or_default();
+        // A wait too short for a timer to keep is not worth having.
+        let usual = Some(topology.spacing()).filter(|wait| *wait >= timing::RESOLUTION);
+        self.spacing = spacing.or(usual).unwrap_or_default();
     }
 
     pub fn keeps_batches_apart(&self) -> bool {
@@ -95,7 +95,8 @@ impl Pacer {
         let period = self.beat.allowed_period(self.tick);
         if std::mem::take(&mut self.has_urgent_append) {
             self.pace.urgent_through = index;
-            self.has_news |= !period.is_zero();
+            // No cut can come sooner than a tick after the last.
+            self.has_news |= period > self.tick;
         }
         self.has_news |= period != self.pace.period || (!period.is_zero() && now >= self.renew_at);
         self.pace.period = period;

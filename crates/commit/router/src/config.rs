@@ -22,7 +22,7 @@ pub struct Config {
     pub run_aside: fn(Box<dyn FnOnce() + Send>),
     /// About how many journal entries one chunk of a replay covers.
     pub chunk_entries: u64,
-    /// The least time between reports to the sequencer. `None` is half of the topology's tick, or more among many routers.
+    /// The least time between reports to the sequencer. `None` is the topology's spacing, or more among many routers.
     pub report_spacing: Option<Duration>,
     pub heartbeat_interval: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company, for
@@ -102,6 +102,6 @@ impl Config {
     pub(crate) fn report_spacing(&self, topology: &Topology) -> Duration {
         let routers = topology.shards.values().map(Vec::len).sum::<usize>() as u32;
         let for_sequencer = (REPORT_SPACING_PER_ROUTER * routers).min(timing::LONGEST_BEAT);
-        self.report_spacing.unwrap_or_else(|| for_sequencer.max(topology.tick() / 2))
+        self.report_spacing.unwrap_or_else(|| for_sequencer.max(topology.spacing()))
     }
 }

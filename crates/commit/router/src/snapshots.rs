@@ -6,6 +6,8 @@
 //! A published cut is on the disks of a majority. So we ask the replicas what they have synced, and
 //! answer once we know of a committed cut that is as new as those of any majority. It does not matter
 //! who leads, so reads go on while the leader is paused.
+//!
+//! Of the cuts that would do, the answer is the oldest. Storage and the checkers have had the most time to get that one.
 
 use crate::Config;
 use crate::majority::Majority;
@@ -23,6 +25,8 @@ use std::time::Duration;
 const MOST_IN_FLIGHT: usize = 16;
 /// Beyond these, the oldest request or the newest asker is forgotten. Subscribers ask again.
 const MOST_REMEMBERED: usize = limits::SHORT_LIST;
+/// Beyond these, the oldest of the cuts that may yet be answers is forgotten.
+const MOST_RECENT_CUTS: usize = 8;
 const MOST_WAITING: usize = limits::LONG_QUEUE;
 
 /// How one that gets snapshots for others stands among its like.
@@ -39,6 +43,8 @@ pub struct Standing {
 struct Request {
     number: u64,
     sent: Time,
+    /// The newest cut that we knew of then.
+    known: Snapshot,
     askers: Vec<(NodeId, u64)>,
     /// The replicas that it has been sent to.
     asked: Vec<NodeId>,
@@ -92,6 +98,11 @@ impl Request {
         self.replies.insert(voter, renewed);
     }
 
+    /// Whether `cut` will do, although a later one is known. Only the sequencer's own replies can show that.
+    fn is_answered_by(&self, cut: Snapshot) -> bool {
+        self.relayed.is_none() && self.known <= cut && self.rules_out_cuts_after(cut.epoch)
+    }
+
     /// A later cut, or a change of voters, would have to be on the disks of a majority.
     fn rules_out_cuts_after(&self, epoch: Epoch) -> bool {
         self.relayed == Some(true)
@@ -108,6 +119,8 @@ pub struct Snapshots {
     in_flight: VecDeque<Request>,
     /// The newest cut that we know to be committed.
     committed: Snapshot,
+    /// Some before it, of its timeline and none before the last answer, oldest first.
+    recent: VecDeque<Snapshot>,
     /// How long an answer takes.
     latency: Latency,
     majority: Majority,
@@ -143,13 +156,20 @@ impl Snapshots {
 
     /// A `replica` has pushed us a cut.
     pub fn hear_cut(&mut self, replica: NodeId, cut: Snapshot, now: Time) {
-        self.majority.note_cut_from(replica, now);
+        self.majority.note_cut_from(replica, cut.epoch, now);
         self.cut_heard_at = now;
         self.note_cut(cut);
     }
 
     pub fn note_cut(&mut self, cut: Snapshot) {
-        self.committed = self.committed.max(cut);
+        if cut <= self.committed {
+            return;
+        }
+        let last = std::mem::replace(&mut self.committed, cut);
+        self.recent.push_back(last);
+        let is_sequel = (last.era, last.timeline) == (cut.era, cut.timeline);
+        let forgotten = self.recent.len().saturating_sub(if is_sequel { MOST_RECENT_CUTS } else { 0 });
+        self.recent.drain(..forgotten);
     }
 
     pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex, now: Time) {
@@ -183,10 +203,12 @@ impl Snapshots {
 
     /// Those that can be given now, each with its asker. An answer is also good for all who were sent earlier.
     pub fn take_answers(&mut self, now: Time) -> impl Iterator<Item = (NodeId, FromRouter)> {
-        let snapshot = self.committed;
+        let mut snapshot = self.committed;
         let last = self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch));
         if let Some(request) = last.map(|last| &self.in_flight[last]) {
             self.latency.observe(now - request.sent);
+            while self.recent.pop_front_if(|cut| !request.is_answered_by(*cut)).is_some() {}
+            snapshot = self.recent.front().copied().unwrap_or(snapshot);
         }
         let askers = self.in_flight.drain(..last.map_or(0, |last| last + 1)).flat_map(|it| it.askers);
         askers.map(move |(node, request)| (node, FromRouter::Snapshot { request, snapshot }))
@@ -195,8 +217,11 @@ impl Snapshots {
     /// Sends a request at once, for an asker that paces itself.
     pub fn ask_majority(&mut self, topology: &Topology, context: &mut Context) {
         let number = self.next_number(context);
-        let replicas =
+        let mut replicas =
             self.majority.choose(&topology.sequencer, number, self.tick.1, context.me, context.now);
+        if replicas.iter().any(|replica| self.majority.is_behind(*replica)) {
+            replicas.clone_from(&topology.sequencer);
+        }
         self.send_request(&replicas, context);
     }
 
@@ -276,17 +301,27 @@ impl Snapshots {
 
     /// The earliest time for the next request.
     fn due(&self, period: Duration, Standing { askers, is_patient, .. }: Standing, config: &Config) -> Time {
+        let is_wide = askers > config.few_gateways;
+        // The leader has no packets to spare for every round of every gateway. A probe comes beside a majority.
+        let leans_on_leader =
+            |last: &Request| last.asked.len() == 2 && self.majority.has_stranger(&last.asked);
+        let period = match is_wide && !is_patient && self.in_flight.back().is_some_and(leans_on_leader) {
+            true => period * 2,
+            false => period,
+        };
         let spacing = match self.in_flight.len() {
             MOST_IN_FLIGHT.. => config.retry_interval,
             // One that leaves as a cut comes needs no wake-up of its own, and acknowledges the cut's packet.
             _ if !period.is_zero() && self.cut_heard_at >= self.sent_at + period * 2 / 3 => Duration::ZERO,
+            // So it is worth waiting for the cut with which the last one will be answered.
+            1.. if !period.is_zero() && is_wide && self.hears_cuts(self.sent_at) => period * 3 / 2,
             _ if !period.is_zero() => period,
             0 => Duration::ZERO,
             // One request for each cut is enough, unless that would make askers wait for most of a round trip.
             _ => self.spacing(askers, config).max(self.tick.1.min(self.latency.mean() / 2)),
         };
         // A gateway's threads begin their cycles together, give or take a wake-up.
-        let gathering = if is_patient && askers > config.few_gateways { period / 4 } else { Duration::ZERO };
+        let gathering = if is_patient && is_wide { period / 4 } else { Duration::ZERO };
         (self.sent_at + spacing).max(self.waiting_since + gathering)
     }
 
@@ -304,6 +339,7 @@ impl Snapshots {
         self.in_flight.push_back(Request {
             number,
             sent: context.now,
+            known: self.committed,
             askers: std::mem::take(&mut self.waiting),
             asked: replicas.to_vec(),
             replies: BTreeMap::new(),
@@ -383,6 +419,51 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_is_the_oldest_cut_that_is_fresh() {
+        let answer = |known: u64, synced: Option<u64>| {
+            let (mut snapshots, mut context) =
+                (Snapshots::default(), Context::new(NodeId(9), 0, Waker::noop().clone()));
+            (1..=known).for_each(|epoch| snapshots.note_cut(Snapshot::at(Epoch(epoch))));
+            snapshots.ask(NodeId(8), 0);
+            match synced {
+                Some(_) => snapshots.send_request(&[0, 1].map(NodeId), &mut context),
+                None => snapshots.ask_relay(Duration::ZERO, &mut context),
+            }
+            (1..=5).for_each(|epoch| snapshots.note_cut(Snapshot::at(Epoch(epoch))));
+            let number = snapshots.in_flight[0].number;
+            match synced.map(|synced| ReadIndex { synced: Epoch(synced), ..reply([0; 3]) }) {
+                Some(said) => {
+                    (0..2).for_each(|it| snapshots.hear(NodeId(it), number, said.clone(), Time::ZERO))
+                }
+                None => snapshots.hear_relay(NodeId(1), number, Snapshot::at(Epoch(5)), Time::ZERO),
+            }
+            match snapshots.take_answers(Time::ZERO).next() {
+                Some((_, FromRouter::Snapshot { snapshot, .. })) => Some(snapshot.epoch.0),
+                _ => None,
+            }
+        };
+        let answers = [answer(1, Some(3)), answer(4, Some(3)), answer(1, Some(6)), answer(1, None)];
+        assert_eq!(answers, [Some(3), Some(4), None, Some(5)]);
+    }
+
+    #[test]
+    fn the_leader_is_asked_as_soon_as_a_follower_has_missed_a_cut() {
+        let topology = Topology { sequencer: [0, 1, 2].map(NodeId).to_vec(), ..Topology::empty(1) };
+        let (mut snapshots, mut context) =
+            (Snapshots::default(), Context::new(NodeId(9), 0, Waker::noop().clone()));
+        let mut asked_after = |pushes: &[(u64, u64)]| {
+            for &(replica, epoch) in pushes {
+                snapshots.hear_cut(NodeId(replica), Snapshot::at(Epoch(epoch)), context.now);
+            }
+            snapshots.ask_majority(&topology, &mut context);
+            context.outbox.drain(..).count()
+        };
+        // The first request is also a probe.
+        asked_after(&[(1, 1), (2, 1)]);
+        assert_eq!([asked_after(&[(1, 2)]), asked_after(&[(1, 3)]), asked_after(&[(2, 3)])], [2, 3, 2]);
+    }
+
+    #[test]
     fn one_whose_peer_is_only_slow_does() {
         assert!(is_answered(&[(0, 0, 5), (0, 1, 20), (1, 0, 20)]));
     }
@@ -417,6 +498,7 @@ mod tests {
         let mut request = Request {
             number: 0,
             sent: Time::ZERO,
+            known: Snapshot::default(),
             askers: Vec::new(),
             asked: Vec::new(),
             replies,
@@ -438,6 +520,7 @@ mod tests {
         let mut request = Request {
             number: 0,
             sent: Time::ZERO,
+            known: Snapshot::default(),
             askers: Vec::new(),
             asked: Vec::new(),
             replies,

@@ -39,7 +39,11 @@ impl HeldAnswers {
                 has_its_cut || is_full || context.now >= it.due
             };
             let Some(Answer { asker, request, reply, .. }) = self.0.pop_front_if(is_due) else { break };
-            let reply = ReadIndex { committed, synced: reply.synced.max(committed.epoch), ..reply };
+            let reply = match reply.committed.epoch < reply.synced {
+                true => ReadIndex { committed, synced: reply.synced.max(committed.epoch), ..reply },
+                // It has waited only for company, and the older cut makes the better snapshot.
+                false => reply,
+            };
             context.send(asker, FromSequencer::ReadIndex { request, reply });
         }
         self.0.front().map_or(Time::NEVER, |next| next.due)

@@ -17,10 +17,9 @@ const PUSH_TIME: Duration = timing::LINGER;
 
 /// The audience has room for so many times the few gateways.
 const LISTENERS_PER_FEW: usize = 12;
-/// So many times the few are answered in packets of their own.
-const ANSWERED_AT_ONCE_PER_FEW: usize = 4;
-/// A cut costs a follower two packets for each gateway. This holds those to 25,000 a second.
-const TICK_PER_LISTENER: Duration = Duration::from_micros(80);
+/// A cut costs a follower two packets for each gateway: the cut with an answer, and the next request. This holds those
+/// to 16,000 a second. An answer that travels alone costs two more, since TCP acknowledges it.
+const TICK_PER_LISTENER: Duration = Duration::from_micros(125);
 
 #[derive(Default)]
 pub struct Audience {
@@ -29,6 +28,8 @@ pub struct Audience {
     routers: BTreeMap<NodeId, Time>,
     few_gateways: usize,
     pub is_wide: bool,
+    /// The topology's.
+    tick: Duration,
     /// Whether every router can read them.
     pub sends_digests: bool,
     /// Each router's index among those of its shard.
@@ -37,7 +38,7 @@ pub struct Audience {
 
 impl Audience {
     pub fn adopt(&mut self, topology: &Topology, few_gateways: usize) {
-        self.few_gateways = few_gateways;
+        (self.few_gateways, self.tick) = (few_gateways, topology.tick());
         self.sends_digests = topology.cluster_version >= ClusterVersion::V10;
         self.is_wide = topology.nodes_in(Role::Gateway).count() > few_gateways;
         self.ranks = topology.shards.values().flat_map(|routers| routers.iter().copied().zip(0..)).collect();
@@ -57,9 +58,10 @@ impl Audience {
         self.gateways.len() >= LISTENERS_PER_FEW * self.few_gateways
     }
 
-    /// Whether `node` is sent the cuts after so many other gateways, that its answers have to share those packets.
+    /// Whether the answers to `node` have to share the cuts' packets. As many travel alone as the tick has room for.
     pub fn is_one_of_many(&self, node: NodeId) -> bool {
-        self.gateways.keys().skip(ANSWERED_AT_ONCE_PER_FEW * self.few_gateways).any(|it| *it == node)
+        let room = self.tick.saturating_sub(self.least_tick()).div_duration_f64(TICK_PER_LISTENER) as usize;
+        self.gateways.keys().skip(room).any(|it| *it == node)
     }
 
     pub fn has_router(&self, node: NodeId) -> bool {

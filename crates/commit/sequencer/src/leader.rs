@@ -42,6 +42,8 @@ pub struct Leader {
     proposed: State,
     proposed_at: Time,
     tick: Duration,
+    /// The version of the topology that it follows from.
+    tick_of: Option<u64>,
     /// What the gateways that want the cuts allow.
     pub least_tick: Duration,
     pacer: Pacer,
@@ -115,6 +117,7 @@ impl Leader {
             first_epoch: epoch,
             proposed_at: Time::ZERO,
             tick: Duration::ZERO,
+            tick_of: None,
             least_tick: Duration::ZERO,
             pacer: Pacer::default(),
             covered_at: None,
@@ -437,7 +440,9 @@ impl Leader {
     fn review(&mut self, context: &mut Context) {
         let (now, State { cut, topology, .. }) = (self.clock.now, &self.proposed);
         self.review_at = now + Cut::IDLE_INTERVAL / 4;
-        self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
+        if self.tick_of.replace(topology.version) != Some(topology.version) {
+            self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
+        }
         let mut verdict = self.retention.judge(topology, &self.config, cut.epoch);
         if self.next_topology.as_ref().is_some_and(|next| next.ranges != topology.ranges) {
             // The next cut may drop the replicas that this verdict counts on.

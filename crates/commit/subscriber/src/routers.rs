@@ -2,7 +2,7 @@
 
 use crate::{Config, Seen};
 use protocol::message::stream::ToRouter;
-use protocol::{Context, NodeId, Topology};
+use protocol::{Context, NodeId, ROUTERS_PER_SHARD, Role, Topology};
 use rand::Rng;
 use std::sync::Arc;
 
@@ -45,7 +45,7 @@ impl Routers {
     }
 
     /// The router of `key` that `me` uses when all is well: one in its own zone, if there is any. Otherwise
-    /// neighbouring ids, such as the replicas of one range, get different ones.
+    /// neighbours, such as the replicas of one range, get different ones.
     pub fn home(&self, key: &[u8], me: NodeId) -> Option<NodeId> {
         let zone = self.topology.zone_of(self.config.host.unwrap_or(me));
         let is_near = |router: &NodeId| zone.is_some() && self.topology.zone_of(*router) == zone;
@@ -53,8 +53,19 @@ impl Routers {
         let mut staying = self.staying(key).filter(|router| !has_near || is_near(router));
         match staying.clone().count() as u64 {
             0 => self.of_shard(key).first().copied(),
-            count => staying.nth((me.0 % count) as usize),
+            count => staying.nth((self.rank(me) % count) as usize),
         }
+    }
+
+    /// The stores of a machine count as one, so that one packet has the batches of all. With fewer than two machines
+    /// for each of a shard's routers, that would load those unevenly.
+    fn rank(&self, me: NodeId) -> u64 {
+        let Some(store) = self.topology.nodes.get(&me).filter(|spec| spec.role == Role::Storage) else {
+            return me.0;
+        };
+        let machines = self.topology.storage_machines();
+        let rank = machines.iter().position(|machine| *machine == store.machine);
+        rank.filter(|_| machines.len() >= 2 * ROUTERS_PER_SHARD).map_or(me.0, |rank| rank as u64)
     }
 
     /// Random, so that nothing meant for an earlier process of this node is taken for ours.
