@@ -15,18 +15,40 @@ pub struct Packed {
     last: Changes,
     /// Where each change starts.
     pub offsets: Vec<usize>,
+    /// The [head](head_of) of each change's key.
+    heads: Vec<u64>,
     /// Whether any row is in several changes.
     pub has_pieces: bool,
+}
+
+/// The first bytes of a key. Keys with different heads are in the order of those, so few comparisons need the rest.
+fn head_of(key: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
+/// As `partition_point`, but quickest if few of the `items` come before the point.
+pub fn leading<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let mut end = 1;
+    while items.get(end - 1).is_some_and(&is_before) {
+        end *= 2;
+    }
+    end / 2 + items[end / 2..items.len().min(end - 1)].partition_point(is_before)
 }
 
 impl Packed {
     /// The `entries` are in commit order, which is kept within each key.
     pub fn copy_of(entries: &[&Changes]) -> Packed {
-        let mut changes: Vec<Change> = entries.iter().flat_map(|entry| entry.iter()).collect();
-        changes.sort_by_key(|change| change.key);
+        let changes: Vec<Change> = entries.iter().flat_map(|entry| entry.iter()).collect();
+        let mut order: Vec<_> = changes.iter().map(|change| head_of(change.key)).zip(0..).collect();
+        order.sort_unstable();
+        order
+            .chunk_by_mut(|a, b| a.0 == b.0)
+            .for_each(|ties| ties.sort_by_key(|(_, index): &(u64, usize)| changes[*index].key));
         let mut builder = ChangesBuilder::with_capacity(entries.iter().map(|it| it.as_bytes().len()).sum());
-        let mut packed = Packed { offsets: Vec::with_capacity(changes.len()), ..Packed::default() };
-        for change in changes {
+        let (offsets, heads) = (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
+        let mut packed = Packed { offsets, heads, ..Packed::default() };
+        for change in order.into_iter().map(|(_, index)| changes[index]) {
             packed.note(builder.offset(), &change);
             builder.push(change);
         }
@@ -69,6 +91,20 @@ impl Packed {
     fn note(&mut self, offset: usize, change: &Change) {
         self.has_pieces |= change.operation.is_extension();
         self.offsets.push(offset);
+        self.heads.push(head_of(change.key));
+    }
+
+    /// The index of the first change, from the index `from` on, whose key is not before `key`.
+    pub fn seek(&self, from: usize, key: &[u8]) -> usize {
+        let head = head_of(key);
+        let first = from + leading(&self.heads[from..], |it| *it < head);
+        let ties = &self.offsets[first..][..leading(&self.heads[first..], |it| *it == head)];
+        first + ties.partition_point(|offset| self.key_at(*offset) < key)
+    }
+
+    /// What it takes to find the changes.
+    pub fn index_bytes(&self) -> usize {
+        size_of_val(&self.offsets[..]) + size_of_val(&self.heads[..])
     }
 
     fn start_of(&self, block: usize) -> usize {
@@ -106,6 +142,28 @@ impl Packed {
 mod tests {
     use super::*;
     use protocol::{AttemptId, Operation};
+
+    #[test]
+    fn keys_with_one_head_are_merged_and_found_in_order() {
+        let stems: [&[u8]; 5] = [b"", b"a", b"a\0\0\0\0\0\0", b"a\0\0\0\0\0\0\0", b"b2345678"];
+        let keys = Vec::from_iter(
+            stems.iter().flat_map(|stem| [&[2][..], &[0, 1], &[], &[0]].map(|end| [stem, end].concat())),
+        );
+        let change = |(number, key)| Change {
+            key,
+            attempt: AttemptId { number, ..AttemptId::default() },
+            operation: Operation::Delete,
+        };
+        let mut changes = Vec::from_iter((0..).zip(keys.iter().chain(&keys).map(Vec::as_slice)).map(change));
+        let entries = Vec::from_iter(changes.iter().map(|change| Changes::from_iter([*change])));
+        let packed = Packed::copy_of(&Vec::from_iter(&entries));
+        changes.sort_by_key(|change| change.key);
+        assert_eq!(Vec::from_iter(packed.iter()), changes);
+        for key in keys.iter().flat_map(|key| [key.clone(), [key, &[1][..]].concat()]) {
+            let place = changes.partition_point(|change| change.key < &key[..]);
+            (0..=changes.len()).for_each(|from| assert_eq!(packed.seek(from, &key), place.max(from)));
+        }
+    }
 
     #[test]
     fn sharing_gives_the_same_epoch_as_copying() {

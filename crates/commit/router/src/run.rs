@@ -2,7 +2,7 @@
 //!
 //! Invariant: a run has every epoch after its start, with every committed change to its range.
 
-use crate::packed::Packed;
+use crate::packed::{Packed, leading};
 use protocol::message::cut::Cut;
 use protocol::message::stream::Batch;
 use protocol::{Changes, Epoch, KeyRange, Throttled};
@@ -24,13 +24,8 @@ impl Merged {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        (2 * size_of::<Merged>() + self.changes.size_bytes() + size_of_val(&self.changes.offsets[..])) as u64
+        (2 * size_of::<Merged>() + self.changes.size_bytes() + self.changes.index_bytes()) as u64
             + self.outline.as_ref().map_or(0, |outline| outline.size_bytes())
-    }
-
-    /// The index of the first change, from the index `from` on, whose key is not before `key`.
-    fn seek(&self, from: usize, key: &[u8]) -> usize {
-        from + self.changes.offsets[from..].partition_point(|offset| self.changes.key_at(*offset) < key)
     }
 
     /// The offsets between which the changes to each of `ranges` lie. A subscription may have thousands of
@@ -39,10 +34,10 @@ impl Merged {
         let mut next = 0;
         std::iter::from_fn(move || {
             let key = self.changes.key_at(*self.changes.offsets.get(next)?);
-            ranges = &ranges[ranges.partition_point(|range| &range.end[..] <= key)..];
+            ranges = &ranges[leading(ranges, |range| &range.end[..] <= key)..];
             let range = ranges.split_off_first()?;
-            let first = self.seek(next, &range.start);
-            next = self.seek(first, &range.end);
+            let first = self.changes.seek(next, &range.start);
+            next = self.changes.seek(first, &range.end);
             Some((self.offset(first), self.offset(next)))
         })
     }
