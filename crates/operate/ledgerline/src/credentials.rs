@@ -80,6 +80,11 @@ struct Authority {
     intermediates: String,
 }
 
+/// Each handshake signs with a machine's key and checks the authority's, which takes ten times as long on the next larger curve.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
 impl Authority {
     /// Makes a key, and a chain that is good for a node and for clients who know it by one of `names`.
     fn certify(&self, owner: &str, names: &[String]) -> Result<(String, String)> {
@@ -88,8 +93,7 @@ impl Authority {
         parameters.distinguished_name.push(DnType::CommonName, format!("{}{owner}", Security::NAME_PREFIX));
         parameters.extended_key_usages = vec![ServerAuth, ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        // It signs each client's handshake, which takes ten times as long on the next larger curve.
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let key = new_key()?;
         Ok((key.serialize_pem(), parameters.signed_by(&key, &self.issuer)?.pem() + &self.intermediates))
     }
 
@@ -241,7 +245,7 @@ impl Credentials {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         if !self.has(AUTHORITY) {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             self.write(AUTHORITY_KEY, &key.serialize_pem())?;
             self.write(AUTHORITY, &parameters.self_signed(&key)?.pem())?;
         }
