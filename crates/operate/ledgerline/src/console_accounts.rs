@@ -25,7 +25,7 @@ const FRESH_FOR: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the whole catalog, which is read only to find a user who is not known yet.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often some console of a large cluster reads the catalog while nobody logs in.
+/// How often some console of a large cluster reads the catalog while the schema changes and nobody logs in.
 const READ_EVERY: Duration = Duration::from_millis(60);
 
 pub struct ConsoleAccounts {
@@ -154,7 +154,11 @@ impl Accounts for ConsoleAccounts {
             // in a large cluster the stream would stall.
             tokio::time::sleep(self.interval().mul_f64(rand::random())).await;
             loop {
-                self.refresh(FOUNDER_NAME).await;
+                // A change of a role is one of the schema.
+                let read_at = self.known.borrow().as_ref().map(|known| known.read_at);
+                if self.has_failed.get() || read_at < Some(self.monitor.schema_changed()) {
+                    self.refresh(FOUNDER_NAME).await;
+                }
                 tokio::time::sleep(self.interval()).await;
             }
         })
