@@ -83,3 +83,13 @@ The mean waits were 17.6 ms for a lookup, 15.8 for a lock, 15.3 for a snapshot a
 
 The settings' turns say nothing, since the collapse swamped them. We should have chosen their rate after seeing the day's first round.
 To change the later steps we killed the running script on all hosts. Those that noticed first took that for the trial's end and deleted their data, as they are meant to. So the faults were never tried, and 75 core-hours bought nothing. `trial.py` can now leave its cluster running for a further file of steps.
+
+## Three costs that the profiles showed
+
+| cost | cause | change | gain by itself |
+|---|---|---|---|
+| Over half of a router's thread | It searched each epoch twice for each range of each subscriber, comparing whole keys | Searches gallop over the keys' first eight bytes | For an epoch of 1,500 changes, one table's 85 ranges take 14 µs in place of 41, and 85 empty ranges 3.7 in place of 36. Merging takes 191 in place of 240. One run each, on one busy machine |
+| 4% of a core on a router's machine, and up to 12% on a storage machine | The authority's key was on P-384, which every handshake checks | New authorities use P-256, as the machines' keys did | Not measured alone |
+| About 20 handshakes a second there | Every console read its password every few seconds, through new connections | It reads only after a change of schema | Not measured alone |
+
+Stolen time wanders. Between one minute and a later one, the hosts' shares correlate by 0.5 to 0.9, and by 0.35 between the load and the sale's start. So roles cannot be given to calm hosts in advance.

@@ -17,6 +17,8 @@ from here import NAME, OUT, hosts, port
 MESSAGE = bytes(200)
 PAUSE_S = 0.02
 TIMEOUT_S = 2
+# Each takes a connection and a thread there, which a small host cannot afford for a thousand.
+MOST_PEERS = 32
 
 
 class Answerer(socketserver.BaseRequestHandler):
@@ -44,7 +46,8 @@ def main():
     socketserver.ThreadingTCPServer.allow_reuse_address = True
     server = socketserver.ThreadingTCPServer((NAME, echo_port), Answerer)
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    peers, connections = [host for host in hosts() if host != NAME], {}
+    others, connections = [host for host in hosts() if host != NAME], {}
+    peers = random.sample(others, min(len(others), MOST_PEERS))
     with gzip.open(OUT / f"{NAME}.{time.time():.0f}.echoes.gz", "wt") as results:
         while peers:
             second, times = int(time.time()), []
