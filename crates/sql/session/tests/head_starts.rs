@@ -1,7 +1,11 @@
 //! A call or a pipeline that has been seen waits once before its append, and what it has not foreseen changes no answer.
 
+use std::time::Duration;
+
 use protocol::Node;
 use session::Formats;
+use simulator::{Disturbance, Effect};
+use transaction::Isolation;
 
 use crate::support::{Connection, Transcript, World};
 
@@ -105,19 +109,31 @@ impl Shop {
         );
     }
 
+    /// The fan's gateway hears of this commit only after its next statement has begun, whose early rows thus lack it.
+    fn add_unheard(&mut self, count: i32) {
+        let (cluster, probe) = (&mut self.world.cluster, self.fan.database.begin(Isolation::Snapshot));
+        cluster.block_on(probe.snapshot()).unwrap();
+        let (from, to) = (cluster.topology().nodes.keys().copied().collect(), vec![probe.id().gateway]);
+        let until = cluster.clock().now() + Duration::from_millis(20);
+        cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+        let update = format!("UPDATE stock SET remaining = remaining + {count} WHERE event = 7");
+        assert_eq!(self.rival(&update), "UPDATE 1");
+        assert!(self.world.cluster.clock().now() < until, "the fan's gateway has heard of it");
+    }
+
     fn count(&self, name: &str) -> u64 {
         let metrics = self.fan.database.report().metrics;
         metrics.into_iter().find(|it| it.0 == format!("gateway_{name}")).expect(name).1
     }
 
     /// A call with a head start, whose early rows lack the rival's last delta of `count`. Returns its answer.
-    fn call_behind(count: u32, way: &str) -> (Shop, String) {
+    fn call_behind(count: i32, way: &str) -> (Shop, String) {
         let mut shop = Shop::practised(|shop| {
             shop.take(1);
             shop.call("");
         });
         let before = shop.count("head_starts_total");
-        shop.take(count);
+        shop.add_unheard(-count);
         let answer = shop.call(way);
         assert_eq!(shop.count("head_starts_total"), before + 1, "{way}");
         (shop, answer)
@@ -163,16 +179,16 @@ fn nobody_is_told_sold_out_by_an_early_row() {
     let (mut shop, _) = Shop::call_behind(959, "");
     let before = shop.count("head_starts_total");
     shop.world.cluster.block_on(shop.fan.wait(50));
-    shop.rival("UPDATE stock SET remaining = remaining + 10 WHERE event = 7");
+    shop.add_unheard(10);
     assert_eq!(shop.call(""), "-1");
     assert_eq!((shop.count("head_starts_total") - before, &*shop.rival(LEFT)), (1, "9"));
 }
 
 #[test]
 fn a_delta_counts_from_the_epoch_of_its_early_row() {
-    let begin = |shop: &mut Shop, count| {
+    let begin = |shop: &mut Shop, count: i32| {
         shop.world.ask(&mut shop.fan, "BEGIN");
-        shop.take(count);
+        shop.add_unheard(-count);
         assert_eq!(shop.call(""), "-1");
     };
     let mut shop = Shop::practised(|shop| {
