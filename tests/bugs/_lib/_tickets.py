@@ -75,7 +75,7 @@ class Line(Wire):
         super().__init__(re.sub(r"//\w+@", f"//{role}@", url))
 
     def send(self, request: Request, style: str) -> None:
-        """Fills in its answers, but for those of BEGIN and COMMIT."""
+        """Fills in its answers, but for those of BEGIN and COMMIT. A transaction that has failed is rolled back."""
         texts = ["BEGIN", *request.texts, "COMMIT"] if "block" in style else request.texts
         if "query" in style:
             data = message(b"Q", "; ".join(map(request.spelled, texts)).encode() + b"\0")
@@ -100,7 +100,7 @@ class Line(Wire):
             elif tag == b"E":
                 request.error = next(part[1:].decode() for part in body.split(b"\0") if part.startswith(b"C"))
             elif tag == b"Z":
-                if body != b"I":
+                if body == b"E":
                     self.socket.sendall(message(b"Q", b"ROLLBACK\0"))
                     self.answers()
                 return
