@@ -57,4 +57,4 @@ To copy the other rules would need joins in the recheck, and they differ between
 
 - PostgreSQL locks all rows of a barrier view before `ORDER BY … LIMIT` or a subquery's condition picks among them, and so goes by their new values. We give what both systems give for a table.
   About ten histories differed so. Each row that they returned was locked, current and met its conditions, which is all that the level promises. To copy PostgreSQL, a queue behind such a view would lock all of its jobs.
-- `pg_blocking_pids` gave no blocker for an update that held 40,000 locks, since a gateway reports 16,384 at most.
+- `pg_blocking_pids` gave no blocker for an update that held 40,000 locks, since a gateway reports 16,384 at most. That has been mended: it asks for the awaited keys, and then for their holders. Beyond 262,144 such locks on one thread it fails with 54000.

@@ -480,7 +480,9 @@ impl Transaction {
         if snapshot > self.export_snapshot().await? {
             return Err(Error::InTheFuture("the snapshot"));
         }
-        self.state().move_snapshot(snapshot, Grounds::NothingRead);
+        let state = &mut *self.state();
+        state.move_snapshot(snapshot, Grounds::NothingRead);
+        state.skipping = Skipping::Stale;
         Ok(())
     }
 

@@ -223,6 +223,8 @@ impl Sessions {
             }
             Question::Holders(ref keys) => self.holders(keys),
             Question::Locks => locks::answer(sessions.values()),
+            Question::AwaitedLocks => locks::answer_about_waits(sessions.values(), None),
+            Question::GrantedLocks(ref keys) => locks::answer_about_waits(sessions.values(), Some(keys)),
             Question::LocksAndRelations => locks::answer_with_relations(sessions.values()),
             Question::Count { role, database } => Answer::Count {
                 of_role: count(Counted::Role(role)),

@@ -70,6 +70,10 @@ pub enum Question {
     },
     /// Which sessions hold the locks on these keys. Since version 10.
     Holders(Vec<Key>),
+    /// The locks that are waited for. Since version 10.
+    AwaitedLocks,
+    /// The granted locks on these keys. Since version 10.
+    GrantedLocks(Vec<Key>),
 }
 
 /// What one engine says about its own sessions.
@@ -322,6 +326,8 @@ impl Question {
             | Question::Heed { .. }
             | Question::Writers { .. }
             | Question::Holders(_)
+            | Question::AwaitedLocks
+            | Question::GrantedLocks(_)
             | Question::RecallBlocks { .. }
             | Question::Count { .. }
             | Question::Close { .. }

@@ -172,3 +172,26 @@ fn a_counter_that_was_replaced_meanwhile_is_held_to_its_new_value() {
         b SELECT n FROM stock WHERE id = 1              => 0",
     );
 }
+
+#[test]
+fn of_two_edits_that_find_their_cycle_at_once_only_one_gives_up() {
+    for delay_micros in (0..6000).step_by(500) {
+        let mut world = World::new();
+        world.set_up(
+            "CREATE TABLE carts (id int PRIMARY KEY, version int); CREATE TABLE lines (line int PRIMARY KEY, note text);
+             INSERT INTO carts VALUES (1, 0); INSERT INTO lines VALUES (0), (1)",
+        );
+        let (mut connections, clock) = ([world.connect(), world.connect()], world.cluster.clock());
+        let edit = |line: usize| format!("UPDATE lines SET note = 'x' WHERE line = {line}");
+        for (line, connection) in connections.iter_mut().enumerate() {
+            world.ask(connection, &format!("BEGIN; UPDATE carts SET version = version + 1; {}", edit(line)));
+        }
+        let edits = connections.iter_mut().enumerate().map(async |(line, connection)| {
+            clock.sleep(Duration::from_micros(delay_micros * line as u64)).await;
+            connection.ask(&edit(1 - line)).await
+        });
+        let mut answers = world.cluster.block_on(join_all(edits));
+        answers.sort();
+        assert_eq!(answers, ["ERROR 40001", "UPDATE 1"], "{delay_micros} µs apart");
+    }
+}

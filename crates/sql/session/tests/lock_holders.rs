@@ -510,6 +510,64 @@ fn a_later_statement_skips_no_row_for_a_commit_that_its_checker_has_yet_to_see()
     }
 }
 
+#[test]
+fn a_first_query_skips_no_free_row_at_a_snapshot_that_is_older_than_itself() {
+    let ways = [
+        "SET TRANSACTION SNAPSHOT '$exported'",
+        "LOCK TABLE done IN ACCESS SHARE MODE; SET TRANSACTION SNAPSHOT '$exported'",
+        "SELECT pg_export_snapshot()",
+        "DECLARE later CURSOR FOR TABLE done",
+        "PREPARE later AS TABLE done",
+        "EXPLAIN TABLE done",
+        "CREATE TEMPORARY TABLE notes (note text)",
+    ];
+    for (way, lag_millis) in ways.into_iter().flat_map(|way| [(way, 0), (way, 60)]) {
+        let mut world = World::new();
+        let (mut holder, mut next, mut exporter) = (world.set_up(SETUP), world.connect(), world.connect());
+        world.ask(&mut holder, "BEGIN; UPDATE jobs SET note = 'x' WHERE id = 1");
+        world.ask(&mut exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        let way = way.replace("$exported", &world.ask(&mut exporter, "SELECT pg_export_snapshot()"));
+        let begun = world.ask(&mut next, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {way}"));
+        assert!(!begun.starts_with("ERROR"), "{way}: {begun}");
+        next.session.pause();
+        world.cluster.block_on(holder.wait(20));
+        let routers = world.cluster.topology().nodes_in(Role::Router).collect();
+        disturb(&mut world, routers, Effect::Hold, lag_millis);
+        assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
+        // PostgreSQL fails too, where the snapshot cannot move to the free row.
+        let answer = world.ask(&mut next, FREE);
+        assert!(
+            ["1; 2", "ERROR 40001"].contains(&&*answer),
+            "{way}, with a lag of {lag_millis} ms: {answer}"
+        );
+    }
+}
+
+#[test]
+fn a_blocker_is_named_however_many_locks_it_or_its_waiter_has() {
+    let (all, last) = (
+        "SELECT count(*) FROM (SELECT FROM many FOR UPDATE) locked",
+        "SELECT FROM many WHERE id = 40000 FOR UPDATE",
+    );
+    for (held, wanted) in [(all, last), (last, all)] {
+        let mut world = World::new();
+        let mut watcher = world.set_up(
+            "CREATE TABLE many (kind int, id int, PRIMARY KEY (kind, id)); INSERT INTO many SELECT 1, generate_series(1, 40000)",
+        );
+        let (mut holder, mut waiter) = (world.connect(), world.connect());
+        let pids = [&mut holder, &mut waiter].map(|it| world.ask(it, "SELECT pg_backend_pid()"));
+        world.ask(&mut holder, &format!("BEGIN; {held}"));
+        let watch = async {
+            watcher.wait(500).await;
+            watcher.ask(&format!("SELECT pg_blocking_pids({})", pids[1])).await
+        };
+        match world.cluster.block_on(select(Box::pin(waiter.ask(wanted)), Box::pin(watch))) {
+            Either::Left((answer, _)) => panic!("{wanted} has not waited: {answer}"),
+            Either::Right((blockers, _)) => assert_eq!(blockers, format!("{{{}}}", pids[0]), "{wanted}"),
+        }
+    }
+}
+
 /// The last shard's routers are late, so that the checker hears of a new topology before it sees any commit.
 fn delay_stream(world: &mut World, checker: NodeId) {
     let late = world.cluster.topology().shards.values().last().unwrap().clone();

@@ -20,7 +20,7 @@ pub(crate) enum Skipping {
     /// The snapshot is the statement's own. So whoever changed the row held it during the statement.
     #[default]
     Fresh,
-    /// The snapshot is an earlier statement's, and has to move.
+    /// The snapshot is an earlier statement's or an imported one, and has to move.
     Stale,
     /// It could not, for this reason. The flag says that such a row has been passed over.
     Stuck(Box<Error>, bool),

@@ -206,6 +206,10 @@ impl Transaction {
     /// Says that it is about to wait for its client, who may take any time.
     #[inline]
     pub fn note_pause(&self) {
+        // A statement that reads no row may have taken the snapshot.
+        if self.has_snapshot() {
+            self.state().skipping = super::Skipping::Stale;
+        }
         let holds_too_much = self.state().retry.as_mut().is_some_and(|retry| {
             retry.has_waited_for_client = true;
             retry.length_of_turn > Some(LONGEST_IDLE_TURN) || !retry.own_rows.is_empty()

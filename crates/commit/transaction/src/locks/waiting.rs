@@ -29,6 +29,9 @@ const MOST_TIMES_TO_GIVE_WAY: u32 = limits::RETRIES;
 /// it waits for after this long, and then ever less often.
 const FIRST_LOOK_AFTER_DELTAS: Duration = Duration::from_millis(4);
 
+/// Several may find such a cycle at once, and one of them is enough to end it. So all but the youngest wait this much longer.
+const ELDERS_GRACE: Duration = FIRST_LOOK_AFTER_DELTAS.saturating_mul(3);
+
 /// Why a wait is for another row than the client's own order of locking would have it.
 #[derive(Clone, Copy)]
 enum Disorder {
@@ -71,14 +74,16 @@ struct LockWait<'a> {
     /// How long it had waited when it last gave way, or found that it had nothing to give. Unlike the suspicion, this
     /// outlives a chain without it: two who both hold back their chains see their cycle only now and then.
     gave_way_at: Option<Duration>,
+    /// It gives up once it has waited this long, if it is still behind this one. See [`ELDERS_GRACE`].
+    grace: Option<(Duration, TransactionId)>,
     pending: PendingRequest,
 }
 
 impl LockWait<'_> {
     fn timeout(&self) -> Duration {
-        let step = match (self.follows_deltas, self.suspicious_from) {
-            (true, Some(_)) => FIRST_LOOK_AFTER_DELTAS,
-            (true, None) => (self.waited / 2).max(FIRST_LOOK_AFTER_DELTAS).min(self.config.ask_again_after),
+        let step = match (self.follows_deltas, self.is_on_alert()) {
+            (true, true) => FIRST_LOOK_AFTER_DELTAS,
+            (true, false) => (self.waited / 2).max(FIRST_LOOK_AFTER_DELTAS).min(self.config.ask_again_after),
             (false, _) => self.config.ask_again_after,
         };
         match self.wait {
@@ -89,7 +94,17 @@ impl LockWait<'_> {
 
     /// Whether it asks again each time that a patient request has been silent for [`Self::timeout`].
     fn looks_often(&self) -> bool {
-        self.follows_deltas && (self.suspicious_from.is_some() || self.waited < self.config.ask_again_after)
+        self.follows_deltas && (self.is_on_alert() || self.waited < self.config.ask_again_after)
+    }
+
+    fn is_on_alert(&self) -> bool {
+        self.suspicious_from.is_some() || self.grace.is_some()
+    }
+
+    /// Whether its grace has ended in vain, now that it waits for this `chain`.
+    fn is_out_of_grace(&mut self, chain: &[TransactionId]) -> bool {
+        self.grace.take_if(|(_, blocker)| chain.first() != Some(blocker));
+        self.grace.is_some_and(|(end, _)| self.waited >= end)
     }
 
     /// How long to leave a question that was asked after waiting for `waited`. Deadlocks and losses are
@@ -255,6 +270,7 @@ impl Transaction {
             passes_hints: false,
             suspicious_from: None,
             gave_way_at: None,
+            grace: None,
             pending,
         };
         let backs_off = self.backs_off(statement);
@@ -305,6 +321,8 @@ impl Transaction {
                         _ if is_in_cycle && self.end_turn_in_cycle(&key)? => {
                             self.database.set_chain(self.id(), Vec::new())
                         }
+                        _ if lock_wait.is_out_of_grace(&chain) => return Err(self.give_up_in_cycle(&key)),
+                        _ if lock_wait.grace.is_some() => {}
                         None => self.wait_behind(key, chain, &mut lock_wait)?,
                         Some(Disorder::LateLock) => self.give_way_late(&key, &chain, &mut lock_wait)?,
                         Some(Disorder::KeyOrder) => {
@@ -436,23 +454,31 @@ impl Transaction {
         lock_wait.suspicious_from = Some(lock_wait.waited);
         let since = *lock_wait.gave_way_at.get_or_insert(lock_wait.waited);
         if !self.leave_all_but_locks_and_keep_waiting(&mut self.state(), key) {
-            let steps = chain.iter().take_while(|&&other| other != self.id()).count() + 1;
+            let mut others = chain.iter().take_while(|&&other| other != self.id());
+            let steps = others.clone().count() + 1;
             let has_locks = self.state().queue_entries.has_locks();
             // A needless 40001 now and then costs less than to hold up everybody in the cycle.
             let is_seen_again = has_locks && lock_wait.follows_deltas && lock_wait.waited > since;
             if !is_seen_again && !lock_wait.has_outlasted_hearsay(since, steps) {
                 return Ok(());
             }
-            if has_locks {
-                if self.state().writes.get(key).is_none() {
-                    self.note_cycle_after_deltas();
-                }
-                return Err(Error::Conflict(key.clone()));
+            if is_seen_again && others.any(|&other| other > self.id()) {
+                lock_wait.grace = Some((lock_wait.waited + ELDERS_GRACE, chain[0]));
+                return Ok(());
+            } else if has_locks {
+                return Err(self.give_up_in_cycle(key));
             }
             self.leave_queue(key);
         }
         lock_wait.gave_way_at = Some(lock_wait.waited);
         self.count_giving_way(key)
+    }
+
+    fn give_up_in_cycle(&self, key: &Key) -> Error {
+        if self.state().writes.get(key).is_none() {
+            self.note_cycle_after_deltas();
+        }
+        Error::Conflict(key.clone())
     }
 
     fn count_giving_way(&self, key: &Key) -> Result<()> {

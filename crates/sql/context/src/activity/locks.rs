@@ -16,6 +16,8 @@ use crate::table_locks::table_of;
 
 /// The most granted locks that one engine reports. Those of the sessions that have most are left out.
 const MOST_GRANTED: usize = 16_384;
+/// The same for the locks that take part in waits. A session waits for as many keys at once as one engine otherwise reports.
+const MOST_IN_WAITS: usize = 16 * MOST_GRANTED;
 
 /// Finds what keys stand for, with one search of a catalog for each table.
 #[derive(Default)]
@@ -61,10 +63,12 @@ impl Listed {
         locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES) && !advisory::is_presence(&lock.key));
         for (key, is_granted) in self.context.locks.report() {
             locks.retain(|known| known.key != key);
-            locks.push(RowLock { key, mode: QueueMode::Exclusive, is_granted });
+            if only.is_none_or(|it| it.contains(&key)) {
+                locks.push(RowLock { key, mode: QueueMode::Exclusive, is_granted });
+            }
         }
         let is_running = self.context.activity.idle.get().is_none();
-        locks.retain(|lock| (lock.is_granted || is_running) && only.is_none_or(|it| it.contains(&lock.key)));
+        locks.retain(|lock| lock.is_granted || is_running);
         locks
     }
 
@@ -90,7 +94,24 @@ impl Listed {
 }
 
 pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
-    let (locks, are_all) = reports(sessions.map(|session| (&*session.context, session.locks())).collect());
+    let all = sessions.map(|session| (&*session.context, session.locks())).collect();
+    let (locks, are_all) = reports(all, MOST_GRANTED);
+    Answer::Locks { locks, are_all }
+}
+
+/// The locks that are granted on the `awaited` keys, or without those the locks that are waited for.
+pub(super) fn answer_about_waits<'a>(
+    sessions: impl Iterator<Item = &'a Listed>,
+    awaited: Option<&[Key]>,
+) -> Answer {
+    let keys = awaited.map(BTreeSet::from_iter);
+    let is_wanted = |lock: &RowLock| match &keys {
+        Some(keys) => lock.is_granted && keys.contains(&lock.key),
+        None => !lock.is_granted,
+    };
+    let of =
+        |session: &'a Listed| (&*session.context, session.locks().into_iter().filter(is_wanted).collect());
+    let (locks, are_all) = reports(sessions.map(of).collect(), MOST_IN_WAITS);
     Answer::Locks { locks, are_all }
 }
 
@@ -121,12 +142,12 @@ pub(super) fn answer_with_relations<'a>(sessions: impl Iterator<Item = &'a Liste
         });
         others.push((context, locks));
     }
-    let (locks, are_all) = reports(others);
+    let (locks, are_all) = reports(others, MOST_GRANTED);
     Answer::LocksAndRelations { locks, are_all, holders }
 }
 
 /// Also returns whether those are all.
-fn reports(mut sessions: Vec<(&Context, Vec<RowLock>)>) -> (Vec<LockReport>, bool) {
+fn reports(mut sessions: Vec<(&Context, Vec<RowLock>)>, most: usize) -> (Vec<LockReport>, bool) {
     sessions.sort_by_key(|(_, locks)| locks.len());
     let (mut reports, mut are_all, mut targets) = (Vec::new(), true, Targets::default());
     for (context, locks) in sessions {
@@ -135,7 +156,7 @@ fn reports(mut sessions: Vec<(&Context, Vec<RowLock>)>) -> (Vec<LockReport>, boo
         for RowLock { key, mode, is_granted } in locks {
             // However many there are, a session that waits is seen to.
             let is_first_wait = !is_granted && !std::mem::replace(&mut has_shown_wait, true);
-            if reports.len() >= MOST_GRANTED && !is_first_wait {
+            if reports.len() >= most && !is_first_wait {
                 are_all = false;
                 continue;
             }
@@ -170,6 +191,27 @@ impl Context {
         Ok(self.read_locks(self.answers_of(survey)))
     }
 
+    /// Every lock that is waited for, and every one that is granted on the same keys.
+    async fn locks_in_waits(&self) -> Result<Vec<LockReport>> {
+        if self.services.database.cluster_version() < ClusterVersion::V10 {
+            return Ok(self.read_locks(self.survey(Question::Locks).await).0);
+        }
+        let ask = async |question| {
+            let answers = self.survey(question).await;
+            if answers.iter().any(|it| matches!(it, Answer::Locks { are_all: false, .. })) {
+                let message = "too many locks are waited for to tell who blocks whom";
+                return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message));
+            }
+            Ok(self.read_locks(answers).0)
+        };
+        let mut locks = ask(Question::AwaitedLocks).await?;
+        let keys = BTreeSet::from_iter(governor::paced(&locks).map(|lock| lock.key.clone()));
+        if !keys.is_empty() {
+            locks.extend(ask(Question::GrantedLocks(Vec::from_iter(keys))).await?);
+        }
+        Ok(locks)
+    }
+
     fn read_locks(&self, answers: Vec<Answer>) -> (Vec<LockReport>, Vec<HolderReport>) {
         let (mut all, mut all_holders, mut is_whole) = (Vec::new(), Vec::new(), true);
         for answer in answers {
@@ -197,9 +239,8 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub async fn of_all_gateways(context: &Context) -> Waits {
-        let (locks, mut waiters) =
-            (context.read_locks(context.survey(Question::Locks).await).0, BTreeMap::<Key, usize>::new());
+    pub async fn of_all_gateways(context: &Context) -> Result<Waits> {
+        let (locks, mut waiters) = (context.locks_in_waits().await?, BTreeMap::<Key, usize>::new());
         for lock in governor::paced(&locks).filter(|lock| !lock.is_granted) {
             *waiters.entry(lock.key.clone()).or_default() += 1;
         }
@@ -208,7 +249,7 @@ impl Waits {
             (key, queue.into_iter().enumerate().map(|(place, (who, mode))| (who, (place, mode))).collect())
         };
         let queues = context.services.database.lock_queues(&contested).await;
-        Waits { locks, queues: queues.into_iter().map(numbered).collect() }
+        Ok(Waits { locks, queues: queues.into_iter().map(numbered).collect() })
     }
 
     fn place_of(&self, lock: &LockReport) -> Option<(usize, QueueMode)> {

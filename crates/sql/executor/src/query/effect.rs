@@ -146,7 +146,7 @@ impl Execution<'_> {
             }
             Effect::BlockingPids | Effect::IsBlockedBy => {
                 if self.waits.get().is_none() {
-                    _ = self.waits.set(Box::new(Box::pin(activity::Waits::of_all_gateways(context)).await));
+                    _ = self.waits.set(Box::new(Box::pin(activity::Waits::of_all_gateways(context)).await?));
                 }
                 let blockers = self.waits.get().expect("it has been set").blockers(arguments[0].int() as i32);
                 let is_blocker = |pid: &Value| !pid.is_null() && blockers.contains(&(pid.int() as i32));
