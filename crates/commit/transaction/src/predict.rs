@@ -20,11 +20,12 @@ mod recipe;
 pub use recipe::Values;
 
 use crate::commit::read_write_set::{Expected, merged};
+use crate::locks::queue_entries::Ahead;
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use crate::{LockMode, Transaction};
 use forecast::{Forecast, Lock, Sequel};
-use protocol::{HashMap, Key, Time, limits};
+use protocol::{Epoch, HashMap, Key, Time, limits};
 use std::hash::BuildHasher;
 use std::sync::{Arc, RwLock};
 
@@ -49,6 +50,8 @@ pub struct Shapes(Arc<RwLock<HashMap<u64, Arc<Shape>>>>);
 #[derive(Clone, Default)]
 struct Shape {
     lessons: u32,
+    /// That of its last lesson. After a change of schema the same statement may name other tables.
+    schema_version: Epoch,
     at_start: Forecast,
     at_first_row: Forecast,
 }
@@ -165,7 +168,7 @@ impl Transaction {
     /// Returns the name of its shape.
     fn reach_statement(&self, statement: u64, parameters: impl FnOnce(&mut Values)) -> u64 {
         let mut state = self.state();
-        let (id, predictor) = (state.id, &mut state.predictor);
+        let (id, snapshot, predictor) = (state.id, state.snapshot(), &mut state.predictor);
         let previous = predictor.last_statement.replace(statement);
         let hasher = foldhash::fast::FixedState::default();
         let name = hasher.hash_one((previous, statement));
@@ -175,7 +178,9 @@ impl Transaction {
             return name;
         }
         let shape = self.database.config().shapes.get(name);
-        let every = match shape.as_ref().map_or(0, |shape| shape.lessons) {
+        let is_current =
+            |it: &&Arc<Shape>| previous.is_some() || it.schema_version >= self.version_at(snapshot);
+        let every = match shape.as_ref().filter(is_current).map_or(0, |shape| shape.lessons) {
             ..FIRST_LESSONS => 1,
             FIRST_LESSONS..MANY_LESSONS => LESSON_EVERY,
             _ => 4 * LESSON_EVERY,
@@ -193,6 +198,10 @@ impl Transaction {
             self.act_on_predictions();
         }
         name
+    }
+
+    fn version_at(&self, snapshot: Option<Epoch>) -> Epoch {
+        self.database.schema_log(|log| log.version(snapshot.unwrap_or_default()))
     }
 
     /// To be called with the first row that the statement finds or makes, before that is locked.
@@ -214,10 +223,14 @@ impl Transaction {
         }
     }
 
-    /// Does nothing while the snapshot is tentative, and is called again once it is not.
+    /// Does nothing while the snapshot is tentative, and is called again once it is not. Nor does it in a row's queue.
     pub(crate) fn act_on_predictions(&self) {
         let (reads, expected) = {
-            let State { predictor, tentative: None, .. } = &mut *self.state() else { return };
+            let State { predictor, tentative: None, queue_entries, .. } = &mut *self.state() else { return };
+            if queue_entries.ahead.as_ref().is_some_and(Ahead::is_behind_others) {
+                // The snapshot will move again before it has its row.
+                return;
+            }
             predictor.has_checked_ahead |= predictor.due_check.is_some();
             predictor.due_lock = None;
             (std::mem::take(&mut predictor.due_reads), predictor.due_check.take())
@@ -234,7 +247,7 @@ impl Transaction {
             let grants = state.early_attempt.and_then(|attempt| attempts.early(attempt));
             (attempts.usual_time(config), grants.is_some_and(|grants| grants.any_refused()))
         });
-        let mut has_lost_trust = false;
+        let (mut has_lost_trust, schema_version) = (false, self.version_at(state.snapshot()));
         for moment in &lesson {
             // An early grant would have run out, or has been in vain.
             let is_worthwhile =
@@ -244,6 +257,10 @@ impl Transaction {
                 rest: is_worthwhile.then(|| state.rest_since(moment)).flatten(),
             };
             config.shapes.change(moment.shape, |shape| {
+                if shape.schema_version < schema_version {
+                    (shape.schema_version, shape.lessons) =
+                        (schema_version, shape.lessons.min(FIRST_LESSONS / 2));
+                }
                 shape.lessons = shape.lessons.saturating_add(u32::from(!moment.is_first_row));
                 let forecast =
                     if moment.is_first_row { &mut shape.at_first_row } else { &mut shape.at_start };

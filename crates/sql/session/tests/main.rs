@@ -50,6 +50,7 @@ mod shares;
 mod sizes;
 mod snapshot_moves;
 mod sorted_files;
+mod spellings;
 mod statement_costs;
 mod support;
 mod tenants;

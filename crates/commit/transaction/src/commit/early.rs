@@ -86,6 +86,28 @@ impl Transaction {
         }
     }
 
+    /// Runs beside a wait for `keys`, and never ends. A row's holder may need what a forecast has taken, and no search for
+    /// deadlocks would show that. So that goes as soon as it is known to be in vain.
+    pub(crate) async fn give_back_forecast_once_queued<T>(&self, keys: &[&Key], mode: QueueMode) -> T {
+        // A row that it has only read so far is closed to its holder's commit.
+        let is_only_read =
+            |grants: &Grants, key: &Key| grants.promise(key).is_some() && !grants.reserves(key);
+        let is_in_vain = |grants: &Grants| {
+            grants.any_refused()
+                || mode == QueueMode::Exclusive && keys.iter().any(|key| is_only_read(grants, key))
+        };
+        while self.state().predictor.has_checked_ahead()
+            && let Some(attempt) = { self.state().early_attempt }
+        {
+            match self.database.attempts(|it| it.early(attempt).map(|it| (is_in_vain(it), it.is_open()))) {
+                Some((true, _)) => self.abandon_early_checks(&mut self.state()),
+                Some((false, true)) => self.database.await_early(attempt).await,
+                _ => break,
+            }
+        }
+        std::future::pending().await
+    }
+
     fn early_grants<T>(&self, state: &mut State, change: impl FnOnce(&mut Grants) -> T) -> T {
         let attempt = *state.early_attempt.get_or_insert_with(|| self.database.attempt_id());
         self.database.attempts(|attempts| change(attempts.open_early(attempt, state.id)))

@@ -123,6 +123,11 @@ impl Ahead {
         self.mode == mode && keys.iter().all(|key| self.has(key))
     }
 
+    /// Whether it has been told of a change, and that others are still ahead of it.
+    pub fn is_behind_others(&self) -> bool {
+        !self.pending.is_open()
+    }
+
     /// Given that it covers them.
     pub fn is_only_for(&self, keys: &[&Key]) -> bool {
         self.keys.len() == keys.len()

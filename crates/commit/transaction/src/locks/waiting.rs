@@ -17,7 +17,7 @@ use futures_util::future::select;
 use protocol::message::check::{
     LockLeaseId, LockRequest, News, Precedence, Question, QueueMode, Reply, WaitLimit,
 };
-use protocol::{ClusterVersion, Key, Node, TableId, TransactionId, limits, rarely};
+use protocol::{ClusterVersion, Key, Node, TableId, TransactionId, limits, rarely, timing};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -243,6 +243,18 @@ impl Transaction {
         wait: Wait,
         pending: PendingRequest,
     ) -> Result<Waited> {
+        let waiting = pin!(self.ask_until_told(keys, statement, mode, wait, pending));
+        select(waiting, pin!(self.give_back_forecast_once_queued(keys, mode))).await.factor_first().0
+    }
+
+    async fn ask_until_told(
+        &self,
+        keys: &[&Key],
+        statement: &[Key],
+        mode: QueueMode,
+        wait: Wait,
+        pending: PendingRequest,
+    ) -> Result<Waited> {
         if wait == Wait::Forever && self.state().queue_entries.is_empty() {
             self.await_admission_to_checker(keys[0]).await?;
         }
@@ -387,8 +399,14 @@ impl Transaction {
         let goes_last = self.state().statements.has_lost_part
             && mode == QueueMode::Exclusive
             && self.database.cluster_version() >= ClusterVersion::V10;
+        // A waiter that holds nothing looks seldom, so a cycle through its place in the queue would last for a second.
+        let may_be_in_hidden_cycle = mode == QueueMode::Add
+            && lock_wait.follows_deltas
+            && lock_wait.waited >= timing::HEARTBEAT
+            && self.has_locks();
         let precedence = match lock_wait.suspicious_from {
             Some(_) => Precedence::OverWaiters,
+            None if may_be_in_hidden_cycle => Precedence::OverWaiters,
             None if goes_last => Precedence::Last,
             None => Precedence::None,
         };
