@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from statistics import mean, median
 from urllib.request import urlopen
@@ -159,6 +160,49 @@ def laggards(cluster):
         ten_slowed = ("ten slowed", seconds, slowed([first["pid"] for first in firsts[-10:]]))
         phases += [undisturbed(seconds), ten_slowed, undisturbed(1, "just after")]
     in_phases(cluster, phases + frozen_and_back(cluster, firsts[0], 24))
+
+
+def returning_store(cluster: Cluster) -> None:
+    """A subscriber is frozen for --freeze-seconds, and then killed. How soon is its next process current again?"""
+    victim, routers = replicas_by_range(cluster)[0][0], [it["pid"] for it in cluster.processes("router")]
+
+    def is_current() -> bool:
+        (now,) = [it for it in cluster.processes("storage") if it["node"] == victim["node"]]
+        return bool(now["ready"] and now["pid"] != victim["pid"] and (now["lag_ms"] or 0) < 500)
+
+    @contextlib.contextmanager
+    def killed() -> Iterator[None]:
+        signal_all([victim["pid"]], signal.SIGSTOP)
+        yield
+        signal_all([victim["pid"]], signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def watched() -> Iterator[None]:
+        before = processor_seconds(routers)
+        row(f"# current after {cluster.wait_for(is_current)} s")
+        yield
+        row(f"# the routers took {processor_seconds(routers) - before:.1f} s meanwhile")
+
+    seconds, away = cluster.options.seconds, cluster.options.freeze_seconds
+    in_phases(cluster, [undisturbed(3), ("away", away, killed()), ("back", seconds, watched())])
+    row(f"# storage_caught_up_bytes_total: {cluster.total('storage_caught_up_bytes_total')[0]}")
+
+
+def takeovers(cluster: Cluster) -> None:
+    """The busiest checker is frozen, and then its heir is stopped for 55 ms in every 57. How long do commits wait?"""
+    row("run", FIGURES, "slowest_commit_ms", "voids", "generations")
+    for name, hamper in [("frozen", frozen), ("starved", lambda pids: slowed(pids, 0.055, 0.002))] * cluster.options.turns:
+        cluster.wait_for_health()
+        counters = ("gateway_attempts_void_total", "sequencer_generations_total")
+        sale, before = cluster.sell(6), cluster.total(*counters)
+        owners = [it for it in cluster.processes("checker") if it["metrics"].get("checker_seats")]
+        victim = max(owners, key=lambda it: it["metrics"]["checker_grants_total"])
+        sale.sleep_until(3)
+        with hamper([victim["pid"]]):
+            sale.sleep_until(6)
+        summary = sale.summary()
+        counts = (now - then for now, then in zip(cluster.total(*counters), before))
+        row(name, *figures(summary), round(summary["commit_ms"]["max"]), *counts)
 
 
 def report_recovery(cluster):
@@ -314,6 +358,7 @@ def capacity(cluster):
 
 def main():
     experiments = (capacity, journals, busy_journal, roles, laggards, freeze, lost_range, restart, surge, crowds, steady)
+    experiments += (returning_store, takeovers)
     experiments = {experiment.__name__: experiment for experiment in experiments}
     summaries = "\n".join(f"{name:14}{experiment.__doc__}" for name, experiment in experiments.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=summaries, formatter_class=argparse.RawTextHelpFormatter)
@@ -321,6 +366,7 @@ def main():
     parser.add_argument("--binary", default="target/release/ledgerline")
     parser.add_argument("--generator", help="another build to make the load, so that two clusters get the same")
     parser.add_argument("--scratch", help="where the cluster keeps its data")
+    parser.add_argument("--flags", default="", help="further options of `ledgerline up`, or of `run`")
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--roles", nargs="*", default=ROLES, choices=ROLES)
     parser.add_argument("--pauses", nargs="*", type=int, default=(100, 500), help="in ms; default: %(default)s")
@@ -333,7 +379,7 @@ def main():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help="default: %(default)s")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with Cluster(options) as cluster, contextlib.suppress(KeyboardInterrupt):
+    with Cluster(options, *options.flags.split()) as cluster, contextlib.suppress(KeyboardInterrupt):
         for name in options.experiments:
             if cluster.is_stock_uneven:
                 assert cluster.is_audit_clean(), "the audit failed"

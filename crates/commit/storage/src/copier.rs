@@ -7,22 +7,26 @@
 //! So a copy pins nothing at the peer and holds no journal back, however long it takes. Each page
 //! may come from another peer, and a crash loses only the pages that were not flushed.
 //!
+//! Where it can, it does without pages, and [borrows](borrowing) the peer's table files as they are.
+//!
 //! The first pages of a range are written like any other rows, which also warms the cache. Once the range has
 //! proved to be large, many pages are asked for at the same epoch, and gathered into a [`file`].
 
+mod borrowing;
 mod file;
 
 use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::scan;
 use crate::store::{Gap, Replica, Store};
+use borrowing::{Borrowing, Step};
 use file::Gathering;
 use flow::{ReplicaSelector, TokenBucket};
-use protocol::message::probe::{Finding, Probe, Question};
+use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
 use protocol::{
-    Changes, Context, Epoch, Era, HashMap, Key, KeyRange, KeySet, Message, NodeId, Time, Timeline, Topology,
-    timing,
+    Changes, ClusterVersion, Context, Epoch, Era, HashMap, Key, KeyRange, KeySet, Message, NodeId, Time,
+    Timeline, Topology, timing,
 };
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -38,6 +42,10 @@ const MOST_REQUESTS: usize = 8;
 const LARGE_RANGE_SHARE: usize = 32;
 /// Small rows cost more processor than disk. So the throttle takes each to be at least this large, unless it goes to a file.
 const LEAST_ROW_BYTES: u64 = 64;
+/// A peer takes this many times as long to make a loan as to read a page.
+const LOAN_TIMEOUT_FACTOR: u32 = 4;
+/// How long borrowed tables wait for a compaction to end, which would keep them from the last level.
+const COMPACTION_WAIT: Duration = timing::STEP_TIMEOUT;
 
 pub enum Delivery {
     Rows(Page),
@@ -148,6 +156,10 @@ pub struct Copier<E: Engine> {
     config: Config,
     /// Oldest first. No two are about the same key.
     requests: Vec<Request<E>>,
+    /// These count as requests too.
+    borrowings: Vec<Borrowing<E::File>>,
+    /// The keys that could not be borrowed.
+    unlent: KeySet,
     selector: ReplicaSelector<NodeId>,
     /// Ids rise from a random start, so that an answer to an earlier incarnation is not taken for ours.
     last_id: Option<u64>,
@@ -163,6 +175,7 @@ pub struct Copier<E: Engine> {
     /// There was nothing more to ask for, and no request has ended since.
     is_idle: bool,
     pub copied_bytes: u64,
+    pub borrowed_bytes: u64,
     pub copied_pages: u64,
     pub copied_files: u64,
     pub caught_up_bytes: u64,
@@ -175,6 +188,8 @@ impl<E: Engine> Copier<E> {
             timeout: config.copy_timeout,
             config,
             requests: Vec::new(),
+            borrowings: Vec::new(),
+            unlent: KeySet::default(),
             selector: ReplicaSelector::default(),
             last_id: None,
             forgotten: KeySet::default(),
@@ -182,6 +197,7 @@ impl<E: Engine> Copier<E> {
             paused_until: Time::ZERO,
             is_idle: false,
             copied_bytes: 0,
+            borrowed_bytes: 0,
             copied_pages: 0,
             copied_files: 0,
             caught_up_bytes: 0,
@@ -191,14 +207,17 @@ impl<E: Engine> Copier<E> {
     /// To be called when the store is erased, salvaged or skips, after which it has not seen every epoch.
     pub fn start_over(&mut self) {
         (self.requests, self.forgotten, self.paused_until, self.is_idle) = Default::default();
+        self.borrowings.clear();
     }
 
     /// To be called when the store's assignment has changed. A file takes long to fill, so it goes on if it can.
     pub fn reconsider(&mut self, store: &Store<E>) {
         let (mut requests, assigned) = (std::mem::take(&mut self.requests), store.assigned());
         requests.retain(|request| request.file.is_some() && assigned.covers(&request.want.keys()[0]));
+        let borrowings = self.borrowings.extract_if(.., |it| assigned.covers(&it.keys)).collect();
         self.start_over();
-        self.requests = requests;
+        (self.requests, self.borrowings) = (requests, borrowings);
+        self.unlent = self.unlent.intersection(&assigned).without(store.held());
         self.paged_bytes.retain(|start, _| {
             store.replicas().iter().any(|replica| replica.keys.start == *start && !store.is_whole(replica))
         });
@@ -206,7 +225,9 @@ impl<E: Engine> Copier<E> {
 
     /// Whether a file's keys were deleted, and the engine has yet to hear of that.
     pub fn awaits_flush(&self, store: &Store<E>) -> bool {
-        self.requests.iter().any(|it| it.file.is_some() && store.index.has_unflushed_wipe(&it.want.keys()[0]))
+        let of_files = self.requests.iter().filter(|it| it.file.is_some()).map(|it| &it.want.keys()[0]);
+        let of_loans = self.borrowings.iter().filter(|it| it.has_loan()).map(|it| &it.keys);
+        of_files.chain(of_loans).any(|keys| store.index.has_unflushed_wipe(keys))
     }
 
     /// Rows that were asked for before a file replaced them are out of date, and no changes can mend that.
@@ -216,6 +237,7 @@ impl<E: Engine> Copier<E> {
                 && request.want.keys().iter().any(|wanted| wanted.intersection(keys).is_some())
         };
         self.requests.retain(|request| !is_outdated(request));
+        self.borrowings.retain(|borrowing| borrowing.keys.intersection(keys).is_none());
         self.is_idle = false;
     }
 
@@ -241,7 +263,71 @@ impl<E: Engine> Copier<E> {
         }
     }
 
+    pub fn receive_finding(&mut self, ProbeReply { id, finding }: ProbeReply, engine: &E, context: &Context) {
+        let awaits = |it: &&mut Borrowing<_>| matches!(it.step, Step::Asked { id: asked, .. } if asked == id);
+        let Some(borrowing) = self.borrowings.iter_mut().find(awaits) else {
+            return self.receive(id, finding.map(Delivery::Finding), context.now);
+        };
+        let (Step::Asked { sent, .. }, Some(finding)) = (&borrowing.step, finding) else {
+            return borrowing.step = Step::Failed;
+        };
+        if let Finding::Piece(piece) = &finding {
+            self.throttle.spend(piece.len() as u64, *sent);
+            self.borrowed_bytes += piece.len() as u64;
+        }
+        self.selector.answered(borrowing.peer, id, context.now);
+        borrowing.receive(finding, engine, &context.waker);
+    }
+
+    /// Ends the borrowings that can be ended, and returns when it wants to go on.
+    fn tend_borrowings(&mut self, store: &mut Store<E>, topology: &Topology, now: Time) -> Result<Time> {
+        let (mut wake, mut has_installed) = (Time::NEVER, false);
+        for mut borrowing in std::mem::take(&mut self.borrowings) {
+            let was_late = matches!(borrowing.step, Step::Asked { until, .. } if now >= until);
+            borrowing.poll(now)?;
+            let due = match (&borrowing.step, borrowing.ready_since(store)) {
+                (Step::Asked { until, .. }, _) => *until,
+                (_, Some(since)) if now < since + COMPACTION_WAIT && store.engine.is_compacting()? => {
+                    now + PAUSE
+                }
+                (_, Some(_)) if has_installed => now,
+                (_, Some(_)) => {
+                    let (start, range) =
+                        (borrowing.keys.start.clone(), topology.ranges.get(&borrowing.keys.start).0.clone());
+                    if !borrowing.install(store)? {
+                        // What is in the way is most likely an earlier copy of the whole range.
+                        self.unlent = self.unlent.with(KeyRange { start, ..range });
+                    }
+                    (self.is_idle, self.copied_files, has_installed) = (false, self.copied_files + 1, true);
+                    continue;
+                }
+                (Step::Declined(end), _) => {
+                    self.unlent = self.unlent.with(KeyRange { end: end.clone(), ..borrowing.keys });
+                    self.is_idle = false;
+                    continue;
+                }
+                (Step::Failed, _) => {
+                    // Pages are smaller, and their timeout grows.
+                    if was_late {
+                        self.unlent = self.unlent.with(borrowing.keys);
+                    }
+                    self.note_failure(borrowing.peer, now);
+                    continue;
+                }
+                _ => Time::NEVER,
+            };
+            wake = wake.min(due);
+            self.borrowings.push(borrowing);
+        }
+        Ok(wake)
+    }
+
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
+        for borrowing in &mut self.borrowings {
+            if borrowing.peer == peer && matches!(borrowing.step, Step::Asked { .. }) {
+                borrowing.step = Step::Failed;
+            }
+        }
         self.give_up(|_, asked| asked.peer == peer, now);
     }
 
@@ -293,15 +379,19 @@ impl<E: Engine> Copier<E> {
             self.paged_bytes.remove(&topology.ranges.get(&request.want.keys()[0].start).0.start);
             self.is_idle = false;
         }
+        let mut for_loans = self.tend_borrowings(store, topology, now)?;
         while now >= self.next_question() {
-            self.ask(store, topology, context);
+            match self.borrowings.iter().position(|it| matches!(it.step, Step::Idle(_))) {
+                Some(place) => for_loans = for_loans.min(self.ask_lender(place, store, context)),
+                None => self.ask(store, topology, context),
+            }
         }
         let due = |request: &Request<E>| match request.unanswered() {
             Some(asked) => asked.sent + asked.timeout,
             None if request.is_ready_to_install(store) => now,
             None => Time::NEVER,
         };
-        Ok(self.requests.iter().map(due).fold(self.next_question(), Time::min))
+        Ok(self.requests.iter().map(due).fold(self.next_question().min(for_loans), Time::min))
     }
 
     /// Adds the page that has come to a request's file, and closes the file if that is to be its last.
@@ -329,8 +419,9 @@ impl<E: Engine> Copier<E> {
     }
 
     fn next_question(&self) -> Time {
-        let may_begin = !self.is_idle && self.requests.len() < MOST_REQUESTS;
-        if !may_begin && !self.requests.iter().any(Request::wants_page) {
+        let may_begin = !self.is_idle && self.requests.len() + self.borrowings.len() < MOST_REQUESTS;
+        let wants_piece = self.borrowings.iter().any(|it| matches!(it.step, Step::Idle(_)));
+        if !may_begin && !wants_piece && !self.requests.iter().any(Request::wants_page) {
             return Time::NEVER;
         }
         self.paused_until.max(self.throttle.ready_at())
@@ -393,13 +484,38 @@ impl<E: Engine> Copier<E> {
     /// Asks for the next page of a file, or else begins a request.
     fn ask(&mut self, store: &mut Store<E>, topology: &Topology, context: &mut Context) {
         let wanting = self.requests.iter().position(Request::wants_page);
-        let Some(place) = wanting.or_else(|| self.begin_request(store, context)) else {
-            self.is_idle = true;
-            return;
+        let Some(place) = wanting.or_else(|| self.begin_request(store, topology, context)) else { return };
+        let rest = self.requests[place].rest().unwrap_or_else(|| self.requests[place].about.clone());
+        let Some(peer) = self.choose_peer(&rest.start, topology, context) else {
+            return drop(self.requests.remove(place));
         };
-        let request = &mut self.requests[place];
-        let rest = request.rest().unwrap_or_else(|| request.about.clone());
-        let mut peers = topology.ranges.get(&rest.start).1.replicas.clone();
+        let (id, request) = (self.note_question(peer, context), &mut self.requests[place]);
+        context.send(peer, request.message(id, store.era(), store.history.timeline));
+        request.asked = Some(Asked { id, peer, sent: context.now, timeout: self.timeout, delivery: None });
+    }
+
+    /// Returns when the answer will be late.
+    fn ask_lender(&mut self, place: usize, store: &Store<E>, context: &mut Context) -> Time {
+        let id = self.note_question(self.borrowings[place].peer, context);
+        let borrowing = &mut self.borrowings[place];
+        let until = context.now + self.timeout * if borrowing.has_loan() { 1 } else { LOAN_TIMEOUT_FACTOR };
+        let (question, snapshot) = (borrowing.ask(id, context.now, until), store.applied());
+        let probe = Probe { id, era: store.era(), timeline: store.history.timeline, snapshot, question };
+        context.send(borrowing.peer, probe);
+        until
+    }
+
+    /// Returns the question's id.
+    fn note_question(&mut self, peer: NodeId, context: &mut Context) -> u64 {
+        let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
+        self.last_id = Some(id);
+        self.selector.sent(peer, id, context.now);
+        id
+    }
+
+    /// A replica of `key`. If there is none to ask, the copier pauses.
+    fn choose_peer(&mut self, key: &Key, topology: &Topology, context: &mut Context) -> Option<NodeId> {
+        let mut peers = topology.ranges.get(key).1.replicas.clone();
         peers.retain(|node| *node != context.me);
         peers.shuffle(&mut context.random);
         // After a pause of our own, all look as slow as a dead one, and each try of that takes twice as long as the last.
@@ -407,23 +523,36 @@ impl<E: Engine> Copier<E> {
         if !peers.iter().all(is_silent) {
             peers.retain(|peer| !is_silent(peer));
         }
-        let Some(peer) = self.selector.choose(&peers, context.now) else {
-            self.requests.remove(place);
-            self.is_idle = false;
-            self.paused_until = context.now + self.config.copy_timeout;
-            return;
-        };
-        let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
-        self.last_id = Some(id);
-        self.selector.sent(peer, id, context.now);
-        context.send(peer, request.message(id, store.era(), store.history.timeline));
-        request.asked = Some(Asked { id, peer, sent: context.now, timeout: self.timeout, delivery: None });
+        let peer = self.selector.choose(&peers, context.now);
+        if peer.is_none() {
+            (self.is_idle, self.paused_until) = (false, context.now + self.config.copy_timeout);
+        }
+        peer
     }
 
-    /// Returns its place, unless nothing more is wanted.
-    fn begin_request(&mut self, store: &mut Store<E>, context: &mut Context) -> Option<usize> {
-        let (replica, want) = self.next_want(store, context)?;
-        let (about, paged_bytes) = (replica.keys.clone(), self.paged_bytes.get(&replica.keys.start));
+    /// Returns its place, unless nothing more is wanted, or it begins a borrowing instead.
+    fn begin_request(
+        &mut self,
+        store: &mut Store<E>,
+        topology: &Topology,
+        context: &mut Context,
+    ) -> Option<usize> {
+        let Some((replica, mut want)) = self.next_want(store, context) else {
+            self.is_idle = true;
+            return None;
+        };
+        let about = replica.keys.clone();
+        if let Want::Rows(keys) = &mut want
+            && topology.cluster_version >= ClusterVersion::V10
+        {
+            let Some(unlent) = self.unlent.around(&keys.start) else {
+                let peer = self.choose_peer(&keys.start, topology, context)?;
+                self.borrowings.push(Borrowing::new(keys.clone(), peer, store.engine.new_file()));
+                return None;
+            };
+            keys.end = unlent.end.clone().min(keys.end.clone());
+        }
+        let paged_bytes = self.paged_bytes.get(&about.start);
         let file = match &want {
             Want::Rows(keys) if paged_bytes > Some(&(self.config.copy_file_bytes / LARGE_RANGE_SHARE)) => {
                 Some(Gathering::new(store.engine.new_file(), keys.start.clone()))
@@ -447,7 +576,8 @@ impl<E: Engine> Copier<E> {
     /// that has none, so that ranges are finished one after another. The rest are about any, so that none waits
     /// long for a large one or a stuck one.
     fn next_want<'a>(&self, store: &'a Store<E>, context: &mut Context) -> Option<(&'a Replica, Want)> {
-        let busy: KeySet = self.requests.iter().flat_map(|request| request.want.keys()).cloned().collect();
+        let asked = self.requests.iter().flat_map(|request| request.want.keys());
+        let busy: KeySet = asked.chain(self.borrowings.iter().map(|it| &it.keys)).cloned().collect();
         let is_wanted = |replica: &&Replica| !store.is_whole(replica) && !busy.overlaps(&replica.keys);
         let mut wanted = store.replicas().iter().filter(is_wanted);
         let replica =

@@ -159,6 +159,17 @@ pub trait Engine: Sized + 'static {
     /// of earlier commits, unless those wrote among these keys: then those are made durable first.
     fn ingest(&mut self, file: Self::File) -> Result<()>;
 
+    /// Returns a job for any thread, which finds what can be lent of the first of `keys`: about `most_bytes` of tables,
+    /// in which each key has a value that it has had since `rows`.
+    fn lend(
+        &self,
+        rows: Arc<Self::Snapshot>,
+        keys: KeyRange,
+        most_bytes: u64,
+    ) -> Box<dyn FnOnce() -> Result<Lent> + Send>;
+    /// As [`Self::ingest`], for a file of lent tables. False if it cannot take those, and has changed nothing.
+    fn ingest_lent(&mut self, file: Self::File) -> Result<bool>;
+
     /// An empty file for packed bytes. Once those are finished, it is kept under `id`, through restarts.
     fn new_kept_file(&mut self, id: FileId) -> Self::File;
     fn kept_files(&self) -> Vec<FileId>;
@@ -239,6 +250,21 @@ pub trait Engine: Sized + 'static {
     fn discard_unlisted_files(&mut self);
 }
 
+/// Tables that have the rows of `keys`, as an engine of the same kind can take them in.
+pub struct Lent {
+    pub keys: KeyRange,
+    /// If there are none, these keys cannot be lent.
+    pub tables: Vec<Arc<dyn Scratch>>,
+    /// See [`protocol::message::probe::Loan`].
+    pub has_overlay: bool,
+}
+
+impl Lent {
+    fn nothing(keys: KeyRange) -> Lent {
+        Lent { keys, tables: Vec::new(), has_overlay: false }
+    }
+}
+
 /// Rows that are written outside the engine, on any thread.
 pub trait SortedFile: Send + 'static {
     /// Their keys must rise, and come after all that it has.
@@ -252,6 +278,11 @@ pub trait SortedFile: Send + 'static {
     fn append_packed(&mut self, bytes: &[u8]) -> Result<()>;
     /// Makes those durable.
     fn finish_packed(&mut self) -> Result<()>;
+
+    /// Fills it, in place of rows, with the next bytes of the [`Lent`] table at this place, or else of the overlay.
+    fn append_lent(&mut self, table: Option<usize>, bytes: &[u8]) -> Result<()>;
+    /// Makes those durable. Fails with [`Error::Corrupt`] if they are damaged.
+    fn finish_lent(&mut self) -> Result<()>;
 }
 
 /// Fills `file` with `rows`, and packs it.

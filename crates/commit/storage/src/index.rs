@@ -114,6 +114,11 @@ impl<S> Index<S> {
         self.base.as_ref().expect("an index is opened before it is used")
     }
 
+    /// What the engine had after the last flush, with the bookkeeping that describes it.
+    pub fn flushed_rows(&self) -> Arc<S> {
+        self.base().clone()
+    }
+
     fn set_base(&mut self, snapshot: S) {
         (self.base, self.base_number) = (Some(Arc::new(snapshot)), self.base_number + 1);
     }

@@ -24,6 +24,7 @@ mod flusher;
 mod fold;
 mod holds;
 mod index;
+mod lender;
 mod load;
 mod log_copier;
 mod long_rows;
@@ -124,7 +125,7 @@ pub struct Config {
     pub copy_timeout: Duration,
     /// So is one that has not answered by the time this much of the stream has gone by.
     pub copy_buffer_bytes: usize,
-    /// A long copy is gathered into files with this many bytes of rows.
+    /// A long copy is gathered into files with this many bytes of rows. A peer lends half as many bytes of its tables at once.
     pub copy_file_bytes: usize,
 }
 

@@ -811,7 +811,7 @@ impl<E: Engine> Node for Storage<E> {
                 if let Some(reply) =
                     self.log_copier.receive(reply, context.now).and_then(|it| self.quarantine.receive(it))
                 {
-                    self.copier.receive(reply.id, reply.finding.map(Delivery::Finding), context.now);
+                    self.copier.receive_finding(reply, &self.store.engine, context);
                 }
             }
             _ => {}
@@ -875,6 +875,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_disk_reads_waiting", self.reader.disk_reads() as u64),
             ("storage_attached_files_total", store.attached_files),
             ("storage_copied_files_total", self.copier.copied_files),
+            ("storage_borrowed_bytes_total", self.copier.borrowed_bytes),
             ("storage_copied_pages_total", self.copier.copied_pages),
             ("storage_copied_bytes_total", self.copier.copied_bytes),
             ("storage_caught_up_bytes_total", self.copier.caught_up_bytes),

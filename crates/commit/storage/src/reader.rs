@@ -9,6 +9,7 @@ use crate::Config;
 use crate::background::{Background, Done, Work};
 use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot};
 use crate::index::WARMED_KEYS;
+use crate::lender::Lender;
 use crate::load;
 use crate::row_log::PageReader;
 use crate::scan::{Cursor, Sink};
@@ -178,6 +179,7 @@ pub struct Reader {
     long_reads: BTreeMap<(NodeId, Epoch), LongReads>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
     huge_answers: VecDeque<(Time, Asker)>,
+    lender: Lender,
     pub counters: Counters,
 }
 
@@ -185,6 +187,7 @@ impl Reader {
     pub fn new(config: Config) -> Reader {
         let (arrived, waiting, long_scans, rations_used, huge_answers, counters) = Default::default();
         Reader {
+            lender: Lender::new(&config),
             config,
             arrived,
             ready: VecDeque::new(),
@@ -209,6 +212,7 @@ impl Reader {
     pub fn abandon_jobs(&mut self) {
         self.background.abandon_all();
         self.disk_reads.abandon_all();
+        self.lender.abandon_jobs();
         self.long_reads.clear();
     }
 
@@ -265,6 +269,7 @@ impl Reader {
         self.arrived = due;
         self.serve_ready(store, context)?;
         self.tend_disk_reads(store, context)?;
+        self.lender.tick(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         self.tend_bulk_scans(store, context)?;
@@ -385,6 +390,10 @@ impl Reader {
                 let factor = store.page_factor(asker.node);
                 let limit = PageLimit { rows: factor * rows, bytes: factor * self.config.page_bytes };
                 asker.tell(store.changes_in(gap, asker.snapshot, limit)?, context);
+            }
+            (Subject::Probe(Question::Lend(keys)), _) => self.lender.lend(asker, keys, store, context)?,
+            (Subject::Probe(Question::Piece { loan, table, offset }), _) => {
+                self.lender.send_piece(asker, (loan, table, offset), &store.engine, context)
             }
             (Subject::Probe(Question::RowLog(question)), _) => {
                 self.read_row_log(asker, &question, store, context)?;

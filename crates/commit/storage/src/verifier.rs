@@ -156,6 +156,9 @@ impl Round {
             | Finding::RowLog(_)
             | Finding::Durable(_)
             | Finding::Room(_)
+            | Finding::Loan(_)
+            | Finding::NoLoan(_)
+            | Finding::Piece(_)
             | Finding::Received => {
                 return false;
             }

@@ -348,6 +348,9 @@ impl Cluster {
                 let disk = self.disks.entry(id).or_insert_with(|| Disk::Rows(Default::default()));
                 let disk = disk.rows().expect("a node keeps its role");
                 disk.slow_writers(settings.writer_polls);
+                if id.0.is_multiple_of(2) {
+                    disk.lend_tables();
+                }
                 let engine = disk.open();
                 Box::new(storage::Storage::new(id, seed, engine, settings.storage))
             }

@@ -39,6 +39,14 @@ pub enum Question {
     TakeFile(FilePiece),
     /// Which of these keys a crash would leave held, as of `snapshot` or later. From version 10 on.
     Holds(KeyRange),
+    /// Asks for a [`Loan`] of the first of these keys. From version 10 on.
+    Lend(KeyRange),
+    /// The bytes of a loan's table from this offset on, or the first of them.
+    Piece {
+        loan: u64,
+        table: u32,
+        offset: u64,
+    },
 }
 
 /// The next part of a file that is to be [attached](crate::Attachment).
@@ -86,6 +94,25 @@ pub enum Finding {
     Room(Room),
     /// The piece of a file has been written.
     Received,
+    Loan(Loan),
+    /// The rows up to this key have to be read as rows.
+    NoLoan(Key),
+    Piece(Bytes),
+}
+
+/// Some of a store's table files, which have all the rows of `keys`, and no others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loan {
+    pub id: u64,
+    pub keys: KeyRange,
+    /// The size of each.
+    pub table_bytes: Vec<u64>,
+    /// The last has newer rows and deletions, which take the place of the others' rows.
+    pub has_overlay: bool,
+    /// Each row is as it was at some epoch from this one…
+    pub after: Epoch,
+    /// …to this one.
+    pub through: Epoch,
 }
 
 /// What a store could take besides all that it has been sent.

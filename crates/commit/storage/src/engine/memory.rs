@@ -1,8 +1,8 @@
 //! The engine in memory, with a disk's faults at the simulator's command.
 
 use super::{
-    BatchWriter, Complaint, Damage, Delay, Effort, Engine, Error, Result, Scratch, Snapshot, SortedFile,
-    Space, Walk,
+    BatchWriter, Complaint, Damage, Delay, Effort, Engine, Error, Lent, Result, Scratch, Snapshot,
+    SortedFile, Space, Walk,
 };
 use bytes::Bytes;
 use protocol::{Epoch, FileId, Key, KeyRange, codec};
@@ -43,6 +43,7 @@ struct Platter {
     space: Option<Space>,
     /// Nothing writes to these, so copies of the disk can share them.
     saved: BTreeMap<Epoch, Disk>,
+    lends: bool,
     kept_files: BTreeMap<FileId, Vec<(Key, Bytes)>>,
 }
 
@@ -109,6 +110,11 @@ impl Disk {
 
     pub fn is_corrupt(&self) -> bool {
         !self.lock().corrupt.is_empty()
+    }
+
+    /// Until this is called, its engine lends no tables, and peers copy its rows by pages.
+    pub fn lend_tables(&self) {
+        self.lock().lends = true;
     }
 
     pub fn lose_kept_files(&self) {
@@ -254,6 +260,38 @@ impl Engine for Memory {
             platter.write(key, Some(row), commit);
         }
         Ok(())
+    }
+
+    fn lend(
+        &self,
+        rows: Arc<MemorySnapshot>,
+        keys: KeyRange,
+        most_bytes: u64,
+    ) -> Box<dyn FnOnce() -> Result<Lent> + Send> {
+        let lends = self.disk.lock().lends;
+        Box::new(move || {
+            let (mut lent, mut bytes, mut end) = (Vec::<(Key, Bytes)>::new(), 0, keys.end.clone());
+            if lends {
+                rows.scan(&keys, Walk::BULK, |key, row| {
+                    if bytes > most_bytes {
+                        end = key.into();
+                        return ControlFlow::Break(());
+                    }
+                    bytes += (key.len() + row.len()) as u64;
+                    lent.push((key.into(), Bytes::copy_from_slice(row)));
+                    ControlFlow::Continue(())
+                })?;
+            }
+            let mut loan = Lent::nothing(KeyRange { end, ..keys });
+            loan.tables.extend(
+                (!lent.is_empty()).then(|| Arc::new(MemoryScratch(codec::encode(&lent).into())) as _),
+            );
+            Ok(loan)
+        })
+    }
+
+    fn ingest_lent(&mut self, file: MemoryFile) -> Result<bool> {
+        self.ingest(file).map(|()| true)
     }
 
     fn new_kept_file(&mut self, id: FileId) -> MemoryFile {
@@ -488,6 +526,16 @@ impl SortedFile for MemoryFile {
 
     fn append_packed(&mut self, bytes: &[u8]) -> Result<()> {
         self.packed.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn append_lent(&mut self, _table: Option<usize>, bytes: &[u8]) -> Result<()> {
+        self.append_packed(bytes)
+    }
+
+    fn finish_lent(&mut self) -> Result<()> {
+        let rows = codec::decode::<Vec<_>>(&self.packed).ok().filter(|rows| !rows.is_empty());
+        self.rows = rows.ok_or_else(|| Error::corrupt("a lent table makes no sense"))?;
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod damage;
 mod extensions;
 mod file;
 mod kept;
+mod lending;
 mod long;
 mod manifest;
 mod pool;
@@ -19,8 +20,8 @@ mod unopened;
 mod waits;
 
 use super::{
-    Complaint, Damage, Delay, Effort, Engine, Error, FailedRead, Result, Scratch, Snapshot, Space, Walk,
-    reserve_bytes,
+    Complaint, Damage, Delay, Effort, Engine, Error, FailedRead, Lent, Result, Scratch, Snapshot, Space,
+    Walk, reserve_bytes,
 };
 use crate::bisect::boundary;
 use batch::RocksWriter;
@@ -45,11 +46,12 @@ use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
 use waits::DiskWaits;
 
-type DB = rocksdb::DBWithThreadMode<rocksdb::MultiThreaded>;
+type DB = rocksdb::DB;
 
 const MIB: usize = 1 << 20;
 /// RocksDB's number for the format of its table files. To raise it is a change of the stored format.
 const TABLE_FORMAT_VERSION: i32 = 7;
+const LAST_LEVEL: usize = 6;
 const WRITE_BUFFERS: u64 = 4;
 /// RocksDB slows writers down at twice as many files in level 0, and stops them at thrice.
 const CONGESTED_FILES: i32 = 2 * compaction::MANY_FILES + 4;
@@ -508,6 +510,21 @@ impl Engine for Rocks {
         Ok(self.database().ingest_external_file_opts(&options, vec![&file.short.path])?)
     }
 
+    fn lend(
+        &self,
+        rows: Arc<RocksSnapshot>,
+        keys: KeyRange,
+        most_bytes: u64,
+    ) -> Box<dyn FnOnce() -> Result<Lent> + Send> {
+        let options = self.options.clone();
+        Box::new(move || lending::lend(&rows, keys, most_bytes, options))
+    }
+
+    fn ingest_lent(&mut self, file: RocksFile) -> Result<bool> {
+        // RocksDB reads other files to find a level for a new one.
+        Ok(!self.has_damaged_file && lending::ingest(&file, self.database())?)
+    }
+
     fn new_kept_file(&mut self, id: FileId) -> RocksFile {
         let mut file = self.new_file();
         file.kept_as = Some(self.kept().path_of(id));
@@ -695,6 +712,10 @@ pub struct RocksSnapshot {
 }
 
 impl RocksSnapshot {
+    fn database(&self) -> &DB {
+        self.owned.borrow_owner()
+    }
+
     fn read_with<T>(&self, effort: Effort, read: impl FnOnce(ReadOptions) -> T) -> T {
         let mut options = ReadOptions::default();
         if effort != Effort::Any {

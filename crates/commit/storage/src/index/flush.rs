@@ -237,7 +237,12 @@ impl<S: Send + Sync + 'static> Index<S> {
         self.note_ingested(std::slice::from_ref(keys), engine)
     }
 
-    fn note_ingested(&mut self, spans: &[KeyRange], engine: &mut impl Engine<Snapshot = S>) -> Result<()> {
+    /// The engine has just been given files of these keys.
+    pub fn note_ingested(
+        &mut self,
+        spans: &[KeyRange],
+        engine: &mut impl Engine<Snapshot = S>,
+    ) -> Result<()> {
         self.set_base(engine.commit()?);
         for keys in spans {
             self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);

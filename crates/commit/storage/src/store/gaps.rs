@@ -2,7 +2,7 @@
 //!
 //! The node skips to the present, which leaves a *gap* in its stream. It applies the live stream to its old rows,
 //! but answers no read from them. Meanwhile it walks a peer's change log through the gap, and takes the peer's
-//! present row for each key that is named there.
+//! present row for each key that is named there. The tables that a peer [lends](crate::lender) are caught up in the same way.
 //!
 //! Invariant: a row in a gap's keys is right, unless the change log names its key between the gap's `from` and
 //! `through`. So when `from` passes `through`, they all are, and the keys are held again.
@@ -96,6 +96,22 @@ impl<E: Engine> Store<E> {
         self.index.enter(present);
         // Or the last version before the gap would pass for those within it.
         self.publish(first_missed)
+    }
+
+    /// Takes in a peer's tables, which have `keys` as they were at some epochs from `after` to the applied one. That
+    /// makes a gap of them. Returns false if the engine would not take the tables.
+    pub fn install_loan(&mut self, keys: KeyRange, file: E::File, after: Epoch) -> Result<bool> {
+        let is_new = !self.held.overlaps(&keys) && !self.gaps.keys.overlaps(&keys);
+        assert!(is_new && self.index.can_ingest(&keys), "the tables of {keys:?} come at the wrong time");
+        if !self.engine.ingest_lent(file)? {
+            return Ok(false);
+        }
+        self.index.note_ingested(std::slice::from_ref(&keys), &mut self.engine)?;
+        let (keys, from) = (KeySet::from_iter([keys]), LogPosition::start_of(after.next()));
+        self.set_gaps(
+            self.gaps.all.iter().cloned().chain([Gap { keys, from, through: self.applied }]).collect(),
+        );
+        self.publish_between_epochs().map(|()| true)
     }
 
     /// Takes in a peer's answer about `gap`, given all that was applied after the epoch of that answer.

@@ -5,6 +5,7 @@ mod attachments;
 #[cfg(feature = "rocksdb")]
 mod damage;
 mod large_epochs;
+mod loans;
 mod long_rows;
 mod long_snapshots;
 mod world;

@@ -7,7 +7,7 @@ use super::compaction::Deleted;
 use super::file::Table;
 use super::kept::KeptFiles;
 use super::long::{self, Staged};
-use super::{DB, MIB, MOST_SKIPPED_KEYS, families, flush, manifest, unlogged};
+use super::{DB, LAST_LEVEL, MIB, MOST_SKIPPED_KEYS, families, flush, manifest, unlogged};
 use crate::engine::{BatchWriter, Error, LONG_BYTES, Result};
 use crate::version::table_prefix;
 use protocol::{FileId, Key, KeyRange};
@@ -23,7 +23,6 @@ use std::sync::Arc;
 const LEAST_RUN_BYTES: usize = 2 * MIB;
 /// Each file is kept open. Once the last level has this many, runs are left to compaction, which makes larger ones.
 const MOST_FILES: u64 = 8192;
-const LAST_LEVEL: usize = 6;
 /// So many of a batch's deleted rows are looked up, to learn what they took.
 const SAMPLED_ROWS: usize = 32;
 /// A row is counted as this much at least, since its tombstone slows scans.

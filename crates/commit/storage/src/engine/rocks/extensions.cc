@@ -4,6 +4,7 @@
 
 #include "rocksdb/advanced_cache.h"
 #include "rocksdb/advanced_compression.h"
+#include "rocksdb/sst_file_reader.h"
 #include "rocksdb/sst_partitioner.h"
 #include "rocksdb/utilities/object_registry.h"
 
@@ -113,3 +114,20 @@ extern "C" void ledgerline_register_extensions() {
 }
 
 extern "C" bool ledgerline_bypass_cache(bool is_bypassed) { return std::exchange(is_cache_bypassed, is_bypassed); }
+
+extern "C" bool ledgerline_is_sound(const char* path) {
+  SstFileReader table{Options()};
+  return table.Open(path).ok() && table.VerifyChecksum().ok();
+}
+
+extern "C" int64_t ledgerline_visit_keys(const char* path, const char* start, size_t length,
+                                         bool (*visit)(void*, const char*, size_t), void* state) {
+  SstFileReader table{Options()};
+  if (!table.Open(path).ok()) return -1;
+  // In a file, each key is followed by its entry's kind and sequence number. These sort before any real ones.
+  const std::string first_tag("\x01\xff\xff\xff\xff\xff\xff\xff", 8);
+  auto entries = table.NewTableIterator();
+  entries->Seek(std::string(start, length) + first_tag);
+  while (entries->Valid() && visit(state, entries->key().data(), entries->key().size() - first_tag.size())) entries->Next();
+  return entries->status().ok() ? static_cast<int64_t>(table.GetTableProperties()->num_range_deletions) : -1;
+}

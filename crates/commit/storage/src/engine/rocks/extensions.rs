@@ -7,15 +7,34 @@
 //! the next bucket would keep their attached files out of the level, to be compacted many times.
 //!
 //! `BypassableCache` is the usual block cache, which a thread can switch off for itself. No option of a read does that.
+//!
+//! The rest is for [lending](super::lending) table files, which needs calls that the bindings lack.
 
 #![expect(unsafe_code, reason = "it calls C++")]
 
+use super::DB;
+use protocol::KeyRange;
+use rocksdb::AsRawPtr;
+use std::ffi::{CStr, CString, c_char, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::Once;
+
+type Visit = unsafe extern "C" fn(state: *mut c_void, key: *const u8, length: usize) -> bool;
 
 unsafe extern "C" {
     safe fn ledgerline_register_extensions();
     /// Returns what it was before.
     safe fn ledgerline_bypass_cache(is_bypassed: bool) -> bool;
+    fn ledgerline_is_sound(path: *const c_char) -> bool;
+    /// Returns how many deletions of ranges the table has, or -1 if it cannot be read.
+    fn ledgerline_visit_keys(
+        path: *const c_char,
+        start: *const u8,
+        length: usize,
+        visit: Visit,
+        state: *mut c_void,
+    ) -> i64;
     #[cfg(target_env = "gnu")]
     safe fn malloc_trim(kept_bytes: usize) -> std::ffi::c_int;
 }
@@ -32,6 +51,59 @@ pub fn past_the_cache<T>(read: impl FnOnce() -> T) -> T {
     let outcome = read();
     ledgerline_bypass_cache(before);
     outcome
+}
+
+fn c_path(path: &Path) -> CString {
+    CString::new(path.as_os_str().as_bytes()).unwrap_or_default()
+}
+
+/// Whether every block of a table file matches its checksum.
+pub fn is_sound(path: &Path) -> bool {
+    // SAFETY: the string outlives the call.
+    unsafe { ledgerline_is_sound(c_path(path).as_ptr()) }
+}
+
+/// Shows `visit` the key of each entry that a table file has among `keys`, deletions too, until it returns false.
+/// Returns how many deletions of ranges the file has. `None` if it cannot be read.
+pub fn visit_keys(path: &Path, keys: &KeyRange, mut visit: impl FnMut(&[u8]) -> bool) -> Option<u64> {
+    type State<'a> = &'a mut dyn FnMut(&[u8]) -> bool;
+    unsafe extern "C" fn call(state: *mut c_void, key: *const u8, length: usize) -> bool {
+        // SAFETY: `state` is the one below, and the key is valid during the call.
+        unsafe { (*state.cast::<State>())(std::slice::from_raw_parts(key, length)) }
+    }
+    let mut state: State = &mut |key| *key < *keys.end && visit(key);
+    let (path, start, state) = (c_path(path), &keys.start[..], (&raw mut state).cast());
+    // SAFETY: all that is pointed to outlives the call, which keeps no pointer.
+    unsafe { ledgerline_visit_keys(path.as_ptr(), start.as_ptr(), start.len(), call, state) }.try_into().ok()
+}
+
+/// Moves table files into the store, all or none, with the sequence numbers that another store has given their rows.
+pub fn ingest_lent(database: &DB, tables: &[&Path]) -> Result<(), String> {
+    use librocksdb_sys as ffi;
+    let paths = Vec::from_iter(tables.iter().map(|path| c_path(path)));
+    let (names, mut error) = (Vec::from_iter(paths.iter().map(|it| it.as_ptr())), std::ptr::null_mut());
+    // SAFETY: the store and the names outlive the call. The options and the error are freed once, after their last use.
+    unsafe {
+        let options = ffi::rocksdb_ingestexternalfileoptions_create();
+        ffi::rocksdb_ingestexternalfileoptions_set_move_files(options, 1);
+        ffi::rocksdb_ingestexternalfileoptions_set_allow_db_generated_files(options, 1);
+        // Otherwise RocksDB refuses them while any snapshot is open. No older one is asked about these keys.
+        ffi::rocksdb_ingestexternalfileoptions_set_snapshot_consistency(options, 0);
+        ffi::rocksdb_ingest_external_file(
+            database.as_raw_ptr(),
+            names.as_ptr(),
+            names.len(),
+            options,
+            &mut error,
+        );
+        ffi::rocksdb_ingestexternalfileoptions_destroy(options);
+        if error.is_null() {
+            return Ok(());
+        }
+        let reason = CStr::from_ptr(error).to_string_lossy().into_owned();
+        ffi::rocksdb_free(error.cast());
+        Err(reason)
+    }
 }
 
 /// What to add to a store's options, once they have those of its tables.

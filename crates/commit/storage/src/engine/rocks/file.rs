@@ -2,7 +2,7 @@
 //!
 //! Packed for another machine, a file is the length of its first table, that table, and the table of long values if it has one.
 
-use super::long;
+use super::{extensions, long};
 use crate::engine::{Error, Result, SortedFile};
 use bytes::Bytes;
 use protocol::Key;
@@ -25,6 +25,8 @@ self_cell::self_cell! {
 pub struct RocksFile {
     pub(super) short: Table,
     pub(super) long: Table,
+    /// Those that a peer has lent. The first table is then their overlay.
+    pub(super) lent: Vec<Table>,
     /// Once packed bytes have begun to come, how many of the first table's are left.
     short_bytes_left: Option<u64>,
     /// Where its first table goes once those have all come.
@@ -51,6 +53,7 @@ impl RocksFile {
         RocksFile {
             short: Table::new(path, options),
             long,
+            lent: Vec::new(),
             short_bytes_left: None,
             kept_as: None,
             _memory: Vec::new(),
@@ -63,7 +66,14 @@ impl RocksFile {
         let (memory, options) = (vec![new()?, new()?], super::cold(&mut super::options(0))?);
         let path = |place: usize| PathBuf::from(format!("/proc/self/fd/{}", memory[place].as_raw_fd()));
         let (long, short) = (Table::new(path(0), long::options(&options)), Table::new(path(1), options));
-        Ok(RocksFile { short, long, short_bytes_left: None, kept_as: None, _memory: memory })
+        Ok(RocksFile {
+            short,
+            long,
+            lent: Vec::new(),
+            short_bytes_left: None,
+            kept_as: None,
+            _memory: memory,
+        })
     }
 
     fn begun_tables(&self) -> impl Iterator<Item = &Table> {
@@ -110,6 +120,25 @@ impl SortedFile for RocksFile {
         self.short_bytes_left = Some(left - short.len() as u64);
         self.short.append_bytes(short)?;
         self.long.append_bytes(long)
+    }
+
+    fn append_lent(&mut self, table: Option<usize>, bytes: &[u8]) -> Result<()> {
+        let Some(place) = table else { return self.short.append_bytes(bytes) };
+        if place == self.lent.len() {
+            self.lent
+                .push(Table::new(self.short.path.with_extension(format!("{place}.sst")), Options::default()));
+        }
+        self.lent[place].append_bytes(bytes)
+    }
+
+    fn finish_lent(&mut self) -> Result<()> {
+        for table in self.lent.iter().chain(self.begun_tables()) {
+            File::open(&table.path)?.sync_all()?;
+            if !extensions::is_sound(&table.path) {
+                return Err(Error::corrupt("a block of a lent table does not match its checksum"));
+            }
+        }
+        Ok(())
     }
 
     fn finish_packed(&mut self) -> Result<()> {

@@ -19,6 +19,12 @@ impl ScratchFile {
     pub fn create_in(directory: &Path) -> Result<ScratchFile> {
         Ok(ScratchFile { file: tempfile::tempfile_in(directory)?, size_bytes: 0.into() })
     }
+
+    /// A file that is only read. It lasts even if it loses its name.
+    pub fn open(path: &Path) -> Result<ScratchFile> {
+        let file = File::open(path)?;
+        Ok(ScratchFile { size_bytes: file.metadata()?.len().into(), file })
+    }
 }
 
 impl Scratch for ScratchFile {

@@ -1,0 +1,22 @@
+# Lent tables
+
+**The problem.** To rebuild a lost store, a peer decompressed every row, sent it, and the new replica compressed it again. That took about 15 s of processor time for each GB, beside the sale.
+**The decision.** A peer *lends* the files of RocksDB's last level as they are. The new replica takes them for old rows, and brings them up to date from a peer's change log, as if it had been away.
+**The number.** A GB of freshly loaded orders is rebuilt in 2.3 s of processor time, and 269 MB cross the network where 1,016 MB did. **It has not run on many machines.**
+
+That is one run of a lost store on three hosts of one shared machine, followed by `verify`. By pages, the same data took 14.7 s. Beside a small sale and some updates of the orders, everything was lent too, and `verify` passed.
+
+## How
+
+- The files of the higher levels span far more keys than the borrower wants. So the lender looks up each key that they have among the lent ones, and adds one small table of those.
+- The tables are of no one epoch. The borrower waits until it has applied as much as the lender had, and answers no read of them until it has fetched what changed since the lender's last flush.
+- The borrower checks every block on a background thread, so damage does not spread.
+
+## What still goes by pages
+
+A file that sticks out of the range, long rows, keys beneath the deletion of a range, and keys of which over half are in higher levels. So do keys where the borrower still has anything, even a deletion.
+
+## A mistake
+
+At first no real store took a single loan, though every test passed. By default RocksDB refuses such files while any snapshot is open, and a store always has one. The copy fell back to pages, and only its counters showed that.
+So watch `storage_copied_bytes_total` beside `storage_borrowed_bytes_total`.
