@@ -30,6 +30,7 @@ use protocol::{
 };
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// After a refusal, so that peers who cannot help yet are not asked in a tight loop.
@@ -160,6 +161,8 @@ pub struct Copier<E: Engine> {
     borrowings: Vec<Borrowing<E::File>>,
     /// The keys that could not be borrowed.
     unlent: KeySet,
+    /// The first keys of the loans that have been too slow.
+    late_loans: BTreeSet<Key>,
     selector: ReplicaSelector<NodeId>,
     /// Ids rise from a random start, so that an answer to an earlier incarnation is not taken for ours.
     last_id: Option<u64>,
@@ -190,6 +193,7 @@ impl<E: Engine> Copier<E> {
             requests: Vec::new(),
             borrowings: Vec::new(),
             unlent: KeySet::default(),
+            late_loans: BTreeSet::new(),
             selector: ReplicaSelector::default(),
             last_id: None,
             forgotten: KeySet::default(),
@@ -217,6 +221,7 @@ impl<E: Engine> Copier<E> {
         let borrowings = self.borrowings.extract_if(.., |it| assigned.covers(&it.keys)).collect();
         self.start_over();
         (self.requests, self.borrowings) = (requests, borrowings);
+        self.late_loans.retain(|key| assigned.around(key).is_some() && store.held().around(key).is_none());
         self.unlent = self.unlent.intersection(&assigned).without(store.held());
         self.paged_bytes.retain(|start, _| {
             store.replicas().iter().any(|replica| replica.keys.start == *start && !store.is_whole(replica))
@@ -307,8 +312,8 @@ impl<E: Engine> Copier<E> {
                     continue;
                 }
                 (Step::Failed, _) => {
-                    // Pages are smaller, and their timeout grows.
-                    if was_late {
+                    // Pages are smaller, and their timeout grows. But the first peer may be the one that is being replaced.
+                    if was_late && !self.late_loans.insert(borrowing.keys.start.clone()) {
                         self.unlent = self.unlent.with(borrowing.keys);
                     }
                     self.note_failure(borrowing.peer, now);

@@ -10,9 +10,11 @@ use crate::engine::{Effort, Engine, Lent, Result, Scratch};
 use crate::reader::Asker;
 use crate::record::Record;
 use crate::store::Store;
+use flow::TokenBucket;
 use protocol::message::probe::{Finding, Loan, ProbeReply};
 use protocol::{Context, Epoch, KeyRange, KeySet, NodeId, Time, limits, timing};
 use rand::Rng;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
@@ -41,6 +43,10 @@ pub struct Lender {
     /// About how large a loan is.
     loan_bytes: u64,
     piece_bytes: usize,
+    /// A lost machine's ranges go to dozens of stores, which all borrow from the same few. So lending has the same limit as copying.
+    throttle: TokenBucket,
+    /// The questions for pieces that wait for it: the loan, the table and the offset. Each open loan has one at most.
+    wanted: VecDeque<(Asker, (u64, u32, u64))>,
     open: Vec<Open>,
     /// Each peer has one question at a time about a loan. Beyond twice the most loans, more are refused.
     running: usize,
@@ -57,6 +63,8 @@ impl Lender {
         Lender {
             loan_bytes: config.copy_file_bytes as u64 / 2,
             piece_bytes: (2 * config.page_bytes).min(limits::BYTES_PER_TURN),
+            throttle: TokenBucket::new(config.copy_bytes_per_second),
+            wanted: VecDeque::new(),
             open: Vec::new(),
             running: 0,
             outcomes: channel(),
@@ -98,8 +106,16 @@ impl Lender {
         Ok(())
     }
 
+    pub fn want_piece(&mut self, asker: Asker, piece: (u64, u32, u64), context: &mut Context) {
+        self.wanted.retain(|(_, (loan, ..))| *loan != piece.0);
+        match self.open.iter().any(|open| open.id == piece.0) {
+            true => self.wanted.push_back((asker, piece)),
+            false => context.send(asker.node, ProbeReply { id: asker.id, finding: None }),
+        }
+    }
+
     /// Sends the piece of a loan's table that begins at `offset`. After the last, the loan is closed.
-    pub fn send_piece(
+    fn send_piece(
         &mut self,
         asker: Asker,
         (loan, table, offset): (u64, u32, u64),
@@ -114,6 +130,7 @@ impl Lender {
         };
         let length = (file.size_bytes() - offset).min(self.piece_bytes as u64);
         self.open[place].until = context.now + LAPSE;
+        self.throttle.spend(length, context.now);
         let is_last =
             table as usize + 1 == self.open[place].tables.len() && offset + length == file.size_bytes();
         // To close a large file that has been deleted takes long, so the other thread does that too.
@@ -140,8 +157,13 @@ impl Lender {
         }
     }
 
-    /// Answers for the jobs that have ended.
-    pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+    /// Starts the jobs that may start, and answers for those that have ended. Returns when it wants to go on.
+    pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<Time> {
+        while self.throttle.ready_at() <= context.now
+            && let Some((asker, piece)) = self.wanted.pop_front()
+        {
+            self.send_piece(asker, piece, &store.engine, context);
+        }
         for lapsed in self.open.extract_if(.., |open| open.until <= context.now) {
             store.engine.run_in_background(move || drop(lapsed));
         }
@@ -173,7 +195,8 @@ impl Lender {
             };
             context.send(asker.node, ProbeReply { id: asker.id, finding });
         }
-        Ok(())
+        let lapses = self.open.iter().map(|open| open.until);
+        Ok(lapses.chain(self.wanted.front().map(|_| self.throttle.ready_at())).fold(Time::NEVER, Time::min))
     }
 
     /// Waits until no other thread is reading the engine. Those peers will ask again.

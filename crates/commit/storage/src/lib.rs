@@ -43,7 +43,7 @@ pub use engine::memory;
 #[cfg(feature = "rocksdb")]
 pub use engine::rocks;
 pub use node::Storage;
-pub use verifier::{RangeVerdict, Verdict, Verifier};
+pub use verifier::{Progress, RangeVerdict, Verdict, Verifier};
 
 use protocol::{limits, timing};
 use std::time::Duration;
@@ -117,6 +117,8 @@ pub struct Config {
     /// is filtered out counts for an eighth.
     pub page_rows: usize,
     pub page_bytes: usize,
+    /// A verifier that has the cluster to itself gets one answer for up to this many pages.
+    pub sweep_pages: usize,
     /// A run of this many rows that scans keep filtering out is worth remembering.
     pub least_empty_range_rows: usize,
 
@@ -162,6 +164,7 @@ impl Default for Config {
             most_long_scans: limits::SHORT_QUEUE,
             page_rows: limits::KEYS_PER_TURN,
             page_bytes: 256 << 10,
+            sweep_pages: 1024,
             least_empty_range_rows: 16,
             copy_bytes_per_second: 96 << 20,
             copy_timeout: timing::STEP_TIMEOUT,

@@ -38,6 +38,9 @@ const RATIONS_PER_TURN: usize = 16;
 /// A long scan that has been here for this long gets one more slice, and is then answered.
 const LONG_SCAN_WAIT: Duration = timing::STALL;
 
+/// One verifier asks every store, so each must send it only a few answers a second.
+const LONGEST_SWEEP: Duration = timing::FAILURE_TIMEOUT;
+
 /// Beyond this many in the background's queue, a scan that meets many deleted rows is sent elsewhere.
 const MOST_DELAYED_SCANS: usize = limits::BACKLOG;
 
@@ -269,11 +272,12 @@ impl Reader {
         self.arrived = due;
         self.serve_ready(store, context)?;
         self.tend_disk_reads(store, context)?;
-        self.lender.tick(store, context)?;
+        let for_loans = self.lender.tick(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         self.tend_bulk_scans(store, context)?;
-        let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
+        let expiry =
+            self.waiting.first_key_value().map_or(for_loans, |(_, first)| first.until.min(for_loans));
         let expiry = self.disk_queue.front().map_or(expiry, |(until, ..)| expiry.min(*until));
         let may_read =
             !self.disk_queue.is_empty() && self.disk_reads.running().len() < self.config.most_disk_reads;
@@ -381,6 +385,11 @@ impl Reader {
                 let cursor = Cursor::new(Scan::whole(keys), Sink::Checksum(Contents::default()));
                 self.start_scan(asker, cursor, store, context)?;
             }
+            (Subject::Probe(Question::Sweep(keys)), Some(_)) => {
+                let mut cursor = Cursor::new(Scan::whole(keys), Sink::Checksum(Contents::default()));
+                cursor.further_pages = (self.config.sweep_pages - 1, context.now + LONGEST_SWEEP);
+                self.start_scan(asker, cursor, store, context)?;
+            }
             (Subject::Probe(Question::Digest { keys, since }), Some(version)) => {
                 asker.tell(version.digest(&keys, since)?.map(Finding::Digest), context);
             }
@@ -393,7 +402,7 @@ impl Reader {
             }
             (Subject::Probe(Question::Lend(keys)), _) => self.lender.lend(asker, keys, store, context)?,
             (Subject::Probe(Question::Piece { loan, table, offset }), _) => {
-                self.lender.send_piece(asker, (loan, table, offset), &store.engine, context)
+                self.lender.want_piece(asker, (loan, table, offset), context)
             }
             (Subject::Probe(Question::RowLog(question)), _) => {
                 self.read_row_log(asker, &question, store, context)?;
@@ -734,7 +743,14 @@ impl Reader {
         while let Some((asker, outcome)) = self.background.poll() {
             match outcome {
                 Ok(Done::Finding(finding)) => asker.tell(finding, context),
-                Ok(Done::Page(cursor, _)) => self.finish_long_scan(asker, *cursor, context),
+                Ok(Done::Page(mut cursor, _)) => match cursor.turn_page(context.now) {
+                    true => self.bulk_scans.push_back(LongScan {
+                        asker,
+                        cursor: *cursor,
+                        due: context.now + LONG_SCAN_WAIT,
+                    }),
+                    false => self.finish_long_scan(asker, *cursor, context),
+                },
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
                 // The files of a saved snapshot have been removed under it. Its reader will ask again.
                 Err(_) if store.rows_at(asker.snapshot).is_none() => {}

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use protocol::message::probe::Contents;
 use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
-use protocol::{Epoch, Key, KeyRange, KeySet, limits};
+use protocol::{Epoch, Key, KeyRange, KeySet, Time, limits};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -36,6 +36,8 @@ pub struct Cursor {
     buffer: BytesMut,
     /// It has wanted more than its first slice.
     pub is_long: bool,
+    /// How many more pages may go into the same answer, and until when.
+    pub further_pages: (usize, Time),
     pub seen_rows: usize,
     pub seen_bytes: usize,
     /// Unlike `seen_rows`, this counts each row in full.
@@ -61,6 +63,7 @@ impl Cursor {
             sink,
             buffer: BytesMut::new(),
             is_long: false,
+            further_pages: (0, Time::ZERO),
             seen_rows: 0,
             seen_bytes: 0,
             examined: 0,
@@ -72,6 +75,16 @@ impl Cursor {
 
     pub fn is_bulk(&self) -> bool {
         self.scan.bulk || matches!(self.sink, Sink::Checksum(_))
+    }
+
+    /// Begins another page of the same answer, if it may.
+    pub fn turn_page(&mut self, now: Time) -> bool {
+        let (pages, until) = self.further_pages;
+        let goes_on = pages > 0 && now < until && !self.scan.range.is_empty();
+        if goes_on {
+            (self.further_pages.0, self.seen_rows, self.seen_bytes) = (pages - 1, 0, 0);
+        }
+        goes_on
     }
 
     pub fn rest(&self) -> Option<KeyRange> {

@@ -78,17 +78,24 @@ impl Cluster {
             }
             anyhow::Ok(results)
         };
-        let thread = || {
-            self.visit(async |database| {
-                let store = archive.open()?;
-                try_join_all((0..JOBS_PER_THREAD).map(|_| lane(database, &store))).await
-            })
+        let thread = async |database: &Database| {
+            let store = archive.open()?;
+            try_join_all((0..JOBS_PER_THREAD).map(|_| lane(database, &store))).await
         };
-        let results: Result<Vec<_>> = std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..self.threads).map(|_| scope.spawn(thread)).collect();
+        Ok(self.on_threads(items.len(), thread)?.into_iter().flatten().flatten().collect())
+    }
+
+    /// Runs `work` on each of its threads, or on the `most` that have something to do.
+    pub(crate) fn on_threads<T: Send>(
+        &self,
+        most: usize,
+        work: impl AsyncFn(&Database) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..self.threads.min(most)).map(|_| scope.spawn(|| self.visit(&work))));
             threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
-        });
-        Ok(results?.into_iter().flatten().flatten().collect())
+        })
     }
 }
 

@@ -9,12 +9,13 @@
 //! any bucket, the cluster opens only when all are done, and a late run cannot overwrite what clients did since.
 //!
 //! Only the rows of a small bucket travel in those transactions. The others go straight to their replicas, as [files].
+//! Rows that are [generated](mod@generate) go the same way, with a cursor for each of several [`Span`]s of a bucket.
 
 mod files;
-mod filler;
+mod generate;
 
 pub(crate) use files::Source;
-pub use filler::{Filler, Filling};
+pub use generate::{Filler, Filling, awaits_closing, generate};
 
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, TIMEOUT, persist};
@@ -26,7 +27,6 @@ use crate::take::{POLL_INTERVAL, keys_of};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use files::{Builder, bytes_of};
-use filler::Filled;
 use futures_util::future::try_join_all;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
@@ -46,23 +46,14 @@ const UNFINISHED: &str = "the restore is unfinished; once the cluster is healthy
 pub(crate) const REQUIRED: Reading = Reading::Required(Columns::ALL);
 
 /// Loads the share's buckets, which [`Snapshot::check`] has passed, and returns once all shares are loaded.
-/// All must have the same `filler`.
-pub fn restore(
-    cluster: &Cluster,
-    snapshot: &Snapshot,
-    share: Share,
-    filler: Option<&dyn Filler>,
-) -> Result<()> {
-    let marker = Marker {
-        backup: snapshot.manifest.identity() ^ filler.map_or(0, Filler::identity),
-        epoch: snapshot.epoch,
-    };
+pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
+    let marker = Marker { backup: snapshot.manifest.identity(), epoch: snapshot.epoch };
     ensure_is_new_enough(cluster, &snapshot.archive)?;
     cluster.visit(async |database| marker.close_cluster(database).await)?;
-    load(cluster, snapshot, share, filler)?;
+    load(cluster, snapshot, share)?;
     cluster.visit(async |database| {
         let mut has_waited = false;
-        while !open_cluster(database).await? {
+        while !open_cluster(database, &Span::buckets()).await? {
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!("this part is done, and waits for the others");
             }
@@ -83,29 +74,26 @@ pub(crate) fn ensure_is_new_enough(cluster: &Cluster, archive: &Archive) -> Resu
 }
 
 /// Loads what is missing of the share's buckets into a closed cluster.
-pub(crate) fn load(
-    cluster: &Cluster,
-    snapshot: &Snapshot,
-    share: Share,
-    filler: Option<&dyn Filler>,
-) -> Result<()> {
+pub(crate) fn load(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
     let progress = crate::progress("restoring", share.positions().len());
-    // A slot's reader would not see attached rows. A backup that makes its slot after this finds the cluster closed.
-    let topology = cluster.visit(crate::switch::fresh_topology)?;
-    let takes_files = topology.cluster_version >= ClusterVersion::V10 && topology.slots.is_empty();
+    let builder = takes_files(cluster)?.then_some(&BUILDER);
     for pass in snapshot.passes(share.positions()) {
         let folded =
             runtime::block_on(async { snapshot.fold(&snapshot.archive.open()?, pass.clone(), None).await })?;
         let buckets: Vec<_> = pass.map(bucket_at).collect();
         cluster.for_each(&snapshot.archive, &progress, &buckets, async |database, store, bucket| {
-            let open = async |keys: KeyRange| {
-                Filled::new(snapshot.read(store, &folded, keys.clone()).await?, keys, filler)
-            };
-            load_bucket(database, *bucket, open, takes_files.then_some(&BUILDER)).await.context(UNFINISHED)
+            let open = async |keys: KeyRange| snapshot.read(store, &folded, keys).await;
+            load_span(database, &Span::bucket(*bucket), open, builder).await.context(UNFINISHED)
         })?;
     }
     progress.finish_and_clear();
     Ok(())
+}
+
+/// A slot's reader would not see attached rows. A backup that makes its slot after this finds the cluster closed.
+fn takes_files(cluster: &Cluster) -> Result<bool> {
+    let topology = cluster.visit(crate::switch::fresh_topology)?;
+    Ok(topology.cluster_version >= ClusterVersion::V10 && topology.slots.is_empty())
 }
 
 /// Rows for one transaction, in any order.
@@ -135,9 +123,9 @@ pub(crate) fn restore_unordered<P: Sync>(
     })?;
     progress.finish_and_clear();
     cluster.visit(async |database| {
-        let (nothing, ends) = (Rows::new(), Vec::from_iter((0..=u8::MAX).map(|bucket| keys_of(bucket).end)));
-        try_join_all(ends.iter().map(|end| write_run(database, end.bucket(), &nothing, end))).await?;
-        ensure!(open_cluster(database).await?, UNFINISHED);
+        let (nothing, spans) = (Rows::new(), Span::buckets());
+        try_join_all(spans.iter().map(|span| write_run(database, span, &nothing, &span.keys.end))).await?;
+        ensure!(open_cluster(database, &spans).await?, UNFINISHED);
         Ok(())
     })
 }
@@ -148,7 +136,7 @@ async fn write_batch(database: &Database, batch: &Batch) -> Result<()> {
     let write = async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
-        if Cursor::read(&transaction, 0).await?.is_none() {
+        if Cursor::read(&transaction, &Span::bucket(0)).await?.is_none() {
             return Ok(None);
         }
         let (stored, mut own) = (transaction.get(&keys, REQUIRED).await?, BTreeMap::new());
@@ -167,16 +155,16 @@ async fn write_batch(database: &Database, batch: &Batch) -> Result<()> {
     }
 }
 
-/// Loads what is missing of a bucket, from the sources that `open` gives for its keys.
-async fn load_bucket<S: Source>(
+/// Loads what is missing of a span, from the sources that `open` gives for its keys.
+async fn load_span<S: Source>(
     database: &Database,
-    bucket: u8,
+    span: &Span,
     open: impl AsyncFn(KeyRange) -> Result<S>,
     builder: Option<&Builder<impl SortedFile>>,
 ) -> Result<()> {
-    let (end, mut last_progress) = (keys_of(bucket).end, None);
+    let (bucket, end, mut last_progress) = (span.keys.start.bucket(), span.keys.end.clone(), None);
     loop {
-        let look = async || Cursor::read(&database.begin(Isolation::Snapshot), bucket).await;
+        let look = async || Cursor::read(&database.begin(Isolation::Snapshot), span).await;
         let Some(cursor) = persist(database, look).await?.filter(|it| it.next < end) else { return Ok(()) };
         last_progress.take_if(|(next, _)| *next != cursor.next);
         let &mut (_, since) = last_progress.get_or_insert((cursor.next.clone(), database.now()));
@@ -191,12 +179,12 @@ async fn load_bucket<S: Source>(
         ensure!(!is_marked, "at that moment the cluster of the backup was itself being restored");
         let is_done = match builder {
             Some(builder) if cursor.claim.is_some() || bytes_of(&run) >= builder.least_bytes => {
-                builder.load(database, cursor.next, run, &mut source).await?
+                builder.load(database, span, cursor.next, run, &mut source).await?
             }
             None if cursor.claim.is_some() => {
                 bail!("it cannot go on while the cluster has a replication slot")
             }
-            _ => write_runs(database, bucket, run, &mut source).await.map(|()| true)?,
+            _ => write_runs(database, span, run, &mut source).await.map(|()| true)?,
         };
         if is_done {
             return Ok(());
@@ -205,18 +193,18 @@ async fn load_bucket<S: Source>(
     }
 }
 
-/// Sends `run`, and the rest of its bucket, through the journals.
-async fn write_runs(database: &Database, bucket: u8, mut run: Rows, source: &mut impl Source) -> Result<()> {
-    // The last run moves the cursor to the bucket's end, so each is written only once the next is known.
+/// Sends `run`, and the rest of its span, through the journals.
+async fn write_runs(database: &Database, span: &Span, mut run: Rows, source: &mut impl Source) -> Result<()> {
+    // The last run moves the cursor to the span's end, so each is written only once the next is known.
     while let Some(next) = source.next_run(RUN_BYTES).await? {
-        write_run(database, bucket, &run, &next[0].0).await?;
+        write_run(database, span, &run, &next[0].0).await?;
         run = next;
     }
-    write_run(database, bucket, &run, &keys_of(bucket).end).await
+    write_run(database, span, &run, &span.keys.end).await
 }
 
-/// Writes `rows`, which follow on from the bucket's cursor, and moves that to `next`.
-async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> Result<()> {
+/// Writes `rows`, which follow on from the span's cursor, and moves that to `next`.
+async fn write_run(database: &Database, span: &Span, rows: &Rows, next: &Key) -> Result<()> {
     // Checkers need not see the rows: only a restore writes in a closed cluster, and two of those meet at the cursor.
     let loads: Changes = rows
         .iter()
@@ -227,15 +215,16 @@ async fn write_run(database: &Database, bucket: u8, rows: &Rows, next: &Key) -> 
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
         // Otherwise they have been written, by another run or by a commit whose outcome we did not hear.
-        if let Some(cursor) = Cursor::read(&transaction, bucket).await?.filter(|cursor| cursor.next < *next) {
+        if let Some(cursor) = Cursor::read(&transaction, span).await?.filter(|cursor| cursor.next < *next) {
             if cursor.claim.is_some() {
                 return Ok(false);
             }
             transaction.load(&loads)?;
-            Cursor::at(next).write(&transaction)?;
+            Cursor::at(next).write(&transaction, span)?;
         }
         transaction.commit().await.map(|_| true)
     };
+    let bucket = next.bucket();
     ensure!(persist(database, write).await?, "another run has begun to load bucket {bucket} from files");
     Ok(())
 }
@@ -245,16 +234,34 @@ pub(crate) fn is_restored(key: &Key) -> bool {
     key.table().is_some_and(|table| table >= TableId::FIRST_FOR_SQL && table != TableId::ADVISORY_LOCKS)
 }
 
-fn cursor_key(bucket: u8) -> Key {
-    Key::new(bucket, TableId::RESTORE_CURSORS, &[])
+/// Keys of one bucket that are loaded in order.
+struct Span {
+    keys: KeyRange,
+    cursor: Key,
 }
 
-/// How far a bucket has got.
+impl Span {
+    /// No other span of its bucket may have that `name`.
+    fn new(keys: KeyRange, name: &[u8]) -> Span {
+        Span { cursor: Key::new(keys.start.bucket(), TableId::RESTORE_CURSORS, name), keys }
+    }
+
+    fn bucket(bucket: u8) -> Span {
+        Span::new(keys_of(bucket), &[])
+    }
+
+    /// Those of a backup.
+    fn buckets() -> Vec<Span> {
+        (0..=u8::MAX).map(Span::bucket).collect()
+    }
+}
+
+/// How far a span has got.
 #[derive(PartialEq)]
 struct Cursor {
     /// All of the backup's rows before this have been written.
     next: Key,
-    /// Once a file has been attached, only [files] can finish the bucket, since one may have been lost. This is then the
+    /// Once a file has been attached, only [files] can finish the span, since one may have been lost. This is then the
     /// key of the last attachment at `next`, or is empty.
     claim: Option<Key>,
 }
@@ -274,13 +281,15 @@ impl Cursor {
     }
 
     /// `None` once the cluster is open. The transaction cannot commit if the answer changes.
-    async fn read(transaction: &Transaction, bucket: u8) -> transaction::Result<Option<Cursor>> {
-        Ok(transaction.get(&[cursor_key(bucket)], REQUIRED).await?[0].as_ref().map(Cursor::from_row))
+    async fn read(transaction: &Transaction, span: &Span) -> transaction::Result<Option<Cursor>> {
+        Ok(transaction.get(std::slice::from_ref(&span.cursor), REQUIRED).await?[0]
+            .as_ref()
+            .map(Cursor::from_row))
     }
 
-    fn write(&self, transaction: &Transaction) -> transaction::Result<()> {
+    fn write(&self, transaction: &Transaction, span: &Span) -> transaction::Result<()> {
         let cells = [&self.next].into_iter().chain(&self.claim).map(|key| Cell::Bytes(key));
-        transaction.put(cursor_key(self.next.bucket()), row::from_cells(cells))
+        transaction.put(span.cursor.clone(), row::from_cells(cells))
     }
 }
 
@@ -333,16 +342,21 @@ impl Marker {
     }
 
     pub async fn close_cluster(self, database: &Database) -> Result<()> {
+        self.close_spans(database, &Span::buckets()).await
+    }
+
+    /// Only the keys of `spans` must have no rows.
+    async fn close_spans(self, database: &Database, spans: &[Span]) -> Result<()> {
         let close = async || {
             let transaction = database.begin(Isolation::Snapshot);
             match Marker::read(&transaction).await? {
                 Some(Marker::WAITING) if self != Marker::WAITING => {}
                 Some(marker) => return Ok(Contents::Restoring(marker)),
-                None if !is_empty(&transaction).await? => return Ok(Contents::Data),
+                None if !is_empty(&transaction, spans).await? => return Ok(Contents::Data),
                 None => {}
             }
             transaction.put(Key::unfinished_restore(), self.to_row())?;
-            (0..=u8::MAX).try_for_each(|bucket| Cursor::at(&keys_of(bucket).start).write(&transaction))?;
+            spans.iter().try_for_each(|span| Cursor::at(&span.keys.start).write(&transaction, span))?;
             transaction.change_schema(TableId::FIRST_FOR_SQL);
             transaction.commit().await.map(|_| Contents::Restoring(self))
         };
@@ -362,15 +376,15 @@ impl Marker {
     }
 }
 
-/// Returns false, and changes nothing, while any bucket is unfinished.
-async fn open_cluster(database: &Database) -> Result<bool> {
+/// Returns false, and changes nothing, while any span is unfinished.
+async fn open_cluster(database: &Database, spans: &[Span]) -> Result<bool> {
     let open = async || {
         let transaction = database.begin(Isolation::Snapshot);
-        if !is_loaded(&transaction).await? {
+        if !are_loaded(&transaction, spans).await? {
             return Ok(false);
         }
-        if Cursor::read(&transaction, 0).await?.is_some() {
-            remove_marker(&transaction)?;
+        if Cursor::read(&transaction, &spans[0]).await?.is_some() {
+            remove_cursors_and_marker(&transaction, spans)?;
         }
         transaction.commit().await.map(|_| true)
     };
@@ -378,21 +392,32 @@ async fn open_cluster(database: &Database) -> Result<bool> {
 }
 
 pub(crate) async fn is_loaded(transaction: &Transaction) -> transaction::Result<bool> {
-    let rows = transaction.get(&Vec::from_iter((0..=u8::MAX).map(cursor_key)), REQUIRED).await?;
-    Ok(rows.iter().flatten().map(Cursor::from_row).all(|it| it.next >= keys_of(it.next.bucket()).end))
+    are_loaded(transaction, &Span::buckets()).await
+}
+
+async fn are_loaded(transaction: &Transaction, spans: &[Span]) -> transaction::Result<bool> {
+    let rows = transaction.get(&Vec::from_iter(spans.iter().map(|it| it.cursor.clone())), REQUIRED).await?;
+    Ok(spans
+        .iter()
+        .zip(rows)
+        .all(|(span, row)| row.is_none_or(|row| Cursor::from_row(&row).next >= span.keys.end)))
 }
 
 /// Has the commit open the cluster.
 pub(crate) fn remove_marker(transaction: &Transaction) -> transaction::Result<()> {
-    (0..=u8::MAX).try_for_each(|bucket| transaction.delete(cursor_key(bucket)))?;
+    remove_cursors_and_marker(transaction, &Span::buckets())
+}
+
+fn remove_cursors_and_marker(transaction: &Transaction, spans: &[Span]) -> transaction::Result<()> {
+    spans.iter().try_for_each(|span| transaction.delete(span.cursor.clone()))?;
     transaction.change_schema(TableId::FIRST_FOR_SQL);
     transaction.delete(Key::unfinished_restore())
 }
 
-/// Whether the cluster holds none of SQL's rows. The transaction cannot commit once it does.
-async fn is_empty(transaction: &Transaction) -> transaction::Result<bool> {
-    let mut scans: Vec<_> =
-        (0..=u8::MAX).map(|bucket| Scan { limit: 1, ..Scan::whole(keys_of(bucket)) }).collect();
+/// Whether `spans` have no rows. The transaction cannot commit once they do.
+async fn is_empty(transaction: &Transaction, spans: &[Span]) -> transaction::Result<bool> {
+    let keys = KeyRange::coalesce(spans.iter().map(|span| span.keys.clone()).collect());
+    let mut scans = Vec::from_iter(keys.into_iter().map(|keys| Scan { limit: 1, ..Scan::whole(keys) }));
     while !scans.is_empty() {
         let pages = transaction.scan(&scans, REQUIRED).await?;
         if pages.iter().any(|page| !page.rows.is_empty()) {
@@ -420,7 +445,7 @@ mod tests {
 
     async fn finish_bucket(database: &Database, bucket: u8, row: &'static str) -> Result<()> {
         let rows = Rows::from_iter((bucket == 0).then(|| (key(), row.into())));
-        write_run(database, bucket, &rows, &keys_of(bucket).end).await
+        write_run(database, &Span::bucket(bucket), &rows, &keys_of(bucket).end).await
     }
 
     async fn stored(database: &Database) -> Option<Bytes> {
@@ -472,13 +497,13 @@ mod tests {
             for bucket in 0..u8::MAX {
                 finish_bucket(&database, bucket, "row").await.unwrap();
             }
-            assert!(!open_cluster(&database).await.unwrap());
+            assert!(!open_cluster(&database, &Span::buckets()).await.unwrap());
             finish_bucket(&database, u8::MAX, "").await.unwrap();
-            assert!(open_cluster(&database).await.unwrap());
+            assert!(open_cluster(&database, &Span::buckets()).await.unwrap());
 
             finish_bucket(&database, 0, "late").await.unwrap();
             assert_eq!(stored(&database).await.unwrap(), "row");
-            assert!(open_cluster(&database).await.unwrap());
+            assert!(open_cluster(&database, &Span::buckets()).await.unwrap());
             MARKER.close_cluster(&database).await.unwrap_err();
         });
     }

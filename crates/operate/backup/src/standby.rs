@@ -114,7 +114,7 @@ fn finish_loading(cluster: &Cluster, archive: &Archive, marker: Marker) -> Resul
     if cluster.visit(is_done)? {
         return Ok(());
     }
-    load(cluster, &Snapshot::open(archive, Some(Until::Epoch(marker.epoch)))?, Share::ALL, None)
+    load(cluster, &Snapshot::open(archive, Some(Until::Epoch(marker.epoch)))?, Share::ALL)
 }
 
 async fn take_over(database: &Database, marker: Marker) -> Result<Applier<'_>> {

@@ -19,8 +19,6 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
         let minutes = until.since(epoch).as_secs().div_ceil(60);
         format!("{machine} is under maintenance, and will not be replaced for another {minutes} min")
     });
-    let disks: BTreeMap<_, _> =
-        processes.iter().filter_map(|it| Some((&it.machine, low_disk(it)?))).collect();
     let slots = topology.slots.iter().filter_map(|(name, slot)| {
         let minutes = epoch.since(slot.after).as_secs() / 60;
         (minutes >= SLOT_BEHIND_MINUTES)
@@ -30,7 +28,7 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
     let rest =
         old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology)).chain(expiry(processes));
     maintenance
-        .chain(disks.into_values())
+        .chain(low_disks(processes))
         .chain(slow_disks(processes))
         .chain(failing_logs(processes))
         .chain(overdue_passes(processes))
@@ -137,14 +135,25 @@ fn unraised_version(topology: &Topology, processes: &[Process]) -> Option<String
     })
 }
 
-fn low_disk(process: &Process) -> Option<String> {
+/// One line, about the worst.
+fn low_disks(processes: &[Process]) -> Option<String> {
+    let low = processes.iter().filter_map(|it| Some((low_disk(it)?, &it.machine)));
+    let (((.., line), _), count) =
+        (low.clone().min()?, BTreeSet::from_iter(low.map(|(_, machine)| machine)).len());
+    Some(if count == 1 { line } else { format!("{line}. In all, {count} machines are short of disk") })
+}
+
+/// Whether it still has room for ranges, how much is free, and what to say.
+fn low_disk(process: &Process) -> Option<(bool, u64, String)> {
     let metric = |name| process.metrics.get(name).copied();
     let free = metric("storage_disk_free_bytes").or(metric("log_disk_free_bytes"))?;
     let total = metric("storage_disk_total_bytes").or(metric("log_disk_total_bytes"))?;
     let line = format!("{} has only {} of {} free", process.machine, gigabytes(free), gigabytes(total));
     match metric("storage_disk_room_bytes") {
-        Some(0) => Some(format!("{line}, so it is given no more ranges, and ends long snapshots")),
-        _ => (free < total / 100 * LOW_DISK_PERCENT).then_some(line),
+        Some(0) => {
+            Some((false, free, format!("{line}, so it is given no more ranges, and ends long snapshots")))
+        }
+        _ => (free < total / 100 * LOW_DISK_PERCENT).then_some((true, free, line)),
     }
 }
 

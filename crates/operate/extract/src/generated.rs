@@ -1,125 +1,202 @@
-//! Generates a table's rows and index entries in key order, a bucket at a time, for a restore to load.
+//! Generates tables' rows and index entries in key order, from any key on, and loads them as a restore would.
 //!
-//! Nothing is sorted, and no bucket needs another's rows. A row's number decides its bucket, and the low bits of its id are
-//! chosen to lead there. An index must begin with the column by which the generator groups its rows.
+//! Nothing is sorted, and no bucket needs another's rows. An index must begin with the column by which the generator groups
+//! its rows. Or else it is a primary key of ids: a row's number then decides its bucket, and the low bits of its id lead there.
 //!
 //! Invariant: the keys and entries are those that SQL would have written. No constraint is checked, and no trigger runs.
 
-use crate::schema::{Schema, plain, stored_catalog};
+use crate::own_session::{self, Loader};
+use crate::schema::{Schema, living_catalog, plain};
 use anyhow::{Context, Result, ensure};
-use backup::{Filler, Filling, Rows, Snapshot};
+use backup::{Cluster, Filler, Filling, Rows};
 use bytes::Bytes;
 use planner::bind::Binder;
 use planner::plan::Layout;
 use protocol::{BUCKETS, Key};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::rc::Rc;
 use types::{Value, parse_text};
 
-/// Rows that are numbered from 0, and whose first column is an integer id and the primary key.
+/// About how many bytes of rows make one span, which is several seconds of work.
+const SPAN_BYTES: i64 = 384 << 20;
+/// A row takes as long to make as if it had so many bytes more.
+const ROW_BYTES: i64 = 100;
+
+/// The rows of one table, which are numbered from 0.
 pub trait Generator: Sync {
-    /// See [`Filler::identity`].
-    fn identity(&self) -> u64;
+    fn table(&self) -> &str;
     fn rows(&self) -> i64;
-    /// A positive multiple of 2¹⁶, which rises with the number. The row's id differs only in the lower bits.
-    fn least_id(&self, number: i64) -> i64;
     /// The grouping column has the values from 0 up to this.
     fn groups(&self) -> i64;
     fn numbers_in(&self, group: i64) -> Range<i64>;
-    /// Adds the row as text, with tabs between its columns and no escapes. Unless it `is_whole`, it may end after those that indexes have.
+    /// `None` if the primary key begins with the grouping column. Otherwise that is the first column, an id, and this is
+    /// a positive multiple of 2¹⁶ which rises with the number. The row's id differs only in the lower bits.
+    fn least_id(&self, _number: i64) -> Option<i64> {
+        None
+    }
+    /// Adds the row as text, with tabs between its columns and no escapes. The columns that it leaves off are null.
+    /// Unless it `is_whole`, it may end after those that indexes have. If it has no id, it is given its number for one.
     fn write_row(&self, number: i64, id: i64, is_whole: bool, line: &mut String);
 }
 
-/// More rows for one table of a backup.
-pub struct Generated<G> {
-    generator: G,
+/// Makes tables by a `script` unless they are there, and does one part's share of filling them. The database must have no
+/// rows in them, nor in any newer table.
+pub fn generate(
+    cluster: &Cluster,
+    database: &str,
+    script: &str,
+    generators: &[&dyn Generator],
+    (part, parts): (usize, usize),
+) -> Result<()> {
+    let catalog_rows = || cluster.visit(async |it| Ok(living_catalog(it).await?.1));
+    if !backup::awaits_closing(cluster, part)?
+        && Schema::of(database, &catalog_rows()?)?.table(generators[0].table()).is_err()
+    {
+        own_session::visit(cluster, async |it| {
+            let loader = &mut Loader { copy_data: None, rows: 0 };
+            let mut session = own_session::open(it, database, loader).await?;
+            Ok(session.simple(&format!("SET search_path = public; {script}"), loader).await?)
+        })?;
+    }
+    let mut generated = Generated { generators, catalog_rows: catalog_rows()?, database, identity: 0 };
+    let samples = generated.makers()?.iter().map(Maker::check).collect::<Result<Vec<_>>>()?;
+    generated.identity = BuildHasherDefault::<DefaultHasher>::new().hash_one(samples);
+    backup::generate(cluster, &generated, part, parts)
+}
+
+struct Generated<'a> {
+    generators: &'a [&'a dyn Generator],
     catalog_rows: Rows,
-    database: String,
-    table: String,
+    database: &'a str,
+    identity: u64,
 }
 
-/// A catalog cannot leave its thread, so each bucket has its own.
-struct Maker<'a, G> {
-    generator: &'a G,
-    schema: Schema,
+/// Makes what one index holds. A table's first has the rows themselves. A catalog cannot leave its thread, so each span has its own.
+struct Maker<'a> {
+    generator: &'a dyn Generator,
+    schema: Rc<Schema>,
     layout: Rc<Layout>,
+    index: usize,
 }
 
-impl<G: Generator> Generated<G> {
-    /// Fails if the rows do not fit the table.
-    pub fn new(snapshot: &Snapshot, database: &str, table: &str, generator: G) -> Result<Generated<G>> {
-        let (catalog_rows, database, table) = (stored_catalog(snapshot)?, database.into(), table.into());
-        let generated = Generated { generator, catalog_rows, database, table };
-        generated
-            .maker()?
-            .check()
-            .with_context(|| format!("cannot generate rows for {}", generated.table))?;
-        Ok(generated)
-    }
-
-    fn maker(&self) -> Result<Maker<'_, G>> {
-        let schema = Schema::of(&self.database, &self.catalog_rows)?;
-        let layout =
-            Binder::new(&schema, &schema.catalog).layout(&schema.table(&self.table)?).map_err(plain)?;
-        Ok(Maker { generator: &self.generator, schema, layout })
+impl Generated<'_> {
+    /// In the order of their keys.
+    fn makers(&self) -> Result<Vec<Maker<'_>>> {
+        let (schema, mut makers) = (Rc::new(Schema::of(self.database, &self.catalog_rows)?), Vec::new());
+        for &generator in self.generators.iter().filter(|it| it.rows() > 0) {
+            let layout = Binder::new(&*schema, &schema.catalog)
+                .layout(&schema.table(generator.table())?)
+                .map_err(plain)?;
+            let maker = |index| Maker { generator, schema: schema.clone(), layout: layout.clone(), index };
+            makers.extend((0..layout.indexes.len()).map(maker));
+        }
+        makers.sort_by_key(Maker::first_key);
+        Ok(makers)
     }
 }
 
-impl<G: Generator> Filler for Generated<G> {
+impl Filler for Generated<'_> {
     fn identity(&self) -> u64 {
-        self.generator.identity()
+        self.identity
     }
 
-    fn rows_of(&self, bucket: u8) -> Result<Filling<'_>> {
-        let maker = Rc::new(self.maker()?);
-        let mut indexes = Vec::from_iter(0..maker.layout.indexes.len());
-        indexes.sort_by_key(|index| maker.layout.indexes[*index].storage);
-        Ok(Box::new(indexes.into_iter().flat_map(move |index| {
-            let (maker, mut line, mut scratch) = (maker.clone(), String::new(), Vec::new());
-            let numbers = maker.numbers(index, bucket);
-            numbers.map(move |number| maker.stored(index, number, index == 0, &mut line, &mut scratch))
-        })))
+    fn span_starts(&self) -> Result<Vec<Key>> {
+        let makers = self.makers()?;
+        let mut starts = vec![makers.first().context("there are no rows")?.first_key()];
+        for maker in makers {
+            let (key, row) = maker.stored(0, true, &mut String::new(), &mut Vec::new())?;
+            let bytes =
+                maker.generator.rows() / BUCKETS as i64 * (ROW_BYTES + (key.len() + row.len()) as i64);
+            let spans = (bytes / SPAN_BYTES + 1).min(maker.places());
+            starts.extend((1..spans).map(|span| maker.key_at(maker.places() / spans * span, 0)));
+        }
+        Ok(starts)
+    }
+
+    fn rows_from(&self, start: &Key) -> Result<Filling<'_>> {
+        let (makers, start, first) = (self.makers()?, start.clone(), start.clone());
+        let rows = makers.into_iter().filter(move |it| it.first_key().table() >= first.table()).flat_map({
+            let start = start.clone();
+            move |maker| {
+                let (numbers, mut line, mut scratch) =
+                    (maker.numbers_from(&start), String::new(), Vec::new());
+                numbers.map(move |number| maker.stored(number, maker.index == 0, &mut line, &mut scratch))
+            }
+        });
+        Ok(Box::new(rows.skip_while(move |row| row.as_ref().is_ok_and(|(key, _)| *key < start))))
     }
 }
 
-impl<'a, G: Generator> Maker<'a, G> {
-    fn check(&self) -> Result<()> {
-        let (layout, line, scratch) = (&self.layout, &mut String::new(), &mut Vec::new());
-        ensure!(
-            layout.key == [0] && layout.router.is_none(),
-            "it is partitioned, or has another primary key"
-        );
-        self.stored(0, 0, true, line, scratch)?;
-        let (columns, width) = (line.split('\t').count(), layout.width());
-        ensure!(columns == width, "it has {width} columns, and the rows have {columns}");
-        let group = (0..self.generator.groups()).rfind(|group| !self.generator.numbers_in(*group).is_empty());
-        let group = group.context("there are no rows")?;
-        let number = self.generator.numbers_in(group).start;
-        for (index, definition) in layout.table.indexes.iter().enumerate().skip(1) {
-            let entry = self.stored(index, number, true, line, scratch)?;
-            let fits = definition.ready
-                && definition.predicate.is_none()
-                && entry.0.starts_with(&layout.indexes[index].key([&Value::Int(group)], scratch))
-                && entry == self.stored(index, number, false, line, scratch)?;
-            ensure!(fits, "the entries of its index {} cannot be made in order", definition.name);
-        }
-        Ok(())
+impl<'a> Maker<'a> {
+    fn first_key(&self) -> Key {
+        Key::new(0, self.layout.indexes[self.index].storage, &[])
     }
 
-    /// Those of the rows that have a key of `index` in `bucket`, in the order of those keys.
-    fn numbers(&self, index: usize, bucket: u8) -> Box<dyn Iterator<Item = i64> + 'a> {
-        let (generator, layout, mut scratch) = (self.generator, self.layout.clone(), Vec::new());
-        if index == 0 {
-            return Box::new((i64::from(bucket)..generator.rows()).step_by(BUCKETS));
-        }
-        let is_here = move |group: &i64| {
-            layout.indexes[index].key([&Value::Int(*group)], &mut scratch).bucket() == bucket
+    fn is_by_id(&self) -> bool {
+        self.index == 0 && self.generator.least_id(0).is_some()
+    }
+
+    /// Its keys rise with their *place*, which is a row's number or else its group.
+    fn places(&self) -> i64 {
+        if self.is_by_id() { self.generator.rows() } else { self.generator.groups() }
+    }
+
+    /// It comes after the keys of all earlier places, and not after those of this one.
+    fn key_at(&self, place: i64, bucket: u8) -> Key {
+        let first = self.generator.least_id(place).filter(|_| self.is_by_id()).unwrap_or(place);
+        self.layout.indexes[self.index].key([&Value::Int(first)], &mut Vec::new()).in_bucket(bucket)
+    }
+
+    /// Fails unless its entries can be made in order. Returns what tells them from those of other generators and tables.
+    fn check(&self) -> Result<(i64, i64, Key, Bytes)> {
+        let (Maker { generator, layout, index, .. }, line, scratch) =
+            (self, &mut String::new(), &mut Vec::new());
+        let (number, definition) = (generator.rows() - 1, &layout.table.indexes[*index]);
+        let (key, row) = self.stored(number, true, line, scratch)?;
+        let is_last = |group: &i64| generator.numbers_in(*group).contains(&number);
+        let fits = match self.is_by_id() {
+            true => layout.key == [0],
+            false => (0..generator.groups())
+                .rfind(is_last)
+                .is_some_and(|group| key.starts_with(&self.key_at(group, key.bucket()))),
         };
-        Box::new((0..generator.groups()).filter(is_here).flat_map(|group| generator.numbers_in(group)))
+        let is_plain = layout.router.is_none() && definition.ready && definition.predicate.is_none();
+        let is_same =
+            *index == 0 || (key.clone(), row.clone()) == self.stored(number, false, line, scratch)?;
+        ensure!(
+            fits && is_plain && is_same && line.split('\t').count() <= layout.width(),
+            "cannot generate the rows of {}: they do not fit it, or its index {}",
+            generator.table(),
+            definition.name
+        );
+        Ok((generator.rows(), generator.groups(), key, row))
+    }
+
+    /// Those of the rows that have a key in the bucket of `start`, in the order of those keys, from a little before `start`.
+    fn numbers_from(&self, start: &Key) -> Box<dyn Iterator<Item = i64> + 'a> {
+        let (generator, bucket, mut unknown) = (self.generator, start.bucket(), 0..self.places());
+        while unknown.end - unknown.start > 1 {
+            let middle = unknown.start.midpoint(unknown.end);
+            if self.key_at(middle, bucket) <= *start { unknown.start = middle } else { unknown.end = middle }
+        }
+        if self.is_by_id() {
+            let first = unknown.start - unknown.start % BUCKETS as i64 + i64::from(bucket);
+            return Box::new((first..generator.rows()).step_by(BUCKETS));
+        }
+        let (layout, index, mut scratch) = (self.layout.clone(), self.index, Vec::new());
+        let is_here = move |group: &i64| {
+            scratch.clear();
+            layout.indexes[index].encode(0, &Value::Int(*group), &mut scratch);
+            Key::bucket_for(&scratch) == bucket
+        };
+        Box::new(
+            (unknown.start..generator.groups()).filter(is_here).flat_map(|group| generator.numbers_in(group)),
+        )
     }
 
     fn id(&self, number: i64, encoded: &mut Vec<u8>) -> Result<i64> {
-        let least = self.generator.least_id(number);
+        let Some(least) = self.generator.least_id(number) else { return Ok(number) };
         encoded.clear();
         self.layout.indexes[0].encode(0, &Value::Int(least), encoded);
         let leads_there = |low: &u16| {
@@ -129,16 +206,15 @@ impl<'a, G: Generator> Maker<'a, G> {
         Ok(least + i64::from((0..=u16::MAX).find(leads_there).context("no id leads to the row's bucket")?))
     }
 
-    /// What a row puts in one of the table's indexes, of which the first has the rows themselves.
+    /// What a row puts in the index.
     fn stored(
         &self,
-        index: usize,
         number: i64,
         is_whole: bool,
         line: &mut String,
         scratch: &mut Vec<u8>,
     ) -> Result<(Key, Bytes)> {
-        let Maker { generator, schema, layout } = self;
+        let (Maker { generator, layout, index, .. }, schema) = (self, &*self.schema);
         line.clear();
         generator.write_row(number, self.id(number, scratch)?, is_whole, line);
         let mut values = vec![Value::Null; layout.width()];
@@ -146,11 +222,11 @@ impl<'a, G: Generator> Maker<'a, G> {
             *value = parse_text(column.ty, text, schema).map_err(plain)?;
         }
         let row_key = layout.row_key(&values, scratch);
-        if index == 0 {
+        if *index == 0 {
             return Ok((row_key, layout.encode(&values, scratch)));
         }
-        let entry = layout.entry(index, &values, schema, scratch).map_err(plain)?;
+        let entry = layout.entry(*index, &values, schema, scratch).map_err(plain)?;
         let key = entry.context("an index has no single entry for the row")?.key;
-        Ok((key, Bytes::copy_from_slice(layout.write_entry(index, &row_key, &values, scratch))))
+        Ok((key, Bytes::copy_from_slice(layout.write_entry(*index, &row_key, &values, scratch))))
     }
 }

@@ -3,7 +3,7 @@
 //! [`export`] writes a cluster's tables as Parquet files, for an analytical engine. [`restore_table`] brings one table
 //! out of a backup into a running cluster. Both read stored rows directly, and put no load on any gateway.
 //! An [`Upgrade`] reads the tables of an old release's backup, and stores them as this release does.
-//! [`Generated`] rows fill a table of a backup as it is restored.
+//! [`generate`] fills new tables with rows that are made up.
 //! [`renew_outdated`] and [`rights_to_review`] deal with what an old release has left in a cluster's schemas.
 
 mod columns;
@@ -19,7 +19,7 @@ mod upgrade;
 
 pub use export::{Exported, export};
 pub use former_owners::rights_to_review;
-pub use generated::{Generated, Generator};
+pub use generated::{Generator, generate};
 pub use outdated::renew_outdated;
 pub use restore::restore_table;
 pub use upgrade::Upgrade;

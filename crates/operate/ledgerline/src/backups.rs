@@ -1,6 +1,5 @@
 //! `ledgerline backup`, `ledgerline restore` and `ledgerline export`.
 
-mod past_orders;
 pub mod standby;
 
 use crate::credentials::Credentials;
@@ -8,8 +7,7 @@ use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
 use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, Filler, LegacyBackup, Series, Share, Snapshot, Until};
-use past_orders::PastOrders;
+use backup::{Archive, Cluster, LegacyBackup, Series, Share, Snapshot, Until};
 use protocol::Node;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -61,7 +59,7 @@ pub struct Restore {
     /// Be a standby: keep a new, running cluster up with a continuous backup, and closed, until `promote`
     #[arg(long, conflicts_with_all = ["check", "table", "until", "part", "Counts"])]
     follow: bool,
-    /// More finish sooner [default: a quarter of the cores]
+    /// More finish sooner [default: one for each core, or with --table for a quarter of them]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_* variables
@@ -84,8 +82,6 @@ pub struct Restore {
     database: String,
     #[command(flatten)]
     counts: Counts,
-    #[command(flatten)]
-    past: PastOrders,
 }
 
 #[derive(clap::Args)]
@@ -228,21 +224,11 @@ pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup)
 }
 
 pub fn restore(arguments: Restore) -> Result<()> {
-    let Restore {
-        dir,
-        check: _,
-        follow,
-        threads,
-        from,
-        until,
-        part,
-        table,
-        new_name,
-        database,
-        counts,
-        past,
-    } = arguments;
+    let Restore { dir, check: _, follow, threads, from, until, part, table, new_name, database, counts } =
+        arguments;
     let (started, archive) = (Instant::now(), Archive::at(&from));
+    // A closed cluster has nothing else to do.
+    let threads = threads.or(NonZeroUsize::new(node::cores()).filter(|_| table.is_none()));
     let target = dir.map(|dir| Target { directory: Directory::new(dir), threads });
     if let Some(target) = target.as_ref().filter(|_| follow) {
         target.outlast(|cluster, change| backup::stand_by(cluster, &archive, change))?;
@@ -257,7 +243,6 @@ pub fn restore(arguments: Restore) -> Result<()> {
     let (what, load): (_, Load) = if let Some(old) = LegacyBackup::open(&archive)? {
         let (what, is_whole) = (old.to_string(), until.is_none() && table.is_none() && part == Share::ALL);
         ensure!(is_whole, "{what} can be restored only without --until, --table and --part");
-        ensure!(!past.are_wanted(), "{what} is too old for --history");
         let upgrade = extract::Upgrade::check(old)?;
         (what, Box::new(move |cluster| upgrade.restore(cluster)))
     } else {
@@ -272,11 +257,7 @@ pub fn restore(arguments: Restore) -> Result<()> {
         }
         snapshot.check(part)?;
         format = snapshot.format;
-        let (what, orders) = (snapshot.to_string(), past.beside(&snapshot, &database)?);
-        let load = move |cluster: &Cluster| {
-            backup::restore(cluster, &snapshot, part, orders.as_ref().map(|it| it as &dyn Filler))
-        };
-        (what, Box::new(load))
+        (snapshot.to_string(), Box::new(move |cluster| backup::restore(cluster, &snapshot, part)))
     };
     let load: Load = Box::new(move |cluster| {
         load(cluster)?;

@@ -9,6 +9,7 @@ mod demo;
 mod directory;
 mod durable;
 mod force_rejoin;
+mod generate;
 mod joining;
 mod log;
 mod lookouts;
@@ -90,6 +91,8 @@ enum Command {
     },
     /// Load, run and audit the on-sale benchmark, on any server that speaks PostgreSQL's protocol
     Bench(Box<bench::Arguments>),
+    /// Fill a new cluster as `bench load` does, but with sorted files that all its machines build
+    Generate(generate::Arguments),
     /// Check the promises, from what clients send and get back while nodes fail
     Faults(Box<faults::Arguments>),
     #[command(hide = true)]
@@ -151,6 +154,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => machine::init(arguments),
         Command::Run { arguments, tuning } => machine::run(arguments, tuning),
         Command::Bench(arguments) => bench::run(*arguments),
+        Command::Generate(arguments) => generate::run(arguments),
         Command::Faults(arguments) => faults::run(*arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Switch(arguments) => switch::run(arguments),

@@ -33,8 +33,9 @@ pub(crate) enum Command {
     Audit(Audit),
 }
 
+/// The tables, and how many rows they begin with.
 #[derive(Debug, Args)]
-pub(crate) struct Load {
+pub struct Size {
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(i64).range(1..1 << 40))]
     pub accounts: i64,
     /// Events of 50,000 seats. A hundred last for about a million checkouts
@@ -47,13 +48,19 @@ pub(crate) struct Load {
     #[arg(long, default_value_t = 150, value_name = "BYTES")]
     pub details: u16,
     /// Have the index of a fan's orders include all that her list shows. Every sale's summary then says so
-    #[arg(long, conflicts_with = "resume")]
+    #[arg(long)]
     pub covering_index: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Load {
+    #[command(flatten)]
+    pub size: Size,
     /// Drop the benchmark's four tables first
     #[arg(long)]
     pub replace: bool,
     /// Go on with a history whose load was interrupted. Give the same accounts, history and details as before
-    #[arg(long, conflicts_with = "replace")]
+    #[arg(long, conflicts_with_all = ["replace", "covering_index"])]
     pub resume: bool,
     /// Connections to each URL
     #[arg(long, default_value = "4")]
@@ -147,6 +154,9 @@ pub(crate) struct Client {
     /// [default: once all parts have met]
     #[arg(long)]
     pub start_at: Option<u32>,
+    /// Have each fan who lists her orders open one of them, which over a history is a read of an old row
+    #[arg(long)]
+    pub open_orders: bool,
     /// Seconds after which a fan gives up
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
     pub timeout: u16,
@@ -235,7 +245,7 @@ pub(crate) struct Company {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Part {
+pub struct Part {
     pub index: u32,
     pub count: u32,
 }

@@ -83,12 +83,20 @@ impl Driver {
         let (cores, connections) =
             (std::thread::available_parallelism().map_or(1, usize::from), client.connections as usize);
         let count = client.threads.map_or(cores.div_ceil(4), usize::from).min(connections / 2);
+        let opens_orders = client.open_orders;
         let spawn = |thread| {
             let ((tasks, inbox), (outbox, readiness)) = (mpsc::channel(1), mpsc::channel(1));
             let (urls, numbers) =
                 (client.urls.clone(), connections * thread / count..connections * (thread + 1) / count);
             std::thread::spawn(move || {
-                let outcome = crate::block_on(worker::work(thread, &urls, numbers, scenario, inbox, &outbox));
+                let outcome = crate::block_on(worker::work(
+                    thread,
+                    &urls,
+                    numbers,
+                    (scenario, opens_orders),
+                    inbox,
+                    &outbox,
+                ));
                 let _ = outbox.blocking_send(outcome);
             });
             Thread { tasks, readiness }

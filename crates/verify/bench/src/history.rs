@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::arguments::Load;
+use crate::arguments::Size;
 use crate::stock::SEATS_PER_EVENT;
 use crate::traffic::ORDER_ID_MAX;
 
@@ -41,11 +41,7 @@ pub struct History {
 }
 
 impl History {
-    pub(crate) fn new(load: &Load) -> History {
-        History::of(load.history, load.accounts, load.details)
-    }
-
-    pub fn of(orders: i64, accounts: i64, details_bytes: u16) -> History {
+    pub fn new(&Size { history: orders, accounts, details: details_bytes, .. }: &Size) -> History {
         let mut random = SmallRng::seed_from_u64(0);
         let mut word = |_| (0..random.random_range(3..10)).map(|_| random.random_range('a'..='z')).collect();
         History {

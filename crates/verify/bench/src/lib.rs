@@ -31,11 +31,13 @@ mod traffic;
 
 use anyhow::{Result, ensure};
 
-pub use arguments::Arguments;
+pub use arguments::{Arguments, Part, Size};
 use arguments::{Client, Command, Sale};
 pub use history::History;
+pub use load::{OPENING_BALANCE, price_of};
 use meeting::Meeting;
 use plan::{Plan, Scenario};
+pub use stock::SEATS_PER_EVENT;
 
 /// Blocks until the command is done, so call it outside any async runtime.
 pub fn run(arguments: Arguments) -> Result<()> {

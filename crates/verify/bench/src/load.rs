@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 
-use crate::arguments::Load;
+use crate::arguments::{Load, Size};
 use crate::history::History;
 use crate::meeting::Meeting;
 use crate::session::Session;
@@ -32,6 +32,27 @@ pub struct Batch {
     /// The input, if the statement is a COPY.
     lines: Option<String>,
     rows: i64,
+}
+
+impl Size {
+    /// The statements that make the empty tables.
+    pub fn schema(&self) -> Vec<String> {
+        let mut statements = Vec::from_iter(SCHEMA.split_terminator(";\n").map(|it| it.trim().to_owned()));
+        if self.covering_index {
+            let columns = "(account_id) INCLUDE (order_id, event_id, total, status)";
+            statements.retain(|statement| !statement.starts_with("CREATE INDEX"));
+            statements.push(format!("CREATE INDEX {COVERING_INDEX} ON orders {columns}"));
+        }
+        if self.history > 0 && self.details > 0 {
+            statements.push("ALTER TABLE orders ADD COLUMN IF NOT EXISTS details text".into());
+        }
+        statements
+    }
+}
+
+/// As [`event`] has SQL compute it.
+pub fn price_of(seat: i64) -> i64 {
+    25_000 - seat / 1000 * 400
 }
 
 pub fn event(id: i64, seats: i64) -> Batch {
@@ -59,21 +80,18 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     let began = Instant::now();
     meeting.ensure_nobody_is_absent()?;
     let mut first = Session::open(&load.urls, 0, &[]).await?;
-    let history = History::new(load);
+    let history = History::new(&load.size);
     if meeting.is_chair() && !load.resume {
         create_tables(&mut first, load).await?;
-        if history.has_details() {
-            apply(&mut first, "ALTER TABLE orders ADD COLUMN IF NOT EXISTS details text", None).await?;
-        }
     }
     meeting.announce(()).await?;
 
     let (part, batches) = (load.company.part, Vec::from_iter(history.batches()));
-    let stock_rows = if load.resume { 0 } else { load.accounts + load.events * SEATS_PER_EVENT };
-    let loader = Loader { load, began, shown: Cell::new(began), total: stock_rows + load.history };
-    let firsts = (0..load.accounts).step_by(WALLETS_PER_BATCH as usize);
-    let stock = (firsts.map(|first| wallets(first, load.accounts)))
-        .chain((0..load.events).map(|id| event(id, SEATS_PER_EVENT)))
+    let stock_rows = if load.resume { 0 } else { load.size.accounts + load.size.events * SEATS_PER_EVENT };
+    let loader = Loader { load, began, shown: Cell::new(began), total: stock_rows + load.size.history };
+    let firsts = (0..load.size.accounts).step_by(WALLETS_PER_BATCH as usize);
+    let stock = (firsts.map(|first| wallets(first, load.size.accounts)))
+        .chain((0..load.size.events).map(|id| event(id, SEATS_PER_EVENT)))
         .take_while(|_| !load.resume);
     let mut rows = loader.insert_share(part.of(stock)).await?;
 
@@ -188,17 +206,12 @@ async fn create_tables(session: &mut Session<'_>, load: &Load) -> Result<()> {
     for table in ["orders", "seats", "inventory", "wallets"].iter().filter(|_| load.replace) {
         apply(session, &format!("DROP TABLE IF EXISTS {table}"), None).await?;
     }
-    for statement in SCHEMA.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
+    for statement in &load.size.schema() {
         apply(session, statement, None).await.context("creating the tables (--replace drops old ones)")?;
     }
     apply(session, &format!("DROP SEQUENCE IF EXISTS {NEXT_BATCH}"), None).await?;
-    if load.history > 0 {
+    if load.size.history > 0 {
         apply(session, &format!("CREATE SEQUENCE {NEXT_BATCH}"), None).await?;
-    }
-    if load.covering_index {
-        let columns = "(account_id) INCLUDE (order_id, event_id, total, status)";
-        apply(session, &format!("CREATE INDEX {COVERING_INDEX} ON orders {columns}"), None).await?;
-        apply(session, "DROP INDEX IF EXISTS orders_by_account", None).await?;
     }
     Ok(())
 }

@@ -40,7 +40,9 @@ pub fn sell(client: &Client, course: impl Fn(&[Verdict]) -> Option<Plan>) -> Res
         meeting.report((), Duration::ZERO).await?;
         let rounds = run_rounds(client, meeting, &mut driver, course).await?;
         let closing = close(client, meeting, driver, &first).await?;
-        Ok(meeting.is_chair().then(|| Summary::of(&rounds, closing, &seller.urls[0].user, is_covered)))
+        Ok(meeting
+            .is_chair()
+            .then(|| Summary::of(&rounds, closing, &seller.urls[0].user, is_covered, client.open_orders)))
     }))?;
     let Some(summary) = summary else { return Ok(()) };
     let json = serde_json::to_string(&summary)?;

@@ -13,6 +13,7 @@ pub const SEAT_MAP: Statement = "SELECT seat_no, price, order_id IS NULL AS free
 pub const WALLET: Statement = "SELECT balance FROM wallets WHERE account_id = $1";
 pub const TICKETS_LEFT: Statement = "SELECT remaining FROM inventory WHERE event_id = $1";
 pub const ORDERS: Statement = "SELECT order_id, event_id, total, status FROM orders WHERE account_id = $1";
+pub const OPEN_ORDER: Statement = "SELECT * FROM orders WHERE order_id = $1";
 
 const TAKE_PAIR: Statement = "UPDATE seats SET order_id = $1 \
       WHERE event_id = $2 AND seat_no BETWEEN $3 AND $4 AND order_id IS NULL RETURNING price";
@@ -49,13 +50,31 @@ pub struct Purchase {
 
 #[derive(Clone, Copy)]
 pub enum Request {
-    SeatMap { event: i64, first_seat: i64 },
-    Wallet { account: i64 },
-    TicketsLeft { event: i64 },
-    Orders { account: i64 },
-    Checkout { purchase: Purchase, first_seat: i64 },
-    BestAvailable { purchase: Purchase },
-    Refund { first_seat: i64 },
+    SeatMap {
+        event: i64,
+        first_seat: i64,
+    },
+    Wallet {
+        account: i64,
+    },
+    TicketsLeft {
+        event: i64,
+    },
+    /// If it `opens` one, that is at this place of the list, counted round and round.
+    Orders {
+        account: i64,
+        opens: Option<u16>,
+    },
+    Checkout {
+        purchase: Purchase,
+        first_seat: i64,
+    },
+    BestAvailable {
+        purchase: Purchase,
+    },
+    Refund {
+        first_seat: i64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -90,7 +109,16 @@ impl Request {
                 expect(connection, SEAT_MAP, &[event, first_seat, first_seat + 9], 10).await?;
             }
             Request::Wallet { account } => expect(connection, WALLET, &[account], 1).await?,
-            Request::Orders { account } => _ = connection.execute(ORDERS, &[account], |_| {}).await?,
+            Request::Orders { account, opens: None } => {
+                _ = connection.execute(ORDERS, &[account], |_| {}).await?
+            }
+            Request::Orders { account, opens: Some(place) } => {
+                let mut orders = Vec::new();
+                connection.execute(ORDERS, &[account], |row| orders.extend(row.integer(0))).await?;
+                if let Some(place) = usize::from(place).checked_rem(orders.len()) {
+                    expect(connection, OPEN_ORDER, &[orders[place]], 1).await?;
+                }
+            }
             Request::TicketsLeft { event } => {
                 let mut left = None;
                 connection.execute(TICKETS_LEFT, &[event], |row| left = row.integer(0)).await?;

@@ -207,6 +207,8 @@ pub struct Summary {
     role: String,
     /// Fans' orders were listed from an index that includes their columns, which the benchmark's own schema lacks.
     covering_index: bool,
+    /// Each list of orders was followed by the lookup of one of them, and both count as one read.
+    opened_orders: bool,
     /// How often a fan's event had nothing left at his part. Only at zero was each event as popular as the benchmark says.
     sold_out_draws: u64,
     seed: u64,
@@ -234,7 +236,13 @@ pub struct Summary {
 
 impl Summary {
     /// `closing` has what was found out after the `rounds`.
-    pub fn of(rounds: &[Round], closing: Record, role: &str, covering_index: bool) -> Summary {
+    pub fn of(
+        rounds: &[Round],
+        closing: Record,
+        role: &str,
+        covering_index: bool,
+        opened_orders: bool,
+    ) -> Summary {
         let passed = rounds.iter().filter(|round| round.verdict().passed);
         let Round { record, figures, slowest } = (rounds.iter().rfind(|round| round.verdict().is_hold))
             .or(passed.max_by_key(|round| round.verdict().rate as u64))
@@ -265,6 +273,7 @@ impl Summary {
             steered: record.is_steered,
             role: role.to_owned(),
             covering_index,
+            opened_orders,
             sold_out_draws: closing.sold_out_draws,
             seed: record.seed,
             started_at_ms: record.started_at_ms,
@@ -323,6 +332,9 @@ impl fmt::Display for Summary {
         }
         if let draws @ 1.. = self.sold_out_draws {
             line("stock", format!("ran low: fans drew a sold-out event {draws} times"))?;
+        }
+        if self.opened_orders {
+            line("orders", "each list was followed by the lookup of one of them".into())?;
         }
         let (found, lost) = (self.acknowledged_and_found, self.acknowledged_and_lost);
         line("acknowledged", format!("{found} commits found in the database, {lost} lost"))?;

@@ -16,6 +16,8 @@ pub struct Traffic<'a> {
     /// Running sums of Zipf's weights over the best pairs: 4,000 seats in a stadium of 50,000.
     best_pairs: Vec<f64>,
     pub random: SmallRng,
+    /// A fan who lists her orders opens one.
+    pub opens_orders: bool,
 }
 
 impl<'a> Traffic<'a> {
@@ -24,7 +26,7 @@ impl<'a> Traffic<'a> {
             *sum += 1.0 / rank as f64;
             Some(*sum)
         });
-        Traffic { catalogue, mix, best_pairs: best_pairs.collect(), random }
+        Traffic { catalogue, mix, best_pairs: best_pairs.collect(), random, opens_orders: false }
     }
 
     /// Whether a closed loop's next request is a read.
@@ -77,7 +79,7 @@ impl<'a> Traffic<'a> {
         match kind {
             0..4 => Request::SeatMap { event, first_seat: 10 * self.random.random_range(0..seats / 10) },
             4..8 => Request::Wallet { account },
-            8 => Request::Orders { account },
+            8 => Request::Orders { account, opens: self.opens_orders.then(|| self.random.random()) },
             _ => Request::TicketsLeft { event },
         }
     }

@@ -47,6 +47,8 @@ pub enum Question {
         table: u32,
         offset: u64,
     },
+    /// As `Contents`, but the store may take a quarter of a second over it. From version 10 on.
+    Sweep(KeyRange),
 }
 
 /// The next part of a file that is to be [attached](crate::Attachment).

@@ -66,7 +66,10 @@ fn tables_wait_until_their_borrower_has_got_as_far_as_their_lender() {
     world.run_millis(2_000);
     assert!(borrowed_bytes(&world) > before);
     world.starved.clear();
-    finish_move(&mut world, random);
+    // Further writes would replace the wrong rows.
+    world.run_millis(20_000);
+    world.rearrange(&[(0, &[1, 2, 3], &[])]);
+    assert!(world.verify().agrees());
 }
 
 #[cfg(feature = "rocksdb")]

@@ -54,6 +54,7 @@ pub fn tiny() -> Config {
         short_scan_rows: 2,
         long_scan_rows_per_turn: 3,
         page_rows: 8,
+        sweep_pages: 1,
         cache_bytes: 3000,
         cache_block_bytes: 64,
         write_buffer_bytes: 128 << 10,

@@ -1,14 +1,14 @@
-//! Loads a bucket of a closed cluster as sorted files, which pass no journal.
+//! Loads a span of a closed cluster as sorted files, which pass no journal.
 //!
-//! Each file takes two transactions. The first [attaches](Attachment) it, and leaves a *claim* in the bucket's cursor. The second
+//! Each file takes two transactions. The first [attaches](Attachment) it, and leaves a *claim* in the span's cursor. The second
 //! moves the cursor, once the rows are safe, and only if no other run has made a claim since.
 //!
 //! Invariant: nothing is attached before the cursor, and all the rows there would outlast the loss of any machine.
 
-use super::{Cursor, RUN_BYTES, is_restored};
+use super::{Cursor, RUN_BYTES, Span, is_restored};
 use crate::cluster::persist;
 use crate::format::Rows;
-use crate::take::{keys_of, mark};
+use crate::take::mark;
 use anyhow::Result;
 use bytes::Bytes;
 use protocol::{Attachment, Epoch, Key, KeyRange, Node};
@@ -32,16 +32,17 @@ pub(crate) struct Builder<F> {
 }
 
 impl<F: SortedFile> Builder<F> {
-    /// Loads the rest of a bucket from `cursor` on, whose rows are `run` and then the source's. Returns false if it has to be
+    /// Loads the rest of a span from `cursor` on, whose rows are `run` and then the source's. Returns false if it has to be
     /// tried again, from wherever the cursor then is.
     pub async fn load(
         &self,
         database: &Database,
+        span: &Span,
         mut cursor: Key,
         mut run: Rows,
         source: &mut impl Source,
     ) -> Result<bool> {
-        let (end, sender) = (keys_of(cursor.bucket()).end, FileSender::new(database));
+        let (end, sender) = (span.keys.end.clone(), FileSender::new(database));
         while cursor < end {
             let start = cursor.clone().max(Key::unfinished_restore().successor());
             let limit = database.topology().ranges.get(&start).0.end.clone().min(end.clone());
@@ -54,9 +55,9 @@ impl<F: SortedFile> Builder<F> {
                 },
                 None => Attachment { keys: keys.clone(), file: None },
             };
-            let Some(epoch) = attach(database, &cursor, &attachment).await? else { return Ok(false) };
+            let Some(epoch) = attach(database, span, &cursor, &attachment).await? else { return Ok(false) };
             let is_safe = persist(database, async || database.is_attached_safely(&keys, epoch).await).await?;
-            if !is_safe || !advance(database, &attachment).await? {
+            if !is_safe || !advance(database, span, &attachment).await? {
                 return Ok(false);
             }
             cursor = keys.end;
@@ -102,6 +103,7 @@ pub(super) fn bytes_of(rows: &[(Key, Bytes)]) -> usize {
 /// Returns an epoch by which it was attached. `None` if the cursor is no longer at `next`.
 pub(super) async fn attach(
     database: &Database,
+    span: &Span,
     next: &Key,
     attachment: &Attachment,
 ) -> Result<Option<Epoch>> {
@@ -109,27 +111,27 @@ pub(super) async fn attach(
     let commit = async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
-        match Cursor::read(&transaction, next.bucket()).await? {
+        match Cursor::read(&transaction, span).await? {
             // We did not hear the outcome of that commit. A second would find the file gone.
             Some(cursor) if cursor == claimed => return Ok(Some(mark(database).await?.epoch)),
             Some(cursor) if cursor.next == *next => {}
             _ => return Ok(None),
         }
         transaction.delete(attachment.key())?;
-        claimed.write(&transaction)?;
+        claimed.write(&transaction, span)?;
         transaction.commit().await
     };
     persist(database, commit).await
 }
 
 /// Moves the cursor past an attachment. Returns false if that is not the last one, since a later one may have lost the rows again.
-pub(super) async fn advance(database: &Database, attachment: &Attachment) -> Result<bool> {
+pub(super) async fn advance(database: &Database, span: &Span, attachment: &Attachment) -> Result<bool> {
     let moved = Cursor { next: attachment.keys.end.clone(), claim: Some(Key::default()) };
     let commit = async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
-        match Cursor::read(&transaction, moved.next.bucket()).await? {
-            Some(cursor) if cursor.claim == Some(attachment.key()) => moved.write(&transaction)?,
+        match Cursor::read(&transaction, span).await? {
+            Some(cursor) if cursor.claim == Some(attachment.key()) => moved.write(&transaction, span)?,
             cursor => return Ok(cursor.is_some_and(|cursor| cursor == moved)),
         }
         transaction.commit().await.map(|_| true)

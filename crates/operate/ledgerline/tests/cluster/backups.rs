@@ -194,15 +194,12 @@ fn machines_share_a_backup_and_a_restore_and_either_resumes_after_a_kill() {
 fn a_history_is_generated_as_files_in_parts_and_resumes_after_a_kill() {
     let (fleet, _machines) = Fleet::start();
     let (directory, url) = (fleet.directory.path(), fleet.url(3));
-    let source = Cluster::up(&directory.join("source"), "--journals 1 --subscribers 3");
-    ledgerline("bench load --accounts 1000 --events 1 --covering-index").arg(&source.urls[0]).succeeds();
-    query(&source.urls[0], "ALTER TABLE orders ADD COLUMN details text");
-    source.command("backup").arg("--to").arg(directory.join("stock")).succeeds();
-    drop(source);
+    let loaded = Cluster::up(&directory.join("loaded"), "--journals 1 --subscribers 3");
+    let stock = "--accounts 1000 --events 2 --covering-index";
+    ledgerline(&format!("bench load {stock} --history 1")).arg(&loaded.urls[0]).succeeds();
 
     let restore = |part: u8| {
-        let history = "--history 20000 --accounts 1000 --details 4200";
-        fleet.command(&format!("restore --part {part}/2 --from stock {history}"), part + 1)
+        fleet.command(&format!("generate --part {part}/2 {stock} --history 20000 --details 4200"), part + 1)
     };
     let has_files = || {
         let status = fleet.command("status --json", 3).output().unwrap().stdout;
@@ -218,6 +215,15 @@ fn a_history_is_generated_as_files_in_parts_and_resumes_after_a_kill() {
     restore(1).succeeds();
     first.join().unwrap();
 
+    for table in [
+        "wallets",
+        "inventory",
+        "seats",
+        "(SELECT indexname, indexdef FROM pg_indexes WHERE schemaname = 'public') AS it",
+    ] {
+        let all = format!("SELECT * FROM {table} ORDER BY 2, 1");
+        assert!(query(&url, &all) == query(&loaded.urls[0], &all), "{table}");
+    }
     let sums = "SELECT count(*), min(length(details)) FROM orders";
     assert_eq!(query(&url, sums), "20000|4200");
     let orders = |of| query(&url, &format!("SELECT order_id, total FROM orders WHERE {of} = 7 ORDER BY 1"));

@@ -51,13 +51,14 @@ pub(super) async fn work(
     thread: usize,
     urls: &[Url],
     numbers: Range<usize>,
-    scenario: Scenario,
+    (scenario, opens_orders): (Scenario, bool),
     mut tasks: mpsc::Receiver<Arc<Run>>,
     ready: &mpsc::Sender<Result<()>>,
 ) -> Result<()> {
     let mix = scenario.mix();
     let mut statements: Vec<Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
     statements.extend(shop::REFUNDING.iter().filter(|_| mix.refunds > 0.0));
+    statements.extend(opens_orders.then_some(shop::OPEN_ORDER));
     let opening = futures_util::stream::iter(numbers).map(|number| Session::open(urls, number, &statements));
     let mut opened = Ok(Vec::new());
     all([async { opened = opening.buffered(LOGINS_AT_ONCE).try_collect().await }.boxed_local()]).await?;
@@ -68,7 +69,9 @@ pub(super) async fn work(
     {
         let share = (run.client.company.part.index as usize * 4096 + thread) as u64;
         let mut random = SmallRng::seed_from_u64(run.seed ^ share.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let traffic = RefCell::new(Traffic::new(&run.catalogue, mix, SmallRng::from_rng(&mut random)));
+        let mut traffic = Traffic::new(&run.catalogue, mix, SmallRng::from_rng(&mut random));
+        traffic.opens_orders = opens_orders;
+        let traffic = RefCell::new(traffic);
         let timeout = Duration::from_secs(run.client.timeout.into());
         let worker = Worker { run, thread, start: run.start, timeout, traffic, acknowledged };
         tokio::time::sleep_until(run.start.into()).await;

@@ -1,8 +1,9 @@
 //! Restores through files on the simulated cluster, with a fault at each step.
 
-use super::super::{Marker, load_bucket};
+use super::super::{Marker, load_span};
 use super::*;
 use crate::TableScan;
+use crate::take::keys_of;
 use futures_util::future::{Either, join, select};
 use protocol::{NodeId, Role, TableId};
 use simulator::Cluster;
@@ -35,7 +36,7 @@ fn span() -> KeyRange {
 async fn load(database: &Database) {
     let open =
         async |keys: KeyRange| Ok(Listed(rows().into_iter().filter(|it| keys.contains(&it.0)).collect()));
-    load_bucket(database, 0, open, Some(&BUILDER)).await.unwrap()
+    load_span(database, &Span::bucket(0), open, Some(&BUILDER)).await.unwrap()
 }
 
 fn closed() -> (Cluster, Database, Vec<NodeId>) {
@@ -85,7 +86,8 @@ fn rows_appear_at_the_epoch_of_their_attachment_and_the_marker_stays() {
     cluster.block_on(async {
         let attachment = send_all(&database).await;
         assert_eq!(read_now(&database).await, []);
-        let epoch = attach(&database, &keys_of(0).start, &attachment).await.unwrap().unwrap();
+        let epoch =
+            attach(&database, &Span::bucket(0), &keys_of(0).start, &attachment).await.unwrap().unwrap();
         assert_eq!(read(&database, epoch).await, rows());
         assert_eq!(read(&database, Epoch(epoch.0 - 1)).await, []);
         assert!(database.is_attached_safely(&span(), epoch).await.unwrap());
@@ -101,7 +103,8 @@ fn a_file_that_every_replica_has_forgotten_is_built_again() {
     replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
     cluster.restart(Role::Storage);
     cluster.block_on(async {
-        let epoch = attach(&database, &keys_of(0).start, &attachment).await.unwrap().unwrap();
+        let epoch =
+            attach(&database, &Span::bucket(0), &keys_of(0).start, &attachment).await.unwrap().unwrap();
         assert!(!database.is_attached_safely(&span(), epoch).await.unwrap());
         load(&database).await;
         assert_eq!(read_now(&database).await, rows());
@@ -130,11 +133,11 @@ fn a_run_that_was_overtaken_neither_moves_the_cursor_nor_attaches_behind_it() {
     let (mut cluster, database, _) = closed();
     cluster.block_on(async {
         let (start, first, second) = (keys_of(0).start, send_all(&database).await, send_all(&database).await);
-        attach(&database, &start, &first).await.unwrap().unwrap();
-        attach(&database, &start, &second).await.unwrap().unwrap();
-        assert!(!advance(&database, &first).await.unwrap());
-        assert!(advance(&database, &second).await.unwrap());
-        assert_eq!(attach(&database, &start, &first).await.unwrap(), None);
+        attach(&database, &Span::bucket(0), &start, &first).await.unwrap().unwrap();
+        attach(&database, &Span::bucket(0), &start, &second).await.unwrap().unwrap();
+        assert!(!advance(&database, &Span::bucket(0), &first).await.unwrap());
+        assert!(advance(&database, &Span::bucket(0), &second).await.unwrap());
+        assert_eq!(attach(&database, &Span::bucket(0), &start, &first).await.unwrap(), None);
         assert_eq!(read_now(&database).await, rows());
     });
 }
