@@ -7,6 +7,7 @@
   scale PLAN_ARGUMENT...    Change the running cluster to another plan
   bench BENCH_ARGUMENT...   Beside each gateway, run one part of `ledgerline bench`. A bare --steer names them all
   restore ARGUMENT...       On each host with storage, run one part of `ledgerline restore`
+  generate ARGUMENT...      The same for `ledgerline generate`
   sql STATEMENT             On the leading host, run it with psql
   interrupt                 End this host's part of the benchmark. A load can go on with --resume
   disturb KIND [OPTION...]  In the background, pause the journals, freeze a subscriber, kill the sequencer's leader, or lose a store's host
@@ -16,6 +17,7 @@
   record [OPTION...]        Run `ledgerline faults record` through a few gateways, and check its history in place
   ledgerline ARGUMENT...    On the leading host, run status, verify or the like
   watch SECONDS             On the leading host, print a line whenever health changes, and storage's totals every 10 s
+  heal SECONDS              The same, until the cluster has been unhealthy and is healthy again. Fails if that takes longer
   logs                      Add the end of this host's log to its results
   stop                      Do that, end what this script started, and delete the data
 
@@ -41,7 +43,9 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import consume as consumer
 import disturb as disturbances
@@ -55,7 +59,7 @@ LOG_TAIL_BYTES = 64 << 10
 # The recorder runs several probes for each gateway, all on one thread.
 RECORDED_GATEWAYS = 6
 WATCH_INTERVAL_S = 10
-STORAGE_TOTALS = ("disk_bytes", "copied_bytes_total", "ranges_copying")
+STORAGE_TOTALS = ("disk_bytes", "copied_bytes_total", "borrowed_bytes_total", "ranges_copying")
 
 
 def init(*arguments):
@@ -113,9 +117,17 @@ def bench(command, *arguments):
     return status
 
 
-def restore(*arguments):
+def beside_storage(command: str, *arguments: str) -> int:
     stores = hosts("storage")
-    return run("restore", "--dir", DATA, f"--part={stores.index(NAME)}/{len(stores)}", *arguments) if NAME in stores else 0
+    return run(command, "--dir", DATA, f"--part={stores.index(NAME)}/{len(stores)}", *arguments) if NAME in stores else 0
+
+
+def restore(*arguments):
+    return beside_storage("restore", *arguments)
+
+
+def generate(*arguments: str) -> int:
+    return beside_storage("generate", *arguments)
 
 
 def sql(statement):
@@ -165,25 +177,46 @@ def reason(metric):
     return metric.split('"')[1]
 
 
-def watch(seconds):
-    """Times the healing of a lost machine, or follows a load."""
+def watch(seconds: str) -> None:
+    for _ in observe(seconds):
+        pass
+
+
+def heal(seconds: str) -> str | None:
+    """Times the healing of a machine that is lost meanwhile: from the first sign of that until no replica is missing."""
+    lost_at = None
+    for status in observe(seconds):
+        if any(it["role"] == "storage" and it["state"] in ("down", "not answering") for it in status["processes"]):
+            lost_at = lost_at or time.monotonic()
+        elif lost_at and status["healthy"]:
+            line = f"Healed in {time.monotonic() - lost_at:.0f} s."
+            print(line, flush=True)
+            keep("watch", line + "\n")
+            return None
+    return f"not healed within {seconds} s" if is_leading() else None
+
+
+def observe(seconds: str) -> Iterator[dict[str, Any]]:
+    """Yields the status about once a second, on the leading host."""
     began, was_healthy, next_line = time.monotonic(), None, 0
     while is_leading() and (elapsed := time.monotonic() - began) < float(seconds):
         status = json.loads(subprocess.check_output([BINARY, "status", "--json", "--dir", DATA]))
         if status["healthy"] != was_healthy or elapsed >= next_line:
             stores = [process["metrics"] for process in status["processes"] if process["role"] == "storage"]
-            stored, copied, copying = ([it.get(f"storage_{name}", 0) for it in stores] for name in STORAGE_TOTALS)
+            stored, copied, borrowed, copying = ([it.get(f"storage_{name}", 0) for it in stores] for name in STORAGE_TOTALS)
             free = min((it["storage_disk_free_bytes"] for it in stores if "storage_disk_free_bytes" in it), default=0)
             metrics = (item for process in status["processes"] for item in process["metrics"].items())
             reasons = [f"{reason(name)} {size / 1e9:.1f}" for name, size in metrics if name.startswith("placement_copy_bytes")]
             line = (
                 f"{time.time():.0f} {elapsed:4.0f} s: {sum(stored) / 1e9:.1f} GB stored, {max(stored) / 1e9:.1f} on the fullest, "
-                f"{free / 1e9:.1f} free on the tightest; {sum(copied) / 1e9:.1f} GB copied {reasons}, {sum(copying)} ranges to go; "
+                f"{free / 1e9:.1f} free on the tightest; {sum(copied) / 1e9:.1f} GB copied as rows and "
+                f"{sum(borrowed) / 1e9:.1f} as files {reasons}, {sum(copying)} ranges to go; "
                 f"{next(iter(status['problems']), 'healthy')[:80]}"
             )
             print(line, flush=True)
             keep("watch", line + "\n")
             was_healthy, next_line = status["healthy"], elapsed + WATCH_INTERVAL_S
+        yield status
         time.sleep(1)
 
 
@@ -212,7 +245,8 @@ def end(survivors, number):
 
 
 def main(command="", *arguments):
-    functions = start, init, scale, bench, restore, sql, interrupt, disturb, calm, slot, consume, record, ledgerline, watch, logs, stop
+    functions = [start, init, scale, bench, restore, generate, sql, interrupt, disturb, calm, slot, consume, record]
+    functions += [ledgerline, watch, heal, logs, stop]
     commands = {it.__name__: it for it in functions}
     if command not in commands:
         return __doc__

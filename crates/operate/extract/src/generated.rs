@@ -49,7 +49,11 @@ pub fn generate(
     generators: &[&dyn Generator],
     (part, parts): (usize, usize),
 ) -> Result<()> {
-    let catalog_rows = || cluster.visit(async |it| Ok(living_catalog(it).await?.1));
+    let catalog_rows = || {
+        let mut rows = cluster.visit(living_catalog)?.1;
+        rows.retain(|(key, _)| *key != Key::unfinished_restore());
+        anyhow::Ok(rows)
+    };
     if !backup::awaits_closing(cluster, part)?
         && Schema::of(database, &catalog_rows()?)?.table(generators[0].table()).is_err()
     {

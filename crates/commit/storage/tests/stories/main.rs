@@ -524,6 +524,38 @@ fn verify_does_not_pass_a_silent_replica() {
     assert!(!world.verify().agrees());
 }
 
+#[test]
+fn verify_waits_for_a_repair_and_reads_again_only_what_it_could_not_compare() {
+    let (mut world, disks) = stocked();
+    world.start(3, disks[3].open());
+    world.rearrange(&[(0, &[0, 1], &[]), (50, &[0, 1, 2], &[])]);
+    world.run_millis(50);
+    world.stop(2);
+    let verdict = world.verify_beside(|world| {
+        world.run_millis(20_000);
+        world.rearrange(&[(0, &[0, 1], &[]), (50, &[0, 1, 2], &[3])]);
+        world.run_millis(30_000);
+        world.rearrange(&[(0, &[0, 1], &[]), (50, &[0, 1, 3], &[])]);
+    });
+    let epochs = Vec::from_iter(verdict.ranges.iter().map(|range| range.epoch));
+    assert!(verdict.agrees() && epochs.len() == 2 && epochs[0] == verdict.epoch, "{verdict}");
+    assert!(epochs[1] > verdict.epoch && verdict.to_string().contains("(100 rows)"), "{verdict}");
+}
+
+#[test]
+fn one_sweep_gives_the_checksum_of_many_pages() {
+    let (mut world, disks) = stocked();
+    (world.config.sweep_pages, world.config.page_rows) = (1, 1000);
+    world.start(0, disks[0].open());
+    (world.config.sweep_pages, world.config.page_rows) = (100, 8);
+    world.start(1, disks[1].open());
+    world.run_millis(500);
+    let (epoch, keys) = (world.epoch, KeyRange { start: key(0), end: key(100) });
+    let [whole, swept] = [0, 1].map(|node| world.probe(node, epoch, Question::Sweep(keys.clone())));
+    assert!(matches!(whole, Some(Finding::Contents { contents, rest: None }) if contents.rows == 100));
+    assert_eq!(whole, swept);
+}
+
 /// Random scans at random epochs, while node 0 is restarted by `restart` and node 3 comes and goes.
 fn scans_match_the_model(world: &mut World, seed: u64, mut restart: impl FnMut(&mut World, &mut SmallRng)) {
     let random = &mut SmallRng::seed_from_u64(seed);

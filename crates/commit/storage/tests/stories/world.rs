@@ -508,9 +508,15 @@ impl World {
     }
 
     pub fn verify(&mut self) -> Verdict {
+        self.verify_beside(|_| {})
+    }
+
+    /// Does `meanwhile` once the verifier has begun.
+    pub fn verify_beside(&mut self, meanwhile: impl FnOnce(&mut World)) -> Verdict {
         let (sender, receiver) = std::sync::mpsc::channel();
         let verifier = Verifier::new(self.seed.clone(), move |verdict| sender.send(verdict).unwrap());
         self.host(NodeId::visitor(1), verifier);
+        meanwhile(self);
         let verdict = std::iter::repeat_with(|| self.turn()).find_map(|()| receiver.try_recv().ok());
         self.stop(NodeId::visitor(1).0);
         verdict.unwrap()

@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use protocol::{Epoch, Key, KeyRange, timing};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use transaction::{Database, Isolation};
+use transaction::{Database, Isolation, Reading};
 
 /// Spans that one thread has under way, so that it builds a file while others are attached.
 const SPANS_PER_THREAD: usize = 3;
@@ -78,6 +78,7 @@ pub fn awaits_closing(cluster: &Cluster, part: usize) -> Result<bool> {
 pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usize) -> Result<()> {
     let (marker, spans) = (Marker { backup: filler.identity(), epoch: Epoch(0) }, spans_of(filler)?);
     cluster.visit(async |database| marker.close_spans(database, &spans).await)?;
+    let opens = part < 2;
     let builder = takes_files(cluster)?.then_some(&BUILDER);
     let share = |part: usize| &spans[spans.len() * part / parts..spans.len() * (part + 1) / parts];
     let helped = if parts > 1 { share((part + 1) % parts) } else { &[] };
@@ -91,11 +92,20 @@ pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usiz
         Some(next) if next == span.keys.start => load(database, span).await,
         _ => Ok(()),
     })?;
-    // What is left has been begun by another part, or by an earlier run.
-    let began = std::time::Instant::now();
-    let positions =
-        cluster.visit(async |database| try_join_all(wanted.iter().map(|it| progress(database, it))).await)?;
-    let begun = Vec::from_iter(wanted.iter().zip(positions).filter_map(|(span, next)| Some((span, next?))));
+    // What is left is in other hands, or was begun by an earlier run. Those who wait for the end look after all of it.
+    let watched = if opens { Vec::from_iter(&spans) } else { wanted };
+    let (began, cursors) =
+        (std::time::Instant::now(), Vec::from_iter(watched.iter().map(|it| it.cursor.clone())));
+    let rows = cluster.visit(async |database| {
+        persist(database, async || {
+            database.begin(Isolation::Snapshot).get(&cursors, Reading::Untracked).await
+        })
+        .await
+    })?;
+    let mut begun = Vec::from_iter(
+        watched.into_iter().zip(rows).filter_map(|(span, row)| Some((span, Cursor::from_row(&row?).next))),
+    );
+    begun.retain(|(span, next)| *next < span.keys.end);
     for_each(cluster, &begun, async |database, (span, next)| {
         let (mut last, mut since) = (next.clone(), began);
         while let Some(next) = progress(database, span).await? {
@@ -109,7 +119,7 @@ pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usiz
         Ok(())
     })?;
     cluster.visit(async |database| {
-        while part < 2 && !open_cluster(database, &spans).await? {
+        while opens && !open_cluster(database, &spans).await? {
             database.sleep(POLL_INTERVAL).await;
         }
         Ok(())
