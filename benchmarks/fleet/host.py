@@ -186,7 +186,8 @@ def heal(seconds: str) -> str | None:
     """Times the healing of a machine that is lost meanwhile: from the first sign of that until no replica is missing."""
     lost_at = None
     for status in observe(seconds):
-        if any(it["role"] == "storage" and it["state"] in ("down", "not answering") for it in status["processes"]):
+        is_silent = any(it["role"] == "storage" and it["state"] in ("down", "not answering") for it in status["processes"])
+        if is_silent and not status["healthy"]:
             lost_at = lost_at or time.monotonic()
         elif lost_at and status["healthy"]:
             line = f"Healed in {time.monotonic() - lost_at:.0f} s."

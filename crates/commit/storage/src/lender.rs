@@ -53,11 +53,6 @@ pub struct Lender {
     outcomes: (Sender<Outcome>, Receiver<Outcome>),
 }
 
-/// An attached file enters the engine ahead of its epoch, and is kept until that has been flushed.
-fn may_be_ahead<E: Engine>(store: &Store<E>) -> bool {
-    !store.engine.kept_files().is_empty()
-}
-
 impl Lender {
     pub fn new(config: &Config) -> Lender {
         Lender {
@@ -87,11 +82,7 @@ impl Lender {
         let after: Epoch = Record::Applied.read(&[], &*rows)?.unwrap_or_default();
         let held: KeySet = Record::Held.read(&[], &*rows)?.unwrap_or_default();
         let sound = held.intersection(store.held()).intersection(&store.log.covered(after.next()));
-        match sound
-            .around(&keys.start)
-            .and_then(|run| run.intersection(&keys))
-            .filter(|_| !may_be_ahead(store))
-        {
+        match sound.around(&keys.start).and_then(|run| run.intersection(&keys)) {
             Some(keys) => {
                 let lend = store.engine.lend(rows, keys, self.loan_bytes);
                 store.engine.run_in_background(self.job(
@@ -176,7 +167,10 @@ impl Lender {
                 Done::Lent(Lent { keys, tables, .. }, _) if tables.is_empty() => {
                     Some(Finding::NoLoan(keys.end))
                 }
-                Done::Lent(Lent { keys, .. }, _) if !store.held().covers(&keys) || may_be_ahead(store) => {
+                // An attached file enters the engine ahead of its epoch.
+                Done::Lent(Lent { keys, .. }, _)
+                    if !store.held().covers(&keys) || store.is_attaching(&keys) =>
+                {
                     None
                 }
                 Done::Lent(Lent { keys, tables, has_overlay }, after) => {

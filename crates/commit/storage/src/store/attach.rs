@@ -134,6 +134,11 @@ impl<E: Engine> Store<E> {
         Ok(true)
     }
 
+    /// Whether the epoch that is being applied attaches any of these keys.
+    pub fn is_attaching(&self, keys: &KeyRange) -> bool {
+        self.unsettled.keys().overlaps(keys)
+    }
+
     /// For keys that have got their rows, or must get them in some other way.
     pub(super) fn forget_unsettled(&mut self, keys: &KeySet) {
         let Unsettled { were_empty, replaced } = &self.unsettled;

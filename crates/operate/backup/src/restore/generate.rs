@@ -88,9 +88,11 @@ pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usiz
         load_span(database, span, open, builder).await.context(UNFINISHED)
     };
 
-    for_each(cluster, &wanted, async |database, span| match progress(database, span).await? {
-        Some(next) if next == span.keys.start => load(database, span).await,
-        _ => Ok(()),
+    for_each(cluster, &wanted, async |database, span| {
+        match take(database, span, builder.is_some()).await? {
+            true => load(database, span).await,
+            false => Ok(()),
+        }
     })?;
     // What is left is in other hands, or was begun by an earlier run. Those who wait for the end look after all of it.
     let watched = if opens { Vec::from_iter(&spans) } else { wanted };
@@ -136,6 +138,19 @@ fn spans_of(filler: &dyn Filler) -> Result<Vec<Span>> {
         })
     };
     Ok((0..=u8::MAX).flat_map(of_bucket).collect())
+}
+
+/// Whether nobody has begun it. If it is to be loaded as files, an empty claim then tells the others that somebody has.
+async fn take(database: &Database, span: &Span, takes_files: bool) -> Result<bool> {
+    let take = async || {
+        let (transaction, first) = (database.begin(Isolation::Snapshot), Cursor::at(&span.keys.start));
+        let is_free = Cursor::read(&transaction, span).await?.as_ref() == Some(&first);
+        if is_free && takes_files {
+            Cursor { claim: Some(Key::default()), ..first }.write(&transaction, span)?;
+        }
+        transaction.commit().await.map(|_| is_free)
+    };
+    persist(database, take).await
 }
 
 /// Where its cursor is, unless it has been loaded.

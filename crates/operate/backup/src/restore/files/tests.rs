@@ -119,11 +119,11 @@ fn a_range_whose_writes_are_held_back_for_a_lost_file_takes_another() {
     replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
     cluster.restart(Role::Storage);
     cluster.block_on(async {
-        attach(&database, &start, &lost).await.unwrap().unwrap();
+        attach(&database, &Span::bucket(0), &start, &lost).await.unwrap().unwrap();
         database.sleep(Duration::from_secs(10)).await;
         let again = send_all(&database).await;
-        attach(&database, &start, &again).await.unwrap().unwrap();
-        assert!(advance(&database, &again).await.unwrap());
+        attach(&database, &Span::bucket(0), &start, &again).await.unwrap().unwrap();
+        assert!(advance(&database, &Span::bucket(0), &again).await.unwrap());
         assert_eq!(read_now(&database).await, rows());
     });
 }
