@@ -38,10 +38,12 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 const WALLETS: Statement =
     "SELECT account_id, balance FROM wallets WHERE account_id BETWEEN $1 AND $2 AND balance <> $3";
-/// Storage passes over the orders of past years, and only counts them.
+/// Storage passes over the orders of past years.
 const PAID_ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total FROM orders \
     WHERE order_id BETWEEN $1 AND $2 AND status = 'paid'";
-const COUNT_ORDERS: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2";
+const COUNT_BY_ID: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2";
+/// An index answers this, which spares a second pass over the whole orders.
+const COUNT_BY_ACCOUNT: Statement = "SELECT count(*) FROM orders WHERE account_id BETWEEN $1 AND $2";
 const SEATS: Statement = "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id";
 
 #[derive(Clone, Default, Debug, Serialize, Deserialize)]
@@ -128,6 +130,7 @@ impl Books {
                     books.money.book(group(account), weight(account), balance.wrapping_sub(OPENING_BALANCE));
                 };
                 connection.execute(WALLETS, &[*ids.start(), *ids.end(), OPENING_BALANCE], each).await?;
+                books.findings.orders = count(connection, COUNT_BY_ACCOUNT, ids).await? as u64;
             }
             Piece::Orders(ids) => {
                 let each = |row: Row| {
@@ -136,7 +139,6 @@ impl Books {
                     books.seats.book(event, weight(order), quantity);
                 };
                 connection.execute(PAID_ORDERS, &[*ids.start(), *ids.end()], each).await?;
-                books.findings.orders = count_orders(connection, ids).await? as u64;
             }
             Piece::Seats(event) => {
                 let each = |row: Row| {
@@ -175,9 +177,13 @@ impl Books {
     }
 }
 
-async fn count_orders(connection: &mut Connection, ids: &RangeInclusive<i64>) -> client::Result<i64> {
+async fn count(
+    connection: &mut Connection,
+    statement: Statement,
+    ids: &RangeInclusive<i64>,
+) -> client::Result<i64> {
     let mut count = 0;
-    connection.execute(COUNT_ORDERS, &[*ids.start(), *ids.end()], |row| [count] = integers(row)).await?;
+    connection.execute(statement, &[*ids.start(), *ids.end()], |row| [count] = integers(row)).await?;
     Ok(count)
 }
 
@@ -256,7 +262,7 @@ async fn read_share(
 ) -> client::Result<Books> {
     let (events, accounts) = (read_events(first).await?, count_accounts(first).await?);
     let orders = events.iter().map(|event| (event.capacity - event.remaining).max(0) / 2).sum::<i64>();
-    let sampled = count_orders(first, &(0..=ORDER_ID_MAX / SAMPLED_SHARE)).await?;
+    let sampled = count(first, COUNT_BY_ID, &(0..=ORDER_ID_MAX / SAMPLED_SHARE)).await?;
     let orders = orders.max(sampled * SAMPLED_SHARE / PAST_ORDERS_PER_ROW);
     let pieces = (cover(accounts, accounts).map(Piece::Wallets))
         .chain(cover(ORDER_ID_MAX, orders).map(Piece::Orders))
