@@ -137,6 +137,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit
 - [Laggards stay out of the way](laggards-stay-out-of-the-way.md): a store that skips to the present, replays on another thread, and moves beside a slot
+- [A trial over terabytes](a-trial-over-terabytes.md): a starting state from nothing, why `verify` gave no verdict, and what the audit costs
 - [Lent tables](lent-tables.md): a new replica takes its peers' files as they are
 - [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load

@@ -20,3 +20,12 @@ A file that sticks out of the range, long rows, keys beneath the deletion of a r
 
 At first no real store took a single loan, though every test passed. By default RocksDB refuses such files while any snapshot is open, and a store always has one. The copy fell back to pages, and only its counters showed that.
 So watch `storage_copied_bytes_total` beside `storage_borrowed_bytes_total`.
+
+The same happened a second time, in the first whole trial. A store lent nothing while it kept any file for an attachment, since such a file enters the engine ahead of its epoch. But a file that two builders have sent is kept for ten minutes.
+Now only the keys of the epoch that is being attached are withheld. The simulator's engine lends from a snapshot, so it cannot reach that rule, and it has no mutant.
+
+## Many borrowers, few lenders
+
+At 3 TB a lost machine's ranges go to dozens of stores, and all borrow from the four stores that mirrored it. Each borrower had its own limit, so together they could fill those two machines' links. A store now lends at `--copy-rate` at most. At the default, four lenders give 17 GB in 45 s.
+
+A borrower may first ask the replica that it replaces. One late answer used to send the whole range by pages, which on a silent machine would be a third of them. It now takes two.

@@ -95,4 +95,3 @@ Once, on real processes, a load of 100 MB ran beside two continuous backups, of 
 3. Each load leaves up to 256 files in a store, and an idle store never merges them. Thousands of loads could use up its descriptors.
 4. A restore attaches each file by itself, at one or two flushes each, which is most of the cost at 0.3 GB. A load attaches sixteen at once.
 5. The sale beside a load has not been measured on an optimized build, nor with stores of gigabytes. Such a store may compact for longer than the 3 s that an attachment waits, and the files then miss the last level.
-6. A generated history needs a backup of the stock, which is 2.2 GB for the trial. Generate the seats too.

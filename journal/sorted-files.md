@@ -16,22 +16,15 @@ So a restore builds files, which all replicas attach at one epoch. That costs 19
 | Its neighbours | `ahead.rs`, `gaps.rs`, `version.rs`, `copier.rs`, `cache/feeder.rs`, `throttled.rs` | Looking ahead, catching up, saved snapshots, copies under way, the gateway's cache and throttling all know of attachments |
 | The builder's side | `transaction/files.rs` | `FileSender` needs a majority of each range. `is_attached_safely` waits until at most one replica or joiner lacks the rows on disk |
 | Restore | `backup/restore/files.rs` | Builds files of up to 64 MB of rows from any `Source`, within one bucket and one range. A standby's first copy goes the same way |
-| A generated history | `backup/restore/filler.rs`, `extract/generated.rs`, `ledgerline/backups/past_orders.rs` | A second source, which is merged with the backup's rows |
+| A generated history | `backup/restore/generate.rs`, `extract/generated.rs`, `ledgerline/generate.rs` | A second source |
 | The simulator's oracle | `simulator/oracle.rs` | Overhears the pieces, and so checks every read of attached rows |
 
 A restore still uses the journals for a bucket under 256 KB, for a cluster below version 10, for a cluster that has a slot, and for the backups of 0.1 and 0.2.
 
-To make a history, load the stock into any small cluster, back it up, and restore that with three hidden options:
+The history at first filled a backup of the stock. [`ledgerline generate`](a-trial-over-terabytes.md) now makes the stock too.
 
-```sh
-ledgerline bench load --accounts 30000000 --events 6000 --covering-index "$URL"
-psql "$URL" -c 'ALTER TABLE orders ADD COLUMN details text'
-ledgerline backup --dir small --to stock
-ledgerline restore --dir machine --from stock --part 7/150 --history 2560000000 --accounts 30000000 --details 1000
-```
-
-That has run with up to 2.8 million orders, in one part. Order `n` lies in bucket `n % 256`, because the low 16 bits of its id are chosen to lead there. An account's orders have consecutive numbers. So a bucket's rows and index entries come out in order, without a sort or another bucket's rows.
-The orders have the shape of `bench load --history`, and not the same values. Run `ANALYZE` afterwards.
+Order `n` lies in bucket `n % 256`, because the low 16 bits of its id are chosen to lead there. An account's orders have consecutive numbers. So a bucket's rows and index entries come out in order, without a sort or another bucket's rows.
+The orders have the shape of `bench load --history`, and not the same values.
 
 ## Where it leaves the proposal, and why
 

@@ -1,0 +1,49 @@
+# A trial over terabytes: generating, verifying and auditing
+
+[The rehearsal on full disks](small-trials-for-0.5.md#the-rehearsal-on-full-disks) did not pass. Its stock was a backup that would be 2.2 GB at full size, `verify` gave no verdict in 200 s, and healing was not seen to end.
+This page has the first two, and the audit. [Lent tables](lent-tables.md) has the healing.
+
+The figures are single runs of an optimized build. Ten hosts on loopback shared four cores with other work, and six had a store of 128 MB. The data was 3 million orders of 1,080 bytes (3.2 GB), 100,000 accounts and 40 events.
+
+## The starting state comes from nothing
+
+| option | verdict |
+|---|---|
+| A backup of the empty tables, with the stock as further generated rows | The smallest change. But it must still be made beforehand and carried to every machine, and the merge of two sources stays |
+| Make the tables in the open cluster, close it, and attach only their keys | **Kept,** as `ledgerline generate`. `restore` lost its three hidden options and the merge |
+
+**A bucket is too large a unit of work.** 3 TB has 12 GB in each, which is minutes on one core, and 256 builders leave 344 of 600 cores idle. So a restore's cursor now belongs to a *span*, and a generated bucket has one for about 384 MB.
+A generator can begin at any key, by bisecting its rows' numbers. So a span or a resumed load makes no rows in vain.
+
+| who takes a span | verdict |
+|---|---|
+| Whoever draws its number from a counter | Not built. 768 parts would queue for one row at the start, and each would send files to every store |
+| A fixed share | A lost or starved machine holds up everybody |
+| Its own share, and then the next part's from the far end | **Kept.** A part talks to a few stores. Parts 0 and 1 also take over any span that has stood still for 20 s |
+
+At first a helper knew a begun span by its cursor having moved, which is after its first file. Each store then got 15 of its 128 files twice. A builder now leaves an empty claim before it begins.
+
+## Why verify gave no verdict
+
+This is from reading, since the machines were gone. There were four causes, and the first alone suffices.
+
+1. **One silent replica threw away the whole round.** The lost machine was still a replica of its unhealed ranges. So every store read everything, and then all began again, ten times.
+2. A store that refused one range, as after a move, was never asked about its later ones.
+3. Each store had one question at a time, for 2 MB of rows. That is one thread of its two, less the round trips.
+4. It printed nothing until the end.
+
+Now a round keeps the ranges that agreed, and the next has only the rest. A store reads a range a second time only once all its replicas have given their digests.
+With no clients about, a store reads four ranges at once, and answers once for up to 250 ms of pages. At 2 MB an answer, 3 TB would have been 4.5 million round trips of one process, which is over two minutes of its machine's packets.
+
+`verify` took 11 to 14 s, and 3.8 processor-seconds for a GB of each copy. So a machine of four cores with 17 GB of files, which hold 65 GB of rows, should take about a minute.
+
+## The audit
+
+It cost 25 processor-seconds for a GB of orders, where one pass over them costs 3.9. For 2.56 billion orders that would have been 69,000 s, or two minutes of all 600 cores if nothing else went wrong.
+
+| cause | s/GB | cure |
+|---|--:|---|
+| It passed over the orders twice, for the paid ones and for their number | 3.9 | The index of accounts counts them, for 0.4 |
+| Pages queued for so long that gateways asked other replicas too. A connection has a page of each of 256 buckets under way, which is two seconds of one core | 10 with one connection, 17 with two | One connection beside each gateway. At full size that queues for a quarter of a second |
+
+The second cause remains for any crowd of reports: once the stores' queues pass two thirds of a second, a third of the pages are read again elsewhere.
