@@ -39,11 +39,22 @@ pub struct FileSender<'a> {
     database: &'a Database,
     /// The replicas that did not answer for the last file. They get little time, or each file would wait for them.
     silent: RefCell<BTreeSet<NodeId>>,
+    /// How long those have to show that they are there, and how long the others have.
+    patience: (Duration, Duration),
 }
 
 impl<'a> FileSender<'a> {
     pub fn new(database: &'a Database) -> FileSender<'a> {
-        FileSender { database, silent: RefCell::default() }
+        FileSender {
+            database,
+            silent: RefCell::default(),
+            patience: (timing::JITTER, timing::FAILURE_TIMEOUT),
+        }
+    }
+
+    /// For a closed cluster. Its machines are full, nobody's snapshot is waiting, and a replica that is passed over has to copy the rows.
+    pub fn patient(database: &'a Database) -> FileSender<'a> {
+        FileSender { patience: (timing::STALL, timing::MAX_DELAY), ..FileSender::new(database) }
     }
 
     /// Sends a packed file, all of whose rows are among `keys`, to their replicas. Fails unless most of each range's take it.
@@ -75,8 +86,7 @@ impl<'a> FileSender<'a> {
     async fn send_pieces(&self, node: NodeId, file: FileId, packed: &Bytes, checksum: u64) -> bool {
         let database = self.database;
         // A piece may wait long for the disk. A question that needs none shows sooner whether the node is there at all.
-        let patience =
-            if self.silent.borrow().contains(&node) { timing::JITTER } else { timing::FAILURE_TIMEOUT };
+        let patience = if self.silent.borrow().contains(&node) { self.patience.0 } else { self.patience.1 };
         if database.probe(node, Epoch(0), Question::Room, patience + 2 * database.distance()).await.is_none()
         {
             self.silent.borrow_mut().insert(node);

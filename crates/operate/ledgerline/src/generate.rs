@@ -26,7 +26,9 @@ pub struct Arguments {
 
 pub fn run(Arguments { directory, size, part, threads }: Arguments) -> Result<()> {
     let (started, threads) = (Instant::now(), threads.map_or(crate::node::cores(), usize::from));
-    let cluster = Cluster { threads, ..crate::backups::reach(&directory)? };
+    // To ask every node how it is, as other commands do, would be a million connections for a thousand parts.
+    let cluster =
+        Cluster { topology: directory.topology()?, access: directory.running()?.site.access()?, threads };
     let generators: [&dyn Generator; 4] = [
         &Stock {
             table: "wallets",

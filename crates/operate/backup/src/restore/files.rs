@@ -42,7 +42,7 @@ impl<F: SortedFile> Builder<F> {
         mut run: Rows,
         source: &mut impl Source,
     ) -> Result<bool> {
-        let (end, sender) = (span.keys.end.clone(), FileSender::new(database));
+        let (end, sender) = (span.keys.end.clone(), FileSender::patient(database));
         while cursor < end {
             let start = cursor.clone().max(Key::unfinished_restore().successor());
             let limit = database.topology().ranges.get(&start).0.end.clone().min(end.clone());

@@ -80,9 +80,8 @@ pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usiz
     cluster.visit(async |database| marker.close_spans(database, &spans).await)?;
     let opens = part < 2;
     let builder = takes_files(cluster)?.then_some(&BUILDER);
-    let share = |part: usize| &spans[spans.len() * part / parts..spans.len() * (part + 1) / parts];
-    let helped = if parts > 1 { share((part + 1) % parts) } else { &[] };
-    let wanted = Vec::from_iter(share(part).iter().chain(helped.iter().rev()));
+    let mut wanted = share_of(&spans, part, parts);
+    wanted.extend(share_of(&spans, (part + 1) % parts, parts).into_iter().rev().filter(|_| parts > 1));
     let load = async |database: &Database, span: &Span| {
         let open = async |rest: KeyRange| Ok(Filled { filling: filler.rows_from(&rest.start)?, rest });
         load_span(database, span, open, builder).await.context(UNFINISHED)
@@ -138,6 +137,14 @@ fn spans_of(filler: &dyn Filler) -> Result<Vec<Span>> {
         })
     };
     Ok((0..=u8::MAX).flat_map(of_bucket).collect())
+}
+
+/// In a scattered order, so that all buckets fill at one pace, and placement sees no reason to move any.
+fn share_of(spans: &[Span], part: usize, parts: usize) -> Vec<&Span> {
+    let mut share =
+        Vec::from_iter((0u32..).zip(&spans[spans.len() * part / parts..spans.len() * (part + 1) / parts]));
+    share.sort_by_key(|(place, _)| place.reverse_bits());
+    share.into_iter().map(|(_, span)| span).collect()
 }
 
 /// Whether nobody has begun it. If it is to be loaded as files, an empty claim then tells the others that somebody has.
