@@ -16,7 +16,7 @@ On real processes at 1,200 commits a second, a store that was frozen for 45 s wa
 
 ## Not landed: rebuilding a store from whole files
 
-[A patch](patches/lent-tables.patch) has a new replica take its peers' table files as they are, with its manual and its journal page. One lost store with 1 GB took 2.3 s of processor time, against 14.7 s by pages, and `verify` passed.
+A new replica now takes its peers' [table files as they are](lent-tables.md). One lost store with 1 GB took 2.3 s of processor time, against 14.7 s by pages, and `verify` passed.
 It has not run on many machines, and no test catches its mutant "a borrower takes in tables that are ahead of it".
 
 ## The row log

@@ -109,6 +109,7 @@ impl Command {
             Scale(_) | Restart(_) | Upgrade(_) | Maintenance(_) | ForceRejoin(_) => true,
             Backup(_) | Restore(_) | Promote(_) | Demote(_) | Export(_) => true,
             Status(_) | Verify(_) | Import(_) | Plan(_) | Certificates(_) | Bench(_) | Faults(_) => false,
+            Generate(_) => true,
             Demo(_) | Up(_) | Init(_) | Run { .. } | Node(_) | Switch(_) => false,
         }
     }
