@@ -17,6 +17,20 @@ no audit line for `export` or a denial, and a removed machine that could still e
 
 A removal has two steps, because `scale` may run on the machine that it removes, and that machine has to hear that its nodes are gone before it deletes their data.
 
+## What a login costs
+
+A gateway's processor time for each of 480 logins with TLS and SCRAM, by eight clients, in unoptimized builds on a busy machine. The three were run in turn. The noise is larger than any difference.
+
+| | three runs, ms |
+|---|---|
+| Before | 2.9, 3.0, 3.5 |
+| After, without rules | 3.7, 2.6, 2.8 |
+| After, with 51 rules of which the last matches | 3.1, 3.9, 3.1 |
+
+## A hole in the first version
+
+The first database has two names, `ledgerline` and `postgres`. A rule that rejected a user for the first name let it in under the second, if a later rule allowed `all`. A rule now meets every name of its database.
+
 ## The chart
 
 Pods of one StatefulSet are alike, so zones and roles need a set each. The chart derives the sets from the hosts' names. Several sets would roll at the same time and could stop two replicas of a group,

@@ -5,7 +5,8 @@ RULES = """
 local   all         ledgerline              scram-sha-256
 hostssl console     +ops        127.0.0.2/32  scram-sha-256 clientcert=verify-full
 hostssl console     all         all         reject
-hostssl all         mallory     all         reject
+hostssl ledgerline  mallory     all         reject
+hostssl all         mallory     all         scram-sha-256
 hostssl ledgerline  +apps       127.0.0.0/8 scram-sha-256
 hostssl all         web         10.0.0.0/8  scram-sha-256
 hostssl all         ann,bob     all         cert
@@ -62,8 +63,9 @@ with scratch() as folder:
         expect_all(
             ("a member of the group", enters("shop"), "shop"),
             ("its wrong password", enters("shop", password="wrong"), "password authentication failed"),
-            ("its other database", enters("shop", dbname="postgres"), "no pg_hba.conf entry"),
+            ("its other database", enters("shop", dbname="another"), "no pg_hba.conf entry"),
             ("a member that an earlier rule rejects", enters("mallory"), "pg_hba.conf rejects connection"),
+            ("the same by the other name of the database", enters("mallory", dbname="postgres"), "pg_hba.conf rejects connection"),
             ("a user of another network", enters("web"), "no pg_hba.conf entry"),
             ("the superuser over TCP", enters("ledgerline", password=first), "no pg_hba.conf entry"),
             ("a certificate", enters("bob", password="", **bob), "bob"),

@@ -108,6 +108,7 @@ mod tests {
                 address: address.parse().ok(),
                 user,
                 database: "",
+                aliases: &[],
                 groups: &[],
                 certified_name: None,
             };

@@ -18,6 +18,8 @@ pub struct Attempt<'a> {
     pub address: Option<IpAddr>,
     pub user: &'a str,
     pub database: &'a str,
+    /// Further names of the same database. A rule about one name must not be evaded by another.
+    pub aliases: &'a [&'a str],
     /// The user's own role, and those that it is a member of.
     pub groups: &'a [String],
     /// The common name of its certificate, if it has shown one that is trusted.

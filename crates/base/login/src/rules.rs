@@ -140,7 +140,10 @@ fn judge(rules: &[Rule], attempt: &Attempt) -> Result<Proof, Refusal> {
 impl Rule {
     fn matches(&self, attempt: &Attempt) -> bool {
         self.origin.matches(attempt.address)
-            && self.databases.iter().any(|name| name.matches(attempt.database, attempt))
+            && [attempt.database]
+                .iter()
+                .chain(attempt.aliases)
+                .any(|given| self.databases.iter().any(|name| name.matches(given, attempt)))
             && self.users.iter().any(|name| name.matches(attempt.user, attempt))
     }
 }

@@ -79,6 +79,7 @@ impl Guard {
             address: Some(client.address.ip()),
             user: &user,
             database: DATABASE,
+            aliases: &[],
             groups: &account.groups,
             certified_name: client.certified_name.as_deref(),
         };

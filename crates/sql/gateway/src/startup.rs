@@ -164,6 +164,7 @@ async fn authenticate(
         address: address.map(|address| address.ip()),
         user: &claim.user,
         database: &claim.database,
+        aliases: claim.aliases(),
         groups: &groups,
         certified_name: certified_name.as_deref(),
     };

@@ -21,6 +21,7 @@ fn verdict(address: &str, roles: &str, database: &str, certified_name: Option<&s
         address: address.parse().ok(),
         user: &groups[0],
         database,
+        aliases: &[],
         groups: &groups,
         certified_name,
     };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use catalog::{Catalog, EVERYONE, Privileges, denied};
+use catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, Privileges, denied};
 use context::Context;
 use context::settings::{READ_COMMITTED, Settings};
 use context::survey::CancelKey;
@@ -27,6 +27,11 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// All names of the database, if it has several.
+    pub fn aliases(&self) -> &'static [&'static str] {
+        if FIRST_DATABASE_NAMES.contains(&&*self.database) { &FIRST_DATABASE_NAMES } else { &[] }
+    }
+
     /// The names of the user's role, and of all that it is a member of.
     pub fn groups(&self) -> Vec<String> {
         let groups = self.catalog.role_named(&self.user).map(|role| self.catalog.all_memberships(role.oid));
