@@ -63,10 +63,18 @@ Twelve planted mistakes were given to the fuzzer. It caught eleven within ten se
 
 Inlining functions in a routine's statements broke a story: a loop then held a table whose call PostgreSQL leaves out. So only a client's queries are inlined.
 
+## A long migration
+
+Late in one transaction that had created and altered 400 tables, each `DELETE` of a parent took 148 ms, against 1.8 ms at its start. Such a `DELETE` refreshes the snapshot, which sends all that the transaction has read and written to the checkers.
+
+The first guess was the 256 ranges that each index build requires of its table. Leaving those out for a table that the transaction itself has created changed nothing that this test could see: 156 ms.
+Timing each kind of statement showed that 200 `ALTER TABLE`s alone took a `DELETE` from 9 to 86 ms. Each touched its table's guard in all 256 buckets, to tell the table's users, and a new table has none. Without that, a `DELETE` takes 5.2 ms after the 400 tables, and 8.0 ms before them, in one run on a busy machine.
+
 ## What is left
 
-- `&&` on an exclusion constraint's range still reads all of a room's bookings.
+- `&&` on an exclusion constraint's range still reads all of a room's bookings. [A patch](patches/overlaps-by-index.patch) has the executor look up the last entry before the given range, and scan from there.
+  It was not merged, for two reasons. `tests/stories/plans/free_rooms.story` caught it losing rows, with sums of 5,541 to 8,021 in place of 9,281, when a subquery ran again with another range. The likely cause is that a repeated scan is
+  reused if its bounds are the same, and the range was not among them. And the planner, which does not know of the rule, chose a hash join over the whole table. The range belongs in `KeyBounds`, with an estimate.
 - A change of schema still costs in proportion to the catalog. In a profile of a restore of 400 tables, no one cause stood out: rebuilding the catalog from its rows took about twice as long as `settle_sql`, and three times as long as finding the difference. Each would have to work on the changed objects alone.
-- A parent's `DELETE` late in a long migration at `REPEATABLE READ`, in a database with PostgreSQL's READ COMMITTED, refreshes the snapshot in `catch_up_with_sharers`. That sends all of the transaction's reads to the checkers again.
 - There is no `template1`. A third name for the first database would let a tool that tidies its template destroy real data.
-- A foreign key from `varchar` to `char(n)` is still refused.
+- A foreign key from `varchar` to `char(n)` is still refused. A child's value is used as it is in some fifteen places that check or lock a parent, and a child with trailing spaces would have to be found from the parent's side too.

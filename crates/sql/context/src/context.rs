@@ -305,6 +305,14 @@ impl Context {
         self.state.borrow().catalog.clone()
     }
 
+    /// As [`transaction::Transaction::require_table`], unless nobody else can write `storage`. That takes a range in every
+    /// bucket, which a long migration would send to the checkers each time that its snapshot moves.
+    pub fn require_storage(&self, transaction: &transaction::Transaction, storage: protocol::TableId) {
+        if !self.state.borrow().staged.own_storage.contains(&storage.0) {
+            transaction.require_table(storage);
+        }
+    }
+
     /// If the session is at rest, replaces its catalog by `blank`, unless that or its original `is_cached`.
     pub(crate) fn drop_catalog_unless(
         &self,

@@ -549,6 +549,8 @@ impl<'a> Editor<'a> {
             Sparing::Findings => difference.amended.clone(),
             _ => BTreeSet::new(),
         };
+        // Nobody else can have used what this transaction has created, and to tell them takes a key in every bucket.
+        difference.redefined.retain(|oid| !self.context.state.borrow().staged.own_objects.contains(oid));
         difference.write(self.transaction).map(|()| upheld)
     }
 

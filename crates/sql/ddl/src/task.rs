@@ -225,7 +225,7 @@ impl Task {
         let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
         let is_upheld = upholds && matches!(self, Task::Validate { former_parent: None, .. });
         if !is_upheld {
-            transaction.require_table(layout.indexes[0].storage);
+            context.require_storage(transaction, layout.indexes[0].storage);
         }
         match self {
             Task::Fill { index, .. } => {
@@ -573,7 +573,7 @@ async fn rewrite(
     old: Rc<Layout>,
     values: Vec<Expr>,
 ) -> Outcome<()> {
-    transaction.require_table(old.indexes[0].storage);
+    context.require_storage(transaction, old.indexes[0].storage);
     let (layout, calls_routines) = (layout_of(context, old.table.oid)?, values.iter().any(Expr::waits));
     let layout = layout_to_fill(&context.catalog(), layout);
     let checks = checks_of_copies(&old.table, &layout, &values);

@@ -502,7 +502,7 @@ fn require_all_parents(context: &Context, transaction: &Transaction, key: &Forei
     for table in catalog.family(key.parent) {
         let own = catalog.copy_in(table, key.parent, key.parent_index);
         let index = table.indexes.iter().find(|index| Some(index.oid) == own).expect("it cannot be dropped");
-        transaction.require_table(TableId(index.storage));
+        context.require_storage(transaction, TableId(index.storage));
     }
 }
 
