@@ -2,7 +2,7 @@
 
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 
-.PHONY: build dist package train demo test stories test-sql test-slow-bugs check-promises lint audit simulate mutants
+.PHONY: build dist package train demo test stories test-sql test-losses test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -37,11 +37,16 @@ stories:
 test-sql:
 	cargo test --profile quick --locked --package session --test sql -- $(TEST)
 
+# Of the slow tests, those of lost data and security holes whose verdict needs no luck, and the fuzzers of concurrent writes.
+test-losses: build
+	tests/bugs/run --slow --only-long --class S1,S3
+	tests/clients/python tests/generators fuzz-outcomes schema-stress integrity
+
 # The reproductions that take long, judge a time, take gigabytes or depend on a race. Give them an idle machine.
 test-slow-bugs: build
 	cargo build --release --locked --package simulator --bin simulator
 	tests/bugs/run --slow
-	tests/clients/python tests/generators fuzz-outcomes schema-stress
+	tests/clients/python tests/generators fuzz-outcomes schema-stress integrity
 
 PROMISES = --seconds 700
 

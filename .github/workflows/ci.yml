@@ -21,12 +21,15 @@ jobs:
     timeout-minutes: 150
     steps:
       - uses: actions/checkout@v4
+        # Tests of upgrades build earlier releases from the history.
+        with: {fetch-depth: 0}
       - name: Make room for the build
         run: sudo rm -rf /usr/local/lib/android /usr/share/dotnet
       - name: Let the fault test make namespaces of its own
         run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - uses: Swatinem/rust-cache@v2
       - run: make test
+      - run: make test-losses
 
   audit:
     runs-on: ubuntu-24.04
