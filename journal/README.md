@@ -5,6 +5,19 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 [`patches`](patches) has the code of the designs that lost or [are not yet merged](built-and-not-merged.md), and [`figures`](figures) the plots.
 Every *review* on these pages was made by a language model, separately from the work that it examined.
 
+## Read these ten first
+
+1. [The watermark](the-watermark.md): order comes after durability, so nobody waits for a paused journal
+2. [Keys and guards](keys-and-guards.md): how rows are spread, and how a schema change is an ordinary transaction
+3. [Hot rows](hot-rows.md): why a counter's updates do not queue
+4. [Subscriptions](subscriptions.md): how one stream reaches hundreds of readers
+5. [A replica that comes back](a-replica-that-comes-back.md): why an empty or old disk loses nothing
+6. [Half the round trips](half-the-round-trips.md): what a checkout waits for
+7. [The switch](the-switch.md): why packets, and not bytes, are the cost of a wide cluster
+8. [Admission](admission.md): what happens in a rush
+9. [The simulator](the-simulator.md): how we know that it is right
+10. [Where the time goes](where-the-time-goes.md): the target on real machines, beside what the hardware allows
+
 ## Versions
 
 - [Version 0.1](version-0.1.md): the textbook rules, beside PostgreSQL
@@ -12,6 +25,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
 - [The release of 0.4](the-release-of-0.4.md): its recordings, the last runs of the suite, and what was left out
 - [The release of 0.4.1](the-release-of-0.4.1.md): its last checks, and each run that failed
+- [The last check of 0.4.1](the-last-check-of-0.4.1.md): which promises held under faults, and which did not
 - [A search for siblings](a-search-for-siblings.md): a review and a stress of what only real threads and files exercise
 - [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 
@@ -54,7 +68,7 @@ Every *review* on these pages was made by a language model, separately from the 
 
 ## The fixes since 0.3
 
-- [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)
+- [Bugs](bugs/README.md): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)
 - [The fixes of 0.3, one by one](the-fixes-of-0.3.md): each change of behaviour, and its price
 - [What the fixes cost](what-the-fixes-cost.md): the on-sale before and after
 - [What the fixes of 0.4 cost](what-the-fixes-of-0.4-cost.md): the on-sale and the four shops, as an ordinary role

@@ -6,7 +6,7 @@ What the recorders, the simulator and the fuzzers found, newest first.
 
 ### Release 0.4
 
-This is the check after the last fix, on b42cfd46 as `make build` builds it. **Every promise held in every run of the recorder. Five seeds of the simulator failed.** [The verdicts](../docs/promises.md#the-last-check) are in the manual.
+This is the check after the last fix, on b42cfd46 as `make build` builds it. **Every promise held in every run of the recorder. Five seeds of the simulator failed.** [The verdicts](the-last-check-of-0.4.1.md) are in the manual.
 
 Each course ran once, with its data in memory. Up to three ran side by side, each on eight cores of its own, which its load kept 89 to 98% busy. The simulator had the other cores.
 One more thread of tests shared the courses' cores as they began. All seeds are fresh but that of run 190, which had failed on the builds before.
