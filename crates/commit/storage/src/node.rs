@@ -20,8 +20,8 @@ use protocol::message::probe::{Finding, Probe, ProbeReply, Question, Room};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
-    Changes, Context, Epoch, Fatal, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, Time, Topology,
-    timing,
+    Changes, Context, Epoch, Fatal, Key, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, TableId,
+    Time, Topology, timing,
 };
 use rand::Rng;
 use std::collections::VecDeque;
@@ -46,6 +46,8 @@ const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
 const MOST_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(3);
 /// The waits of attachments that follow each other add up. They end here, well before builders give up.
 const MOST_LAG_FOR_COMPACTION: Duration = Duration::from_secs(10);
+/// They end much sooner if others are writing too.
+const MOST_LAG_BESIDE_CLIENTS: Duration = timing::STALL;
 const LEAST_RESERVE_BYTES: u64 = reserve_bytes(0);
 /// Old versions may always take this much, so that transactions can go on reading from a full disk.
 const LEAST_HISTORY_BYTES: u64 = LEAST_RESERVE_BYTES / 16;
@@ -396,7 +398,17 @@ impl<E: Engine> Storage<E> {
         let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION)
             && self.newest_known < pending.epoch.after(MOST_LAG_FOR_COMPACTION);
         let is_yet_to_ingest = attaching.commits > 0 && !self.store.index.is_ingesting();
-        if is_yet_to_ingest && is_patient && self.store.engine.is_compacting()? {
+        // Once it is a second behind, the sequencer would hold back their writes.
+        let has_clients = |pending: &Pending| {
+            let is_users = |key: &[u8]| Key::from(key).table() >= Some(TableId::FIRST_FOR_USERS);
+            matches!(pending, Pending::Epoch(it) if it.changes.iter().any(|change| is_users(change.key)))
+        };
+        if is_yet_to_ingest
+            && is_patient
+            && self.store.engine.is_compacting()?
+            && (self.newest_known < pending.epoch.after(MOST_LAG_BESIDE_CLIENTS)
+                || !self.backlog.iter().any(has_clients))
+        {
             return Ok(false);
         }
         if !self.store.finish_attaching(self.flusher.durable.commits)? {
