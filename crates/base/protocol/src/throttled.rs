@@ -1,6 +1,6 @@
 //! The keys whose storage is falling behind, so that commits which write them should wait.
 
-use crate::{Attachment, Changes, KeyRange, limits};
+use crate::{Attachment, Changes, Key, KeyRange, TableId, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ impl Throttled {
     /// Whether `changes` would give that storage more to do. Receipts and locks store nothing.
     ///
     /// A commit with an attachment passes. A range whose replicas have all lost a file counts as behind until another
-    /// is attached, and builders wait for the replicas in any case.
+    /// is attached, and builders wait for the replicas in any case. A restore's cursors pass too, since it may take several files.
     pub fn holds_back(&self, changes: &Changes) -> bool {
         let spans = self.spans();
         let is_within = |key: &[u8]| {
@@ -42,8 +42,9 @@ impl Throttled {
                 .get(spans.partition_point(|span| &span.end[..] <= key))
                 .is_some_and(|span| span.contains(key))
         };
+        let is_held = |key: &[u8]| is_within(key) && Key::from(key).table() != Some(TableId::RESTORE_CURSORS);
         !spans.is_empty()
-            && changes.iter().any(|change| change.operation.is_stored() && is_within(change.key))
+            && changes.iter().any(|change| change.operation.is_stored() && is_held(change.key))
             && Attachment::all_in(changes).next().is_none()
     }
 }

@@ -113,6 +113,20 @@ fn a_file_that_every_replica_has_forgotten_is_built_again() {
 }
 
 #[test]
+fn several_files_mend_a_range_whose_writes_are_held_back() {
+    let (mut cluster, database, replicas) = closed();
+    let lost = cluster.block_on(send_all(&database));
+    replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
+    cluster.restart(Role::Storage);
+    cluster.block_on(async {
+        attach(&database, &Span::bucket(0), &keys_of(0).start, &lost).await.unwrap().unwrap();
+        database.sleep(Duration::from_secs(10)).await;
+        load(&database).await;
+        assert_eq!(read_now(&database).await, rows());
+    });
+}
+
+#[test]
 fn a_range_whose_writes_are_held_back_for_a_lost_file_takes_another() {
     let (mut cluster, database, replicas) = closed();
     let (start, lost) = (keys_of(0).start, cluster.block_on(send_all(&database)));
