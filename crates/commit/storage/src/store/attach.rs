@@ -90,7 +90,7 @@ impl<E: Engine> Store<E> {
         self.set_gaps(self.gaps.without(&unsettled.keys()));
         self.set_unsettled(unsettled);
         self.commit(epoch);
-        let commits = if files.is_empty() { 0 } else { self.commits };
+        let commits = if files.is_empty() && lacking.is_empty() { 0 } else { self.commits };
         self.attaching = Some(Attaching { epoch, files, lacking, commits });
         Ok(())
     }
@@ -98,6 +98,10 @@ impl<E: Engine> Store<E> {
     /// Returns false if it has to wait: for the engine, or because only the first `durable_commits` would survive a crash.
     pub fn finish_attaching(&mut self, durable_commits: u64) -> Result<bool> {
         let it = self.attaching.as_mut().expect("an epoch has begun to attach");
+        // The rows of a file that has not come may be copied as a file too, which earlier epochs must not see either.
+        if it.files.is_empty() && durable_commits < it.commits {
+            return Ok(false);
+        }
         if !it.files.is_empty() {
             if !self.index.is_ingesting() {
                 if it.commits <= durable_commits
