@@ -28,12 +28,14 @@ mod replay;
 mod run;
 mod sessions;
 mod snapshots;
+mod spare;
 mod tails;
 mod uplink;
 
 pub use config::Config;
 pub use proxy::Proxy;
 pub use proxy_bypass::{ProxyBypass, RequestCount};
+pub use spare::Spare;
 
 use live::{Live, MISSED_CUTS, TooFarBehind};
 use protocol::message::cut::{Cut, DigestedCut, FromSequencer, ToSequencer};

@@ -5,7 +5,7 @@
 //! the gateway sooner than by way of a router: a snapshot by a round trip, and a commit by half of one.
 //!
 //! The sequencer cannot serve any number of gateways. It has room for so many with writers, and for the first few of the
-//! others. The rest get their snapshots from routers, and their cuts too if they have writers.
+//! others. The rest get their snapshots from [relays](crate::relays), and their cuts from routers if they have writers.
 //!
 //! While it is silent, the threads ask routers and wait for their receipts. Only a start of the whole cluster waits for
 //! it, to hear which cuts they have seen.
@@ -76,7 +76,7 @@ impl Proxy {
     /// Asks the sequencer for its cuts, and a router too if that has been in vain.
     fn listen(&mut self, context: &mut Context) {
         let is_turned_away = self.has_writers(context.now) && !self.snapshots.hears_cuts(context.now);
-        let relay = self.snapshots.relays.best(context.now).filter(|_| is_turned_away);
+        let relay = self.snapshots.relays.best_router(context.now).filter(|_| is_turned_away);
         self.listen_at = context.now + LISTENING_TIME / 4;
         self.topology.sequencer.iter().chain(&relay).for_each(|it| context.send(*it, ToSequencer::Listen));
     }

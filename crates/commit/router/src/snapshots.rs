@@ -49,7 +49,7 @@ struct Request {
     /// The replicas that it has been sent to.
     asked: Vec<NodeId>,
     replies: BTreeMap<NodeId, ReadIndex>,
-    /// Present if it went to routers instead: whether one has answered.
+    /// Present if it went to relays instead: whether one has answered.
     relayed: Option<bool>,
 }
 
@@ -182,10 +182,10 @@ impl Snapshots {
         self.in_flight[place].replies.insert(from, reply);
     }
 
-    /// A `router` has answered our request with this `number`.
-    pub fn hear_relay(&mut self, router: NodeId, number: u64, snapshot: Snapshot, now: Time) {
+    /// A `relay` has answered our request with this `number`.
+    pub fn hear_relay(&mut self, relay: NodeId, number: u64, snapshot: Snapshot, now: Time) {
         if Some(number) < self.next_number {
-            self.relays.selector.answered(router, number, now);
+            self.relays.selector.answered(relay, number, now);
         }
         self.note_cut(snapshot);
         let request = self.in_flight.iter_mut().find(|request| request.number == number);
@@ -229,8 +229,8 @@ impl Snapshots {
         let request = self.next_number(context);
         self.send_request(&[], context);
         self.in_flight.back_mut().expect("it has just been added").relayed = Some(false);
-        for router in self.relays.choose(request, context.now) {
-            context.send(router, ToRouter::GetSnapshot { request, patience });
+        for relay in self.relays.choose(request, context.now) {
+            context.send(relay, ToRouter::GetSnapshot { request, patience });
         }
     }
 

@@ -50,6 +50,8 @@ impl Audience {
             Role::Gateway if self.is_wide && !asks_for_cuts => {}
             Role::Gateway if self.is_full() && !self.gateways.contains_key(&node) => {}
             Role::Gateway => _ = self.gateways.insert(node, now),
+            // A spare that relays snapshots needs no more than its answers.
+            Role::Sequencer => {}
             _ => _ = self.routers.insert(node, now),
         }
     }

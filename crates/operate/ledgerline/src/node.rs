@@ -130,7 +130,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
             std::thread::Builder::new().name("placement".into()).spawn(|| drive(placement, visitor))?;
             let calls_roll = matches!(site.place, Place::Machine { .. });
             let config = sequencer::Config { calls_roll, ..Default::default() };
-            drive(sequencer::Sequencer::open(me, seed, disk, config)?, endpoint)
+            let replica = sequencer::Sequencer::open(me, seed, disk, config)?;
+            drive(router::Spare::new(replica, Default::default()), endpoint)
         }
         Role::Router => {
             let memory_bytes = u64::from(site.tuning.router_memory) << 20;

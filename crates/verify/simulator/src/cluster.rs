@@ -340,7 +340,10 @@ impl Cluster {
             Box::new(disk.log().expect("a node keeps its role").clone())
         };
         Ok(match role {
-            Role::Sequencer => Box::new(sequencer::Sequencer::open(id, seed, log(), settings.sequencer)?),
+            Role::Sequencer => {
+                let replica = sequencer::Sequencer::open(id, seed, log(), settings.sequencer)?;
+                Box::new(router::Spare::new(replica, settings.router))
+            }
             Role::Journal => Box::new(journal::Journal::open(id, seed, log(), settings.journal)?),
             Role::Router => Box::new(router::Router::new(id, seed, settings.router)),
             Role::Checker => Box::new(checker::Checker::new(seed, self.dice.number(), settings.checker)),

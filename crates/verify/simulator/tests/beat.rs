@@ -2,9 +2,9 @@
 
 use futures_util::FutureExt;
 use protocol::message::cut::{FromSequencer, ToSequencer};
-use protocol::message::stream::FromRouter;
+use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::row::{self, Columns};
-use protocol::{HashSet, Key, Message, NodeId, Role, TableId};
+use protocol::{HashSet, Key, Message, NodeId, NodeSpec, Role, TableId};
 use simulator::{Cluster, Dice, Settings};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -212,7 +212,6 @@ fn readers_get_fresh_snapshots_from_a_relay_and_outlast_it_and_their_replica() {
     let topology = cluster.topology();
     let proxy = topology.nodes_in(Role::Gateway).nth(10).unwrap();
     let is_request = |it: &Message| {
-        use protocol::message::stream::ToRouter;
         matches!(
             it,
             Message::ToRouter(ToRouter::GetSnapshot { .. })
@@ -235,6 +234,40 @@ fn readers_get_fresh_snapshots_from_a_relay_and_outlast_it_and_their_replica() {
             "{:?} without {lost}",
             longest.get()
         );
+    }
+}
+
+#[test]
+fn readers_get_fresh_snapshots_from_the_spares_while_those_die_or_become_voters() {
+    let mut cluster = Cluster::start_with_gateways(12, 3, |_| {});
+    let mut spares = Vec::new();
+    cluster.rearrange(|topology| {
+        let spare = |number| NodeSpec::new(Role::Sequencer, "", format!("spare{number}"));
+        spares.extend((0..4).map(|number| topology.add_node(spare(number))));
+    });
+    // A simulated proxy that hears no cuts keeps the topology with which it has started.
+    let proxy = cluster.topology().nodes_in(Role::Gateway).nth(10).unwrap();
+    spares.iter().chain([&proxy]).for_each(|node| cluster.restart_node(*node));
+    let longest = read_beside_a_writer(&mut cluster, "gateway10", "gateway0");
+    // The first dies, and the next two take the places of two voters. Then the last has to know whom to ask.
+    for step in 0..4 {
+        let mut asked =
+            links(&mut cluster, |it| matches!(it, Message::ToRouter(ToRouter::GetSnapshot { .. })));
+        asked.retain(|[from, _], _| *from == proxy);
+        let ([_, relay], _) = asked.into_iter().max_by_key(|(_, count)| *count).unwrap();
+        assert!(spares.contains(&relay), "{relay} is asked in step {step}");
+        spares.retain(|spare| *spare != relay);
+        match step {
+            1 | 2 => cluster.rearrange(|topology| {
+                let leaver = std::mem::replace(&mut topology.sequencer[step], relay);
+                topology.drain(leaver);
+            }),
+            _ => cluster.world.kill(relay, false),
+        }
+        pass(&mut cluster, 1_000);
+        assert!(longest.take() < 100 * MILLISECOND, "in step {step}");
+        pass(&mut cluster, 500);
+        assert!((MILLISECOND..20 * MILLISECOND).contains(&longest.get()), "{:?} in {step}", longest.get());
     }
 }
 
