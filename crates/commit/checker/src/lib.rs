@@ -43,6 +43,9 @@ use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
 use waits::{Stage, Waits};
 
+/// What a wait for a row costs besides its request, for placement: a refused check, a preview, and the leaving.
+const REQUESTS_IN_A_WAIT: u64 = 3;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub subscriber: subscriber::Config,
@@ -211,7 +214,7 @@ impl Checker {
                 let slot =
                     known.take(change.attempt, change.key).unwrap_or_else(|| self.keys.slot(change.key));
                 self.history.record(epoch, &slot, change.operation, start + offset as u64);
-                self.lock_table.stir(&slot);
+                self.lock_table.note_change(&slot);
             } else if let Some(to) = change.moves_row_to() {
                 self.history.record_move(epoch, change.key.into(), to.into(), &mut self.keys);
             }
@@ -519,11 +522,14 @@ impl Checker {
                 return self.put_off.push((from, id, question));
             }
             Question::Lock { request, wait, check } => {
-                self.meter(request.keys.iter(), context);
+                let (keys, waits) = (&request.keys, self.lock_table.waits);
+                self.meter(keys.iter(), context);
                 let mut request = LockRequest::look_up(&request, &mut self.keys);
                 if self.lock_table.make_way_for(&request) {
                     request.check = check;
                     self.lock_table.request_lock(id, request, wait, &self.history, &self.intents, context);
+                    let more = REQUESTS_IN_A_WAIT * (self.lock_table.waits - waits);
+                    (0..more).for_each(|_| self.meter(keys.iter(), context));
                     return self.take_due_checks(context);
                 }
                 turn_away(check, context);

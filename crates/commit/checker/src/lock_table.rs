@@ -86,6 +86,8 @@ pub struct Queue {
     overtaken_through: u32,
     last: partial_losers::Last,
     stirred: bool,
+    /// It was stirred by a change of its key, which concerns even those who are far from its head.
+    has_changed: bool,
     /// What was known of the key when its history was about to be left behind, by this checker or an earlier one.
     pub unchanged: Option<Box<Unchanged>>,
 }
@@ -707,7 +709,13 @@ impl LockTable {
         intent.read_write_set.keys.iter().find(blocked).map(|(slot, _)| &slot.key)
     }
 
-    /// Notes that the key has changed, or that something no longer stands in its queue's way.
+    pub fn note_change(&mut self, slot: &Rc<Slot>) {
+        self.stir(slot);
+        let queue = &mut *slot.queue.borrow_mut();
+        queue.has_changed = queue.stirred;
+    }
+
+    /// Notes that something no longer stands in the way of the key's queue.
     pub fn stir(&mut self, slot: &Rc<Slot>) {
         let mut queue = slot.queue.borrow_mut();
         if !queue.entries.is_empty() && !std::mem::replace(&mut queue.stirred, true) {
@@ -793,7 +801,8 @@ impl LockTable {
         self.go_on_leaving();
         while let Some(slot) = self.stirred.pop() {
             slot.queue.borrow_mut().stirred = false;
-            let waiters = self.concerned_by(&slot.queue.borrow());
+            let has_changed = std::mem::take(&mut slot.queue.borrow_mut().has_changed);
+            let waiters = self.concerned_by(&slot.queue.borrow(), has_changed);
             waiters.into_iter().for_each(|transaction| self.reconsider(transaction, history, context));
         }
         match (self.leaving.is_empty(), self.requesters.is_empty()) {
@@ -803,15 +812,16 @@ impl LockTable {
         }
     }
 
-    /// Those for whom there may be news: the first few, and all who wait for a change. To reconsider a waiter takes a
+    /// Those for whom there may be news: the first few, and after a change all who wait for one. To reconsider a waiter takes a
     /// search of its queue, so each lock grant would otherwise cost the square of the queue's length.
-    fn concerned_by(&self, queue: &Queue) -> SmallVec<[TransactionId; 8]> {
+    fn concerned_by(&self, queue: &Queue, has_changed: bool) -> SmallVec<[TransactionId; 8]> {
         let awaits_change = |transaction: &TransactionId| {
             let waiting = self.requesters.get(transaction).and_then(|requester| requester.waiting.as_ref());
             waiting.is_some_and(|waiting| waiting.2 == WaitLimit::UntilChanged)
         };
         let (all, near) = (queue.entries.iter().map(|entry| entry.0), queue.holders() + MOST_PREVIEWED);
-        all.clone().take(near).chain(all.skip(near).filter(awaits_change)).collect()
+        let far = has_changed.then(|| all.clone().skip(near).filter(awaits_change));
+        all.clone().take(near).chain(far.into_iter().flatten()).collect()
     }
 
     fn reconsider(&mut self, transaction: TransactionId, history: &History, context: &mut Context) {

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// Shorter waits are a sale's own, and not worth a message.
 const LONG_WAIT: Duration = timing::RETRY_INTERVAL;
+/// Each telling looks at every waiter. This keeps that to a few per cent of the thread, however many there are.
+const PAUSE_PER_WAITER: Duration = Duration::from_micros(25);
 
 impl LockTable {
     /// It is repeated for as long as the wait lasts, since a message may be lost.
@@ -17,7 +19,7 @@ impl LockTable {
         if Rc::strong_count(&self.tickets) == 1 || context.now < self.next_telling {
             return;
         }
-        self.next_telling = context.now + LONG_WAIT;
+        self.next_telling = context.now + LONG_WAIT.max(PAUSE_PER_WAITER * self.waiting() as u32);
         let waiting = self.requesters.values().filter_map(|requester| Some(&requester.waiting.as_ref()?.1));
         let (mut seen, mut holders) = (BTreeSet::new(), BTreeSet::new());
         for request in
