@@ -67,9 +67,11 @@ impl Delays {
         self.peers.get(&checker).is_some_and(|peer| peer.is_slow)
     }
 
-    /// Whether a starved checker's partition would do far better here.
+    /// Whether a starved checker's partition would do far better here. Standbys gather on the machines that placement has
+    /// relieved, and those are prompt for many a moment.
     pub fn is_refuge(&self, checker: NodeId) -> bool {
-        self.peers.get(&checker).is_some_and(|peer| peer.debt < MOST_DEBT_OF_ONE)
+        let most_mean = self.usual + self.usual / 4 + timing::RESOLUTION;
+        self.peers.get(&checker).is_some_and(|peer| peer.debt < MOST_DEBT_OF_ONE && peer.mean <= most_mean)
     }
 
     pub fn may_flee(&self, now: Time) -> bool {
@@ -112,6 +114,16 @@ mod tests {
         assert_eq!(starved_after(2, true, |peer, _| if peer == 0 { 50 } else { 2 }), None);
         assert_eq!(starved_after(2, false, |_, _| 50), None);
         assert_eq!(starved_after(8, false, |peer, _| if peer == 0 { 25 } else { 8 }), None);
+    }
+
+    #[test]
+    fn nobody_flees_to_a_machine_that_stalls_often() {
+        let millis = |peer, answer| match peer {
+            0 if answer >= 200 => 80,
+            1 if answer % 4 == 0 => 30,
+            _ => 5,
+        };
+        assert_eq!(starved_after(5, false, millis), None);
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Moves checkers' partitions, and the sequencer's leadership, off machines that their hosts starve.
 //! Everything else has replicas, and those who use it go around a slow one.
 //!
-//! Invariant: a role flees only to a machine whose worst recent reading, and whose mean over some seconds, were far better
+//! Invariant: a role flees only to a machine whose worst recent reading, and whose means over some seconds and over half a
+//! minute, were far better
 //! than its own machine's best. So where all are alike, nothing moves, although long stalls make readings scatter.
 //!
 //! It may be the work itself that starves a machine, and then the work would go to and fro. So a machine that is
@@ -17,8 +18,9 @@ use std::time::Duration;
 
 /// How many times later a machine must be than the one that relieves it.
 pub const CONTRAST: u32 = 2;
-/// Each reading makes up one part in this many of a machine's mean.
-const SMOOTHING: u32 = 32;
+/// Each reading makes up one part in this many of a machine's means. Where starvation wanders, the longer one keeps a role from
+/// fleeing to the machine whose turn is next.
+const SMOOTHING: [u32; 2] = [32, 320];
 
 pub enum Move {
     /// The sequencer's leader is to hand over to this replica.
@@ -41,8 +43,9 @@ struct Machine {
     heard: Option<Duration>,
     /// The last `glances_until_move` readings, newest first.
     recent: VecDeque<Duration>,
-    /// That of all its readings, and how many those are, up to [`SMOOTHING`].
-    mean: (Duration, u32),
+    /// Those of all its readings, by [`SMOOTHING`].
+    means: [Duration; 2],
+    readings: u32,
     /// The glances since the newest of them.
     silence: u32,
     /// Until then it is not given partitions just to even them out.
@@ -58,6 +61,8 @@ struct Machine {
 struct Record {
     best: Duration,
     worst: Duration,
+    /// The longer mean.
+    usual: Duration,
     may_give: bool,
     may_take: bool,
     is_trusted: bool,
@@ -65,7 +70,8 @@ struct Record {
 
 impl Record {
     fn should_flee_to(self, other: Record) -> bool {
-        self.may_give && other.may_take && self.best >= Report::STARVED && self.best > other.worst * CONTRAST
+        let is_far_better = self.best > other.worst.max(other.usual) * CONTRAST;
+        self.may_give && other.may_take && self.best >= Report::STARVED && is_far_better
     }
 }
 
@@ -142,7 +148,8 @@ impl Starvation {
             let Machine { recent, silence, distrusted_until, is_starved_by_work, .. } = machine;
             let record = Record {
                 best: *recent.iter().min()?,
-                worst: machine.mean.0.max(*recent.iter().max()?),
+                worst: machine.means[0].max(*recent.iter().max()?),
+                usual: machine.means[1],
                 may_give: !is_starved_by_work || now - self.moved_at >= least_stay,
                 may_take: *silence == 0,
                 is_trusted: *silence == 0 && now >= *distrusted_until,
@@ -158,8 +165,11 @@ impl Machine {
         // A machine that is badly starved misses a glance now and then.
         self.silence = if self.heard.is_some() { 0 } else { self.silence.saturating_add(1) };
         if let Some(lateness) = self.heard.take() {
-            let count = SMOOTHING.min(self.mean.1 + 1);
-            self.mean = ((self.mean.0 * (count - 1) + lateness) / count, count);
+            self.readings = self.readings.saturating_add(1);
+            for (mean, most) in self.means.iter_mut().zip(SMOOTHING) {
+                let count = self.readings.min(most);
+                *mean = (*mean * (count - 1) + lateness) / count;
+            }
             self.recent.push_front(lateness);
         }
         let window = config.glances_until_move;

@@ -95,6 +95,19 @@ fn machines_that_are_starved_in_turns_are_each_relieved_at_once_and_only_once() 
 }
 
 #[test]
+fn nothing_flees_to_a_machine_that_is_calm_only_for_the_moment() {
+    let mut fleet = assigned([4, 4, 4, 4, 0, 0]);
+    set(&mut fleet, [7, 8], STARVED);
+    fleet.run(40);
+    set(&mut fleet, [7, 8], CALM);
+    set(&mut fleet, [3], STARVED);
+    fleet.run(10);
+    assert_eq!(moves(&fleet), 0);
+    fleet.run(30);
+    assert_eq!((partitions(&fleet)[0], moves(&fleet)), (0, 1));
+}
+
+#[test]
 fn nothing_moves_among_machines_that_are_about_as_bad() {
     let mut fleet = calm();
     for (all, worst) in [(CALM / 3, CALM * 5 / 2), (400, 700), (STARVED, STARVED * 2), (9000, 9000)] {
