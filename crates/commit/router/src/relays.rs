@@ -5,6 +5,7 @@
 //! hedged here. The next request goes to another relay and its answer serves both, and a thread that waits for too
 //! long asks a router itself.
 
+use crate::spare::is_spare;
 use flow::ReplicaSelector;
 use protocol::{ClusterVersion, NodeId, Role, Time, Topology};
 
@@ -19,8 +20,7 @@ pub struct Relays {
 impl Relays {
     /// Gateways prefer those of a kind in turn, by their `rank`.
     pub fn adopt(&mut self, topology: &Topology, rank: usize) {
-        let is_spare = |node: &NodeId| !topology.sequencer.contains(node) && !topology.nodes[node].draining;
-        let spares = topology.nodes_in(Role::Sequencer).filter(is_spare);
+        let spares = topology.nodes_in(Role::Sequencer).filter(|node| is_spare(*node, topology));
         self.all = spares.filter(|_| topology.cluster_version >= ClusterVersion::V10).collect();
         self.spares = self.all.len();
         self.all.extend(topology.shards.values().flatten());

@@ -24,8 +24,13 @@ pub struct Spare<N> {
     /// The replica learns of no later topology until it has joined.
     topology: Arc<Topology>,
     snapshots: Snapshots,
-    /// When an asker next makes it look for a later topology.
+    /// When to look for a later one.
     look_at: Time,
+}
+
+pub(crate) fn is_spare(node: NodeId, topology: &Topology) -> bool {
+    !topology.sequencer.contains(&node)
+        && topology.nodes.get(&node).is_some_and(|spec| spec.role == Role::Sequencer && !spec.draining)
 }
 
 impl<N: Node> Spare<N> {
@@ -34,29 +39,27 @@ impl<N: Node> Spare<N> {
         Spare { replica, config, topology, snapshots: Snapshots::default(), look_at: Time::ZERO }
     }
 
-    fn look_for_topology(&mut self, context: &mut Context) {
-        if context.now < self.look_at {
-            return;
+    /// `upgrade` also waits until each spare has the new topology. Returns when to call again.
+    fn look_for_topology(&mut self, topology: &Topology, context: &mut Context) -> Time {
+        if context.now >= self.look_at {
+            self.look_at = context.now + timing::RENEWAL_INTERVAL / 2;
+            let informants = topology.nodes_in(Role::Router).chain(topology.sequencer.iter().copied());
+            if let Some(informant) = informants.choose(&mut context.random) {
+                context.send(informant, ToRouter::GetTopology { known: topology.version });
+            }
         }
-        self.look_at = context.now + timing::FAILURE_TIMEOUT;
-        let topology = self.topology();
-        let informants = topology.nodes_in(Role::Router).chain(topology.sequencer.iter().copied());
-        if let Some(informant) = informants.choose(&mut context.random) {
-            context.send(informant, ToRouter::GetTopology { known: topology.version });
-        }
+        self.look_at
     }
 }
 
 impl<N: Node> Node for Spare<N> {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
-            // Its asker will hear of that, and turns to another relay meanwhile.
-            Message::ToRouter(ToRouter::GetSnapshot { .. })
-                if self.topology().sequencer.contains(&context.me) => {}
+            // Its asker turns to another relay.
+            Message::ToRouter(ToRouter::GetSnapshot { .. }) if !is_spare(context.me, &self.topology()) => {}
             Message::ToRouter(ToRouter::GetSnapshot { request, patience }) => {
                 self.snapshots.note_patience(patience.min(LONGEST_WAIT), context.now);
                 self.snapshots.ask(from, request);
-                self.look_for_topology(context);
             }
             Message::FromSequencer(FromSequencer::ReadIndex { request, reply }) => {
                 self.snapshots.hear(from, request, reply, context.now)
@@ -70,12 +73,13 @@ impl<N: Node> Node for Spare<N> {
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         let next = self.replica.tick(context)?;
-        if self.look_at == Time::ZERO {
+        let topology = self.topology();
+        if !is_spare(context.me, &topology) {
             return Ok(next);
         }
         self.snapshots.answer(context);
-        let topology = self.topology();
-        Ok(next.min(self.snapshots.tick(Standing::default(), &topology, &self.config, context)))
+        let relaying = self.snapshots.tick(Standing::default(), &topology, &self.config, context);
+        Ok(next.min(relaying).min(self.look_for_topology(&topology, context)))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

@@ -4,7 +4,7 @@ use futures_util::FutureExt;
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::row::{self, Columns};
-use protocol::{HashSet, Key, Message, NodeId, NodeSpec, Role, TableId};
+use protocol::{ClusterVersion, HashSet, Key, Message, NodeId, NodeSpec, Role, TableId};
 use simulator::{Cluster, Dice, Settings};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -269,6 +269,16 @@ fn readers_get_fresh_snapshots_from_the_spares_while_those_die_or_become_voters(
         pass(&mut cluster, 500);
         assert!((MILLISECOND..20 * MILLISECOND).contains(&longest.get()), "{:?} in {step}", longest.get());
     }
+}
+
+#[test]
+fn a_spare_that_nobody_asks_hears_of_an_upgrade() {
+    let (mut cluster, mut spare) = (Cluster::start_at(ClusterVersion::V9), NodeId::default());
+    cluster.rearrange(|topology| spare = topology.add_node(NodeSpec::new(Role::Sequencer, "", "spare")));
+    cluster.restart_node(spare);
+    cluster.rearrange(|topology| topology.cluster_version = ClusterVersion::V10);
+    let is_update = |it: &Message| matches!(it, Message::FromRouter(FromRouter::Topology(_)));
+    assert!((0..5).any(|_| links(&mut cluster, is_update).keys().any(|[_, to]| *to == spare)));
 }
 
 #[test]
