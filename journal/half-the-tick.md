@@ -1,35 +1,47 @@
 # Half the tick
 
-**The problem.** In the target's layout a cut comes every 5 ms, because `Topology::tick` allows a router 100 µs for each of its 50 stores. A verdict and a snapshot each wait for part of a tick.
-**The decision.** A tick of 3.6 ms, with answers that share the cuts' packets.
-**The number.** In the simulator it takes the commits' p99 from 103 ms to 79, and on a bad day from 445 to 229. It also gives the sequencer's machines 70% more packets, and those already have 27,000 a second on real machines.
+**The problem.** In the target's layout a cut came every 5 ms, because `Topology::tick` allowed a router 100 µs for each of its 50 stores. A verdict and a snapshot each wait for part of a tick.
+**The decision.** The tick there is 3.6 ms, and answers to requests for snapshots share the cuts' packets.
+**The number.** In the simulator a tick of 3.2 ms takes a commit's p99 from 46.6 ms to 42.9, for a tenth more packets at a follower. Half the tick alone gave 41.4, for four fifths more.
 
-## What the patch does
+## The first figure was wrong
 
-- The tick allows a router 30 µs for each store and 70 for each machine, since the switch puts the batches for one machine in one packet. It no longer grows beyond 2.5 ms for gateways, which the sequencer allows for by itself.
-- A machine's stores choose the same router, so that each cut is one packet to that machine and not two.
-- A journal's batches stay 2.4 ms apart, so that its leader's machine does not send twice as many.
+The simulator had said that half the tick takes the commits' p99 from 103 ms to 79. But its fans never earned [a pass](the-pass.md), so each asked for four snapshots where a real one asks for one.
+Each thread also learned alone, fans prepared their first statements in the middle of the sale, and the slowest waited for a connection. With those mended the p99 is 47 ms, and half the tick gains a tenth.
 
-## What each part gains
+Its count of packets lacked TCP's acknowledgements. It now adds one for every second packet that goes unanswered on a direct link.
 
-From `contention --ordinary-role --gateways 56 --buyers 23 --scale 30 --seconds 2`, once each, with a commit that waits for no second sync. Packets are the most at one machine, without TCP's acknowledgements.
+## Each step
 
-| | commit p50 / p99, ms | refusal p99 | with `--bad-day --steered`: commit p50 / p99 | packets a second: gateway | router | sequencer | storage |
-|---|---|--:|---|--:|--:|--:|--:|
-| As it is | 42.4 / 103 | 99 | 114 / 445 | 7,319 | 9,580 | 14,550 | 5,490 |
-| One router for a machine's stores | 42.5 / 103 | 98 | 116 / 428 | 7,308 | 9,348 | 14,534 | 5,425 |
-| That, and a tick of 2.5 ms | 39.9 / 79 | 72 | 78 / 229 | 8,439 | 12,622 | 24,670 | 6,248 |
+From `contention --ordinary-role --gateways 23 --buyers 23 --threads 1 --stores 36 --scale 20 --clients 40000 --seconds 3`, once each, with the times set by hand. Each row has those above it.
 
-The p99 gains far more than the 2.5 ms of the median. We guess that the queue for contested seats multiplies it, and have not traced that. The simulator has no knee in its packets, so it cannot show the price.
+| | commit p50 / p99, ms | refusal p99 | packets a second: follower | leader | router |
+|---|---|--:|--:|--:|--:|
+| A tick of 5 ms | 26.6 / 46.6 | 43.8 | 19,000 | 15,900 | 9,900 |
+| 2.5 ms | 23.0 / 41.4 | 39.4 | 33,800 | 22,300 | 13,300 |
+| Every answer shares a cut's packet | 23.8 / 42.4 | 39.7 | 25,700 | 22,200 | 13,200 |
+| The oldest fresh cut is the snapshot | 23.8 / 42.0 | 39.3 | 25,700 | 22,200 | 13,200 |
+| Routers report once for each cut, not twice | 24.1 / 42.6 | 39.7 | 25,800 | 18,600 | 12,600 |
+| In place of the last row, a tick of 3.2 ms | 24.8 / 42.9 | 40.8 | 20,700 | 19,200 | 11,800 |
 
-One router for each machine saves only 2% here, where a shard has six storage machines. With 150 machines it should halve a router's 50 peers, if a machine's stores are of one shard. That was not tried.
+- **An answer that travels alone costs two packets,** since the cut that follows it draws an acknowledgement. With the answer in the cut's packet, and the next request sent as that arrives, a gateway costs a follower two packets for each cut.
+  So each listener adds 125 µs to the least tick, and as many are answered at once as the tick then has room for. With 40 buying gateways, as on [the bad day](where-the-time-goes.md), that holds them to 16,000 a second, where a follower had 32,000 in all.
+- **An answer that waits for a cut would make the snapshot needlessly new,** and the next lookups would wait for the stream. So the snapshot is the oldest cut that the replies allow. With starved routers that gave 25.7 / 60.4 ms in place of 26.1 / 60.9.
+- **The tick is longer than the sequencer needs,** because real routers were at three quarters of their thread with 22,000 batches a second. It allows them 60 µs for each store and 70 for each machine, whose stores now share a router.
+- Neither batches on the beat nor journals' batches 1.25 ms apart made a difference of more than 0.8 ms.
 
-## One batch for a machine's stores was not built
+## A follower that stalls
 
-The batches for one machine already share a packet. One shared *message* would spare the router only their encoding, and needs a process that divides it again.
-In [a trial](small-trials-for-0.5.md) each router sent 10,000 batches a second and took 0.28 of a core for everything, so a batch costs under 28 µs. Packets bind first.
+A snapshot needs both followers or the leader, and a request went to the leader only after 10 ms. Now it does as soon as one follower has pushed two cuts and the other none.
+With `--bad-day --starved-roles sequencer --seed 3` and no placement, that took commits from 26.1 / 51.1 ms to 25.6 / 48.6.
 
-## Next steps
+The same run showed the leader with 35,000 packets a second, with the change or without, since all gateways had chosen it in place of a starved follower. A gateway that leans on the leader now asks half as often.
+That and a tick of 2.9 ms gave 25,500 packets, and 28.0 / 51.7 ms. The simulator has no knee, so it shows only the price.
 
-1. Compare the two ticks on real machines, in turns, and watch the sequencer's packets.
-2. If those pass the knee, keep the rounds of snapshots at 5 ms while cuts come at 2.5. A gateway asks once for each cut, which is probably about half of the increase.
+## Not built
+
+| | why not |
+|---|---|
+| The followers take turns at pushing cuts | With acknowledgements it needs as many packets, and each cut has only one way to come |
+| Spares fan the cuts out | It adds a hop to every verdict, which is more than the tick gains |
+| One shared message for a machine's stores | Their batches already share a packet, and a process would have to divide it again |
