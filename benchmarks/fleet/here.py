@@ -102,11 +102,11 @@ def nodes(role=None):
 
 
 class Metrics:
-    """Reads the pages of this host's nodes, which listen on consecutive ports in the order of the plan."""
+    """Reads the pages of this host's nodes."""
 
     def __init__(self):
-        counts = re.findall(r"(\w+) = (\d+)", re.search(rf'"{re.escape(NAME)}".*run = (.*)', PLAN.read_text())[1])
-        self.roles = dict(enumerate((role for role, count in counts for _ in range(int(count))), port("first_node")))
+        self.nodes: dict[int, str] = {}
+        self.ports: dict[int, str] = {}
         self.switch = port("first_node") - 1
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         if CREDENTIALS:
@@ -114,6 +114,17 @@ class Metrics:
             tls.load_verify_locations(Path(CREDENTIALS, "authority.pem"))
             tls.load_cert_chain(Path(CREDENTIALS, "node.pem"), Path(CREDENTIALS, "node.key"))
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+
+    @property
+    def roles(self) -> dict[int, str]:
+        """By port. The plan cannot tell, since a node that placement has moved here takes a new one."""
+        if (running := nodes()) != self.nodes or len(self.ports) < len(running):
+            sockets = subprocess.run(["ss", "-ltnpH"], capture_output=True, text=True, check=False).stdout.splitlines()
+            owners = ((line.split()[3], int(pid)) for line in sockets for pid in re.findall(r"pid=(\d+)", line))
+            ports = {int(address.rpartition(":")[2]): running[pid] for address, pid in owners if pid in running}
+            others = {port(kind) for kind in ("clients", "balancer")}
+            self.nodes, self.ports = running, {number: role for number, role in ports.items() if number not in others}
+        return self.ports
 
     def read(self, port):
         """Empty if the node does not answer. Of the labels, only a stage or a histogram's bound is kept."""
