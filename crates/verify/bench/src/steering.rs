@@ -8,19 +8,23 @@
 //! that was in force when he meant to arrive, so a part cannot shed a backlog. The parts learn of a change at
 //! slightly different times, so the total offered is right only on average.
 
-use std::sync::{Arc, RwLock, Weak};
+use std::sync::{Arc, Mutex, RwLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::time::{MissedTickBehavior, interval_at};
 
 use crate::arguments::Client;
 
 /// The most that one part takes, in equal shares of its pool.
 const MAX_SHARE: f64 = 2.0;
-const ASK_EVERY: Duration = Duration::from_millis(500);
+/// As often as `deploy/haproxy.cfg` asks.
+const ASK_OWN_EVERY: Duration = Duration::from_millis(250);
+/// Their weights count only in the mean, and every part asks all of them.
+const ASK_OTHERS_EVERY: Duration = Duration::from_millis(500);
 /// A gateway that takes longer to answer has no weight.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,10 +49,14 @@ impl Steering {
         );
         let own = &gateways[part.index as usize];
         let buyers_share = client.buyers_share();
-        weights(own, buyers_share).await.with_context(|| format!("asking {own} for its weight"))?;
+        Gateway::new(own, buyers_share)
+            .weights()
+            .await
+            .with_context(|| format!("asking {own} for its weight"))?;
         let steering = Arc::new(Steering { buyers_share, ..Steering::default() });
         let pool = client.parts_for(client.part_for(true).is_some());
-        let gateways = gateways[pool.start as usize..pool.end as usize].to_vec();
+        let addresses = gateways[pool.start as usize..pool.end as usize].iter();
+        let gateways = addresses.map(|address| Gateway::new(address, buyers_share)).collect();
         tokio::spawn(follow(Arc::downgrade(&steering), gateways, (part.index - pool.start) as usize));
         Ok(Some(steering))
     }
@@ -67,17 +75,28 @@ impl Steering {
     }
 }
 
-async fn follow(steering: Weak<Steering>, gateways: Vec<String>, own: usize) {
-    while let Some(steering) = steering.upgrade() {
-        // The questions are spread over time, since a burst of connections would hold up the sale's own packets.
-        let ask = async |(index, gateway): (usize, &String)| {
-            tokio::time::sleep(ASK_EVERY * (index as u32 + 1) / gateways.len() as u32).await;
-            weights(gateway, steering.buyers_share).await.unwrap_or_default()
-        };
-        let answers = join_all(gateways.iter().enumerate().map(ask)).await;
-        let shares = [0, 1].map(|kind| share(&Vec::from_iter(answers.iter().map(|both| both[kind])), own));
-        steering.shares.write().expect("no thread panics").push((Instant::now(), shares));
-    }
+async fn follow(steering: Weak<Steering>, gateways: Vec<Gateway>, own: usize) {
+    let (count, steering) = (gateways.len(), &steering);
+    let answers = &Mutex::new(vec![None; count]);
+    let watch = |(index, mut gateway): (usize, Gateway)| async move {
+        // The questions are spread over time, since a burst of them would hold up the sale's own packets.
+        let first = tokio::time::Instant::now() + ASK_OTHERS_EVERY * index as u32 / count as u32;
+        let mut turns = interval_at(first, if index == own { ASK_OWN_EVERY } else { ASK_OTHERS_EVERY });
+        turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        while let (_, Some(steering)) = (turns.tick().await, steering.upgrade()) {
+            let weights = gateway.weights().await.unwrap_or_default();
+            let mut answers = answers.lock().expect("no thread panics");
+            answers[index] = Some(weights);
+            if index == own
+                && let Some(all) = answers.iter().copied().collect::<Option<Vec<[f64; 2]>>>()
+            {
+                let shares =
+                    [0, 1].map(|kind| share(&Vec::from_iter(all.iter().map(|both| both[kind])), own));
+                steering.shares.write().expect("no thread panics").push((Instant::now(), shares));
+            }
+        }
+    };
+    join_all(gateways.into_iter().enumerate().map(watch)).await;
 }
 
 fn share(weights: &[f64], own: usize) -> f64 {
@@ -85,18 +104,47 @@ fn share(weights: &[f64], own: usize) -> f64 {
     if mean > 0.0 { weights[own] / mean } else { 1.0 }
 }
 
-/// For readers, and for writers.
-async fn weights(gateway: &str, buyers_share: Option<f64>) -> Result<[f64; 2]> {
-    let query = buyers_share.map_or(String::new(), |share| format!("?writers={}", 100.0 * share));
-    let ask = async {
-        let (mut socket, mut response) = (TcpStream::connect(gateway).await?, String::new());
-        socket.write_all(format!("GET /weights{query} HTTP/1.0\r\n\r\n").as_bytes()).await?;
-        socket.read_to_string(&mut response).await?;
-        let (_, body) = response.split_once("\r\n\r\n").context("the answer is not HTTP")?;
-        let (readers, writers) = body.trim().split_once(' ').unwrap_or((body.trim(), body.trim()));
+/// A gateway's port for balancers.
+struct Gateway {
+    address: String,
+    request: String,
+    /// A new one for each question would take three times the packets.
+    connection: Option<BufReader<TcpStream>>,
+}
+
+impl Gateway {
+    fn new(address: &str, buyers_share: Option<f64>) -> Gateway {
+        let query = buyers_share.map_or(String::new(), |share| format!("?writers={}", 100.0 * share));
+        let request = format!("GET /weights{query} HTTP/1.0\r\nConnection: keep-alive\r\n\r\n");
+        Gateway { address: address.to_owned(), request, connection: None }
+    }
+
+    /// For readers, and for writers.
+    async fn weights(&mut self) -> Result<[f64; 2]> {
+        let ask = async {
+            // The gateway hangs up after a few seconds.
+            if let Some(connection) = self.connection.take()
+                && let Ok(weights) = self.ask(connection).await
+            {
+                return Ok(weights);
+            }
+            self.ask(BufReader::new(TcpStream::connect(&self.address).await?)).await
+        };
+        tokio::time::timeout(TIMEOUT, ask).await?
+    }
+
+    async fn ask(&mut self, mut connection: BufReader<TcpStream>) -> Result<[f64; 2]> {
+        connection.write_all(self.request.as_bytes()).await?;
+        let mut response = String::new();
+        // The body is one line.
+        while !response.contains("\r\n\r\n") || response.ends_with("\r\n\r\n") {
+            ensure!(connection.read_line(&mut response).await? > 0, "the answer is not HTTP");
+        }
+        let body = response.lines().last().unwrap_or_default();
+        let (readers, writers) = body.split_once(' ').unwrap_or((body, body));
+        self.connection = Some(connection);
         Ok([readers.parse::<u8>()?.into(), writers.parse::<u8>()?.into()])
-    };
-    tokio::time::timeout(TIMEOUT, ask).await?
+    }
 }
 
 #[cfg(test)]
@@ -109,6 +157,27 @@ mod tests {
             let total: f64 = (0..5).map(|own| share(&weights, own)).sum();
             assert!((total - 5.0).abs() < 1e-9, "{weights:?} make {total}");
         }
+    }
+
+    #[test]
+    fn a_connection_serves_until_the_gateway_hangs_up() {
+        use runtime::http::{self, Page, StatusCode};
+        runtime::block_on(async {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut gateway = Gateway::new(&listener.local_addr().unwrap().to_string(), None);
+            for number in 1..=2u8 {
+                let serve = async {
+                    let page = |_: &_| Page::text(StatusCode::OK, format!("{number} 7"));
+                    http::answer(b"", listener.accept().await.unwrap().0, page).await
+                };
+                tokio::select! {
+                    _ = serve => panic!("the connection was closed"),
+                    answers = async { [gateway.weights().await, gateway.weights().await] } => {
+                        assert_eq!(answers.map(Result::unwrap), [[number.into(), 7.0]; 2])
+                    }
+                }
+            }
+        })
     }
 
     #[test]
