@@ -18,6 +18,7 @@
 //! Invariant: a caller can close only connections that come from its own address, and none in a transaction.
 
 mod fullness;
+mod gathering;
 mod load;
 mod pools;
 mod probe;

@@ -20,7 +20,7 @@ use tokio::time::{MissedTickBehavior, interval_at};
 use crate::arguments::Client;
 
 /// The most that one part takes, in equal shares of its pool.
-const MAX_SHARE: f64 = 2.0;
+const MAX_SHARE: f64 = 3.0;
 /// As often as `deploy/haproxy.cfg` asks.
 const ASK_OWN_EVERY: Duration = Duration::from_millis(250);
 /// Their weights count only in the mean, and every part asks all of them.

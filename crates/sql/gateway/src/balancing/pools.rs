@@ -11,8 +11,9 @@ use std::time::Duration;
 
 /// A gateway outside the writers' pool counts as delayed by this much more, as a part of its delay.
 const OUTSIDERS_HANDICAP: f64 = 0.5;
-/// One that leads no journal counts as delayed this many times as much, since its commits take a round trip more.
-const WITHOUT_JOURNAL: f64 = 2.0;
+/// One that leads no journal counts as delayed by this much more, since its commits take a round trip more. That costs them as
+/// much as a host that withholds a tenth of the time.
+const WITHOUT_JOURNAL: Duration = Duration::from_millis(5);
 /// This is added to every delay, so that differences between small ones count for little.
 const BASE_DELAY: Duration = Duration::from_millis(1);
 /// A probe's delay also depends on whom it happens to ask, and on how busy the gateway is. The machine's lateness follows only
@@ -63,11 +64,10 @@ impl Membership {
         let mean =
             self.mean_delay.map_or(delay, |mean| mean.mul_f64(1.0 - SMOOTHING) + delay.mul_f64(SMOOTHING));
         self.mean_delay = Some(mean);
-        let handicap = (1.0 + OUTSIDERS_HANDICAP * (1.0 - for_writers))
-            * (1.0 + 2.0 * load)
-            * if machine.leads_journal { 1.0 } else { WITHOUT_JOURNAL };
+        let handicap = (1.0 + OUTSIDERS_HANDICAP * (1.0 - for_writers)) * (1.0 + 2.0 * load);
+        let detour = if machine.leads_journal { Duration::ZERO } else { WITHOUT_JOURNAL };
         // The peers are told whole microseconds, and must rank alike.
-        Some(Duration::from_micros((BASE_DELAY + mean).mul_f64(handicap).as_micros() as u64))
+        Some(Duration::from_micros(((BASE_DELAY + mean).mul_f64(handicap) + detour).as_micros() as u64))
     }
 
     /// To be called at each review.

@@ -1,16 +1,17 @@
-//! A gateway's two weights, for clients that read and for clients that write. Each falls for three reasons:
+//! A gateway's two weights, for clients that read and for clients that write. Each falls for these reasons:
 //!
 //! - **Starvation.** Its [probes](super::probe) are delayed far more than other gateways'. That may take all the weight.
 //!   Writers leave sooner, because others wait for their locks.
 //! - **Load.** Its [own requests](super::load) wait longer than other gateways'. Weight then ebbs until they no longer do.
 //! - **[Fullness](super::fullness).** It has no room left, and others have. That takes weight from readers only.
+//! - **[Gathering](super::gathering).** The gateways choose their pools, and calmer ones have room for its clients.
 //!
-//! Invariant: a gateway that is no slower than the median of those it hears heads for full weight. So where
+//! Invariant: a gateway that is no slower than the median of those it hears loses no weight for starvation or load. So where
 //! all are starved alike nobody moves, and about half of the gateways always keep their clients.
 //!
 //! Invariant: the gateways that one hears give up a quarter of their weight at most, or one gateway's if that is more.
 //! So nobody gets much over a third more than an equal share, and steering does not topple the calm ones. From readers they
-//! withhold even less if the others have no room for that. Only what a full gateway sheds comes on top.
+//! withhold even less if the others have no room for that. Only gathering and what a full gateway sheds come on top.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use protocol::message::admin::Admin;
 use protocol::{Context, NodeId, Report, Role, Time, Topology, timing};
 
 use super::fullness::{self, Fullness};
+use super::gathering::{self, Member};
 use super::load::RecentWaits;
 use super::pools::{Candidate, Machine, Membership};
 use super::probe::Prober;
@@ -26,6 +28,7 @@ use super::probe::Prober;
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
 const FULLNESS_METRIC: &str = "gateway_fullness_percent";
 const WEIGHT_METRIC: &str = "gateway_weight_percent";
+const POOL_METRIC: &str = "gateway_writers_pool_percent";
 const SCORE_METRIC: &str = "gateway_pool_score_microseconds";
 /// Gateways compare themselves within teams. Unless there are fewer in all, each has this many or more, and under twice as many.
 /// In smaller teams the calm machines fall unevenly, and more gateways serve both pools.
@@ -53,6 +56,10 @@ const MAX_EXCESS: f64 = 0.5;
 /// Its clients may simply ask for more, or be further from the data, so load alone never takes more than this.
 const MAX_LOAD_PENALTY: f64 = 0.5;
 const MAX_WITHHELD: f64 = 0.25;
+/// What a gateway has withheld for gathering returns by this much in a review.
+const RETURNING_STEP: f64 = 0.25;
+/// What a calm machine has. It stands in where another process than the gateway measures.
+const CALM: Duration = Report::STARVED.checked_div(4).unwrap();
 /// Gateways whose delays are within this multiple of each other share what may be withheld.
 const CLEARLY_WORSE: f64 = 1.4;
 
@@ -90,11 +97,20 @@ struct Figures {
     fullness: f64,
     /// The part of the full weight for readers that it does withhold.
     withheld: f64,
+    lateness: Duration,
+    /// See [`Membership::for_writers`].
+    for_writers: Option<f64>,
 }
 
 impl Figures {
     fn as_candidate(&self, id: NodeId) -> Option<Candidate> {
         Some(Candidate { id, score: self.score?, capacity: 1.0 - self.withheld })
+    }
+
+    /// The writers' pool shrinks with the readers', so what is withheld from readers concerns the whole team.
+    fn as_member(&self, id: NodeId, clients: Clients) -> Option<Member> {
+        let (part, penalty) = ([1.0, self.for_writers?][clients as usize], self.penalties[clients as usize]);
+        Some(Member { id, lateness: self.lateness, fullness: self.fullness, part, penalty })
     }
 
     fn is_clearly_worse(&self, other: &Figures) -> bool {
@@ -154,6 +170,8 @@ pub struct Weight {
     fullness: Fullness,
     /// The part of the weight for readers that it sheds for being full.
     shed: f64,
+    /// The part of each weight that it leaves to calmer gateways.
+    gathered: [f64; 2],
     /// As of when the peers were last asked.
     own: Figures,
     /// What each peer that was ready said, and when.
@@ -203,12 +221,14 @@ impl Weight {
         }
         if context.now >= self.review_at {
             self.review_at = context.now + REVIEW_EVERY;
+            let machine = machine_of(topology, context.me);
+            self.own.lateness = machine.lateness;
             self.review(context.now);
             let (workers, connections) = workers();
             let in_two_pools = self.membership.writers_share.map(|_| connections);
             self.own.fullness = self.fullness.sample(&workers, in_two_pools, context.now);
             let waits = Clients::BOTH.map(|it| self.recent_waits[it as usize].sample(it, &workers));
-            self.measure(context.me, self.prober.delay(), waits, machine_of(topology, context.me));
+            self.measure(context.me, self.prober.delay(), waits, machine);
             peers(topology, context.me).for_each(|peer| context.send(peer, Admin::Inspect));
         }
         self.prober.tick(topology, context).min(self.review_at)
@@ -222,7 +242,7 @@ impl Weight {
         waits: [Option<Duration>; 2],
         machine: Machine,
     ) {
-        (self.me, self.own.delay) = (me, delay);
+        (self.me, self.own.delay, self.own.lateness) = (me, delay, machine.lateness);
         self.own.withheld = 1.0 - f64::from(self.percent(Clients::Readers)) / 100.0;
         // Waits compare only within a pool.
         self.own.waits = Clients::BOTH.map(|it| waits[it as usize].filter(|_| self.part_for(it) > 0.0));
@@ -244,6 +264,8 @@ impl Weight {
             score: report.metric(SCORE_METRIC).map(Duration::from_micros),
             fullness: report.metric(FULLNESS_METRIC).unwrap_or(0) as f64 / 100.0,
             withheld: 1.0 - report.metric(WEIGHT_METRIC).unwrap_or(100) as f64 / 100.0,
+            lateness: report.lateness().unwrap_or(CALM),
+            for_writers: report.metric(POOL_METRIC).map(|percent| percent as f64 / 100.0),
             waits: of_both("recent_wait_microseconds").map(|micros| micros.map(Duration::from_micros)),
             penalties: of_both("penalty_percent").map(|percent| percent.unwrap_or(0) as f64 / 100.0),
         };
@@ -257,10 +279,7 @@ impl Weight {
         let mut metrics = vec![
             (DELAY_METRIC.to_owned(), micros(self.prober.delay().or(self.own.delay))),
             (SCORE_METRIC.to_owned(), micros(self.own.score)),
-            (
-                "gateway_writers_pool_percent".to_owned(),
-                self.membership.for_writers().map(|it| (it * 100.0).round() as u64),
-            ),
+            (POOL_METRIC.to_owned(), self.membership.for_writers().map(|it| (it * 100.0).round() as u64)),
             (FULLNESS_METRIC.to_owned(), Some((self.own.fullness * 100.0).round() as u64)),
             (WEIGHT_METRIC.to_owned(), Some(self.percent(Clients::Readers).into())),
             ("gateway_writers_weight_percent".to_owned(), Some(self.percent(Clients::Writers).into())),
@@ -296,6 +315,7 @@ impl Weight {
             let peers = self.peers.iter().filter_map(|(id, (figures, _))| figures.as_candidate(*id));
             self.membership.take_place(me, &Vec::from_iter(peers));
         }
+        self.own.for_writers = self.membership.for_writers();
         let room = fullness::room(all.iter().map(|it| it.fullness));
         let usual_fullness =
             median(all.iter().map(|it| Some((it.fullness * 100.0).round() as u64))).unwrap_or(0);
@@ -332,6 +352,12 @@ impl Weight {
             self.own.penalties[index] = wanted;
             self.withheld[index] =
                 wanted * ((allowed - by_worse) / by_equals.max(f64::EPSILON)).clamp(0.0, 1.0);
+
+            let team = self.peers.iter().map(|(id, (it, _))| (*id, it)).chain([(self.me, &self.own)]);
+            let members = team.filter_map(|(id, it)| it.as_member(id, clients));
+            self.gathered[index] =
+                gathering::withheld(self.me, clients, members).max(self.gathered[index] - RETURNING_STEP);
+            self.withheld[index] = self.withheld[index].max(self.gathered[index]);
         }
         let withheld = &mut self.withheld[Clients::Readers as usize];
         *withheld += (1.0 - *withheld) * self.shed;
@@ -360,8 +386,7 @@ fn machine_of(topology: &Topology, gateway: NodeId) -> Machine {
     let mut leaders = topology.journals.values().filter_map(|journal| journal.replicas.first());
     Machine {
         leads_journal: leaders.any(|leader| machine(leader) == machine(&gateway)),
-        // If another process measures it, this is what a calm machine has.
-        lateness: runtime::machine_lateness().unwrap_or(Report::STARVED / 4),
+        lateness: runtime::machine_lateness().unwrap_or(CALM),
     }
 }
 
@@ -385,6 +410,7 @@ mod tests {
         /// The same for readers, and how full each gateway would be with an equal share of them.
         for_readers: Vec<Vec<u8>>,
         fullness_at_equal_share: Vec<f64>,
+        lateness_micros: Vec<u64>,
     }
 
     impl Fleet {
@@ -394,6 +420,7 @@ mod tests {
                 history: vec![vec![100; count]; 3],
                 for_readers: vec![vec![100; count]; 3],
                 fullness_at_equal_share: vec![0.0; count],
+                lateness_micros: vec![0; count],
             }
         }
 
@@ -415,15 +442,16 @@ mod tests {
                     let (delay, wait) = figures(index, f64::from(followed[index]) / mean);
                     let [delay, wait] = [delay, wait].map(|ms| Some(Duration::from_secs_f64(ms / 1e3)));
                     gateway.own.fullness = offered[index].min(1.0);
+                    let micros = self.lateness_micros[index];
                     gateway.measure(
                         NodeId(index as u64),
                         delay,
                         [wait; 2],
-                        Machine { leads_journal: true, lateness: Duration::ZERO },
+                        Machine { leads_journal: true, lateness: Duration::from_micros(micros) },
                     );
                     reports.push(Report {
                         ready: true,
-                        metrics: gateway.metrics().collect(),
+                        metrics: gateway.metrics().chain([(Report::LATENESS.to_owned(), micros)]).collect(),
                         ..Report::default()
                     });
                 }
@@ -579,6 +607,41 @@ mod tests {
             let last = fleet.for_readers.last().unwrap();
             assert!(weights.contains(&last[0]) && last[3..] == [100; 9], "{last:?} at {fullness}");
         }
+    }
+
+    /// The lateness of a team's machines on a day when the median host withheld a third of the time that was wanted.
+    const BAD_DAY: [u64; 20] = [
+        100, 120, 140, 180, 220, 280, 340, 400, 460, 520, 560, 600, 660, 720, 800, 880, 960, 1100, 1250, 1800,
+    ];
+
+    #[test]
+    fn clients_gather_on_the_calmest_gateways_as_far_as_those_have_room() {
+        for (fullness, idle) in [(0.3, 8), (0.5, 4), (0.7, 0)] {
+            let mut fleet = Fleet { fullness_at_equal_share: vec![fullness; 20], ..Fleet::of(20) };
+            fleet.lateness_micros = BAD_DAY.to_vec();
+            fleet.run(3, |_, _| (1.0, 5.0));
+            let [readers, writers] = fleet.pools(40, &[3.0; 20]);
+            let idle_ones = Vec::from_iter((0..20).filter(|&it| readers[it] + writers[it] == 0));
+            assert_eq!(idle_ones, Vec::from_iter(20 - idle..20), "{readers:?} and {writers:?} at {fullness}");
+            assert!(writers[10..] == [0; 10] && writers[..4] == [100; 4], "{writers:?} at {fullness}");
+            let most = (0..43).flat_map(|review| fleet.offered(review)).fold(0.0, f64::max);
+            assert!(most <= fullness.max(0.66), "{most} is offered, from {fullness}");
+        }
+    }
+
+    #[test]
+    fn writers_leave_a_machine_in_the_review_that_finds_it_late() {
+        let mut fleet = Fleet { lateness_micros: vec![100; 20], ..Fleet::of(20) };
+        assert_eq!(fleet.pools(8, &[3.0; 20])[1][..10], [100; 10]);
+        fleet.lateness_micros[0] = 450;
+        assert_eq!(fleet.pools(1, &[3.0; 20])[1][..2], [0, 100]);
+    }
+
+    #[test]
+    fn machines_that_are_about_as_late_gather_nothing() {
+        let lateness_micros = (0..20).map(|index| 900 + 5 * index).collect();
+        let [readers, writers] = Fleet { lateness_micros, ..Fleet::of(20) }.pools(20, &[3.0; 20]);
+        assert!((0..20).all(|it| readers[it] + writers[it] == 100), "{readers:?} and {writers:?}");
     }
 
     #[test]
