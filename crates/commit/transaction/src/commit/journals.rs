@@ -9,6 +9,9 @@
 //! the gateway's own machine. If there are several, they work in *shifts*, which all threads tell by their clocks: a batch
 //! costs the same however few entries it has, so one busy journal is cheaper than three.
 //!
+//! Each further peer costs packets, unless the gateway's other threads have it too. So they all try the same strangers at the
+//! same moments, and break ties among journals elsewhere by the same *rank*.
+//!
 //! A machine that loses packets answers promptly most of the time. So a leader elsewhere that has fallen silent, or
 //! whose connection has broken, is *shunned* for a while, however it answers then.
 
@@ -17,15 +20,14 @@ mod link;
 use crate::Config;
 use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
-use flow::Latency;
+use flow::{Beat, Latency};
 use link::{Link, Request};
 use protocol::message::append::{Append, AppendReply, BasedAppend, KeepCut};
 use protocol::{
     AttemptId, Basis, Context, CutId, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing,
 };
-use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 /// A journal is given appends only if it has answered one of the last two surveys.
@@ -36,8 +38,12 @@ const SURVEY_INTERVAL: Duration = timing::RETRY_INTERVAL;
 const URGENT_SURVEY_INTERVAL: Duration = timing::ROUND_TRIP;
 /// So many on this machine, and so many others while a better alternative is wanted.
 const JOURNALS_SURVEYED: usize = 2;
-/// Otherwise one survey in this many tries another. A probe costs packets, and keeps an idle journal from dozing.
-const SURVEYS_PER_SEARCH: u32 = 100;
+/// Otherwise one is tried this often. A probe costs packets, and keeps an idle journal from dozing.
+const SEARCH_INTERVAL: Duration = SURVEY_INTERVAL.saturating_mul(100);
+/// On a bad day no journal is good. So after so many surveys that have searched, the next ones come only this often, for as
+/// long as the two journals in view answer.
+const EAGER_SEARCHES: u32 = 4;
+const PATIENT_SEARCH_INTERVAL: Duration = SURVEY_INTERVAL.saturating_mul(10);
 /// An alternative that costs more than this, beyond the distance, may itself be busy.
 const GOOD_COST: Duration = timing::JITTER;
 /// Long beside the differences between the clocks of a gateway's threads, which count from their starts.
@@ -60,6 +66,8 @@ pub struct Journals {
     /// Replicas of journals, each with the end of its time.
     shunned: BTreeMap<NodeId, Time>,
     surveyed: Time,
+    /// The surveys that have searched for a better journal in this [`SEARCH_INTERVAL`].
+    searches: u32,
     last_number: u64,
     /// That of this thread's commits.
     pub patience: Patience,
@@ -104,12 +112,15 @@ impl Journals {
         let now = context.now;
         let mut candidates = self.candidates(topology, config, now);
         let least = candidates.iter().map(|id| self.cost(*id, now)).min()?;
-        // With each shift, a gateway that has no leader beside it may move on. That evens out the load.
+        // With each shift, the threads of a gateway that has no leader beside it come together again.
         let stayer = self.current.filter(|(_, at)| shift_at(*at) == shift_at(now)).map(|(id, _)| id);
         let shifts = Vec::from_iter(by_shift(topology, config, now).map(|(id, _)| *id));
-        candidates.shuffle(&mut context.random);
         candidates.sort_by_key(|id| {
-            (shifts.iter().position(|it| it == id).unwrap_or(usize::MAX), Some(*id) != stayer)
+            (
+                shifts.iter().position(|it| it == id).unwrap_or(usize::MAX),
+                Some(*id) != stayer,
+                rank(*id, config, context.me),
+            )
         });
         // It takes less to keep a thread than to win it, or the noise would move it back and forth.
         let ties = |id: &JournalId| {
@@ -121,13 +132,15 @@ impl Journals {
         {
             self.alternative = Some(last).filter(|last| *last != chosen);
         }
-        self.choose_alternative(topology, config, now);
+        self.choose_alternative(topology, config, context);
         Some(chosen)
     }
 
-    /// One that is as good as any is kept, since each further peer costs packets.
-    fn choose_alternative(&mut self, topology: &Topology, config: &Config, now: Time) {
+    /// Takes the most preferred of those that are as good as any.
+    fn choose_alternative(&mut self, topology: &Topology, config: &Config, context: &Context) {
+        let now = context.now;
         let mut others = self.candidates(topology, config, now);
+        others.sort_by_cached_key(|id| rank(*id, config, context.me));
         others.retain(|id| self.current.is_none_or(|(current, _)| current != *id));
         let cheapest = others.iter().copied().min_by_key(|id| self.cost(*id, now));
         let is_as_good = |id: &JournalId| {
@@ -135,7 +148,7 @@ impl Journals {
             others.contains(id) && self.cost(*id, now) <= least + margin(least) / 2
         };
         let local = by_shift(topology, config, now).map(|(id, _)| *id);
-        self.alternative = local.chain(self.alternative).find(is_as_good).or(cheapest);
+        self.alternative = local.chain(others.iter().copied()).find(is_as_good);
     }
 
     /// Those that can be used, without the shunned unless all are.
@@ -234,12 +247,12 @@ impl Journals {
         let now = context.now;
         let any_awake = self.current.is_some_and(|(id, _)| self.is_awake(id, now));
         let interval = if any_awake { SURVEY_INTERVAL } else { URGENT_SURVEY_INTERVAL };
-        if now >= self.surveyed + interval {
-            self.surveyed = now;
+        if now >= Beat::next_after(self.surveyed, interval) {
+            let last = std::mem::replace(&mut self.surveyed, now);
             self.journals.retain(|id, _| topology.journals.contains_key(id));
             self.shunned.retain(|_, until| now < *until);
-            self.choose_alternative(topology, config, now);
-            for id in self.worth_asking(topology, config, context) {
+            self.choose_alternative(topology, config, context);
+            for id in self.worth_asking(last, topology, config, context) {
                 let journal = self.journals.entry(id).or_default();
                 // Between regions an answer takes two trips: to the leader, and from there to a follower.
                 let longest = config.ask_again_after.saturating_add(topology.distance.saturating_mul(2));
@@ -255,24 +268,37 @@ impl Journals {
                 }
             }
         }
-        self.surveyed + interval
+        Beat::next_after(self.surveyed, interval)
     }
 
-    /// The two that are in view, those on this machine, and some others if a better one may be needed.
-    fn worth_asking(&self, topology: &Topology, config: &Config, context: &mut Context) -> Vec<JournalId> {
+    /// The two that are in view, those on this machine, and some others if a better one may be needed. The `last` survey
+    /// was then.
+    fn worth_asking(
+        &mut self,
+        last: Time,
+        topology: &Topology,
+        config: &Config,
+        context: &Context,
+    ) -> Vec<JournalId> {
         let now = context.now;
+        let has_begun = |interval| now >= Beat::next_after(last, interval);
         let in_view = [self.current.map(|(id, _)| id), self.alternative];
-        let is_good = |id: JournalId| {
-            self.is_usable(id, topology, now)
-                && !self.is_shunned(id, topology, config, now)
-                && self.cost(id, now) <= GOOD_COST + topology.distance.saturating_mul(2)
+        let is_sound = |id| self.is_usable(id, topology, now) && !self.is_shunned(id, topology, config, now);
+        let is_good = |id| self.cost(id, now) <= GOOD_COST + topology.distance.saturating_mul(2);
+        let are_sound = in_view.iter().all(|id| id.is_some_and(is_sound));
+        let are_good = are_sound && in_view.into_iter().flatten().all(is_good);
+        let searches = if has_begun(SEARCH_INTERVAL) { 0 } else { self.searches };
+        self.searches = searches.saturating_add((!are_good).into());
+        let strangers = match are_good {
+            true => usize::from(has_begun(SEARCH_INTERVAL)),
+            false if !are_sound || searches < EAGER_SEARCHES => JOURNALS_SURVEYED,
+            false => usize::from(has_begun(PATIENT_SEARCH_INTERVAL)),
         };
-        let strangers = match in_view.map(|id| id.is_some_and(is_good)) {
-            [true, true] => usize::from(context.random.random_ratio(1, SURVEYS_PER_SEARCH)),
-            _ => JOURNALS_SURVEYED,
-        };
-        let open = topology.journals.iter().filter(|(_, spec)| spec.open).map(|(id, _)| *id);
-        let mut asked = open.choose_multiple(&mut context.random, strangers);
+        let open = topology.journals.iter().filter(|(_, spec)| strangers > 0 && spec.open);
+        let mut asked = Vec::from_iter(open.map(|(id, _)| *id));
+        let moment = Beat::next_after(now, URGENT_SURVEY_INTERVAL).micros;
+        asked.sort_by_cached_key(|id| rank((*id, moment), config, context.me));
+        asked.truncate(strangers);
         asked.extend(by_shift(topology, config, now).take(JOURNALS_SURVEYED).map(|(id, _)| *id));
         asked.extend(in_view.into_iter().flatten().filter(|id| self.is_usable(*id, topology, now)));
         asked
@@ -353,6 +379,11 @@ fn is_here(node: NodeId, topology: &Topology, config: &Config) -> bool {
 
 fn shift_at(time: Time) -> u64 {
     time.micros / SHIFT.as_micros() as u64
+}
+
+/// A random number for `what`, which is the same on all threads of a machine.
+fn rank(what: impl std::hash::Hash, config: &Config, me: NodeId) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((config.machine.as_ref().ok_or(me), what))
 }
 
 /// Whether the replica that should lead the journal is on our machine.
