@@ -5,12 +5,13 @@
 //!
 //! Every gateway makes the same choice, and routers and storage pay for each one's copy. So the more gateways there
 //! are, the smaller and quieter a table must be. A gateway that only reads learns how often a table changes by following
-//! it, so many gateways take turns at that.
+//! it, so many gateways take turns at that. Even a table that never changes costs a batch from each shard for each cut.
 
 use crate::{Config, Usage};
 use flow::Backoff;
 use protocol::{TableId, Time, limits};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Applying this many changes costs about as much processor time as one lookup at storage.
 const CHANGES_PER_LOOKUP: u64 = 4;
@@ -28,6 +29,10 @@ const ASSUMED_SUCCESSES: u64 = 8;
 /// A table that was not worth following is left alone for this many reviews, and each further time for twice as long,
 /// up to the square of it.
 const FIRST_BAN_REVIEWS: u32 = 32;
+/// Each gateway beyond the few lengthens a ban by half of that, but not beyond this.
+const LONGEST_BAN: Duration = Duration::from_secs(600);
+/// For each such gateway, a table that is seldom read must be read on this many more occasions in a minute.
+const OCCASIONS_PER_GATEWAY: u64 = 8;
 
 /// A table that changes too often is given up within so many reviews.
 const REVIEWS_OF_A_TRIAL: u32 = 3;
@@ -40,6 +45,8 @@ pub struct Policy {
     reviews: u32,
     /// Until the next at which any may be.
     reviews_to_wait: u32,
+    /// How many gateways there are beyond the few.
+    others: u32,
 }
 
 /// Its counts of lookups and changes are of about the last second: each review takes an eighth off them.
@@ -75,8 +82,9 @@ impl Table {
 
     /// Whether it has been read on so many `occasions` in the last minute or so, and has hardly changed. Most of an
     /// application's tables are like that, and are never read often.
-    fn is_quiet_and_in_use(&self, occasions: u64) -> bool {
-        self.lasting_reads as u64 >= occasions && self.lasting_changes as u64 <= NEGLIGIBLE_CHANGES
+    fn is_quiet_and_in_use(&self, occasions: u64, others: u32) -> bool {
+        self.lasting_reads as u64 >= occasions + OCCASIONS_PER_GATEWAY * u64::from(others)
+            && self.lasting_changes as u64 <= NEGLIGIBLE_CHANGES
     }
 
     /// How much memory it would take for every lookup to hit, by the more hopeful of two extrapolations. Hits show
@@ -89,9 +97,10 @@ impl Table {
         extrapolate(self.usage.hits, self.usage.lookups()).min(extrapolate(self.closing_fills, self.fills))
     }
 
-    fn ban(&mut self, table: TableId, reason: &str, config: &Config, now: Time) {
+    fn ban(&mut self, table: TableId, reason: &str, others: u32, config: &Config, now: Time) {
         let first = config.review_interval * FIRST_BAN_REVIEWS;
         let length = Backoff { first, longest: first * FIRST_BAN_REVIEWS }.after_tries(self.bans);
+        let length = (length + length / 2 * others).min(LONGEST_BAN.max(length));
         tracing::debug!(table = table.0, ?length, "no longer caching a table: {reason}");
         *self = Table { bans: self.bans + 1, banned_until: now + length, ..Table::default() };
     }
@@ -116,9 +125,9 @@ impl Policy {
 
     /// Has the gateway wait for its turn before it follows any further table. `draw` gives a number up to the one given.
     pub fn take_turns(&mut self, gateways: usize, draw: impl FnOnce(u32) -> u32) {
-        let others = gateways.saturating_sub(limits::FEW_GATEWAYS) as u32;
+        self.others = gateways.saturating_sub(limits::FEW_GATEWAYS) as u32;
         self.reviews_to_wait = match self.reviews_to_wait.checked_sub(1) {
-            None if others > 0 => draw(2 * REVIEWS_OF_A_TRIAL * others),
+            None if self.others > 0 => draw(2 * REVIEWS_OF_A_TRIAL * self.others),
             left => left.unwrap_or(0),
         };
     }
@@ -169,14 +178,14 @@ impl Policy {
     pub fn review(&mut self, sizes: &BTreeMap<TableId, usize>, gateways: u64, config: &Config, now: Time) {
         let size_of = |table: &TableId| sizes.get(table).copied().unwrap_or(0);
         for (id, table) in self.tables.iter_mut().filter(|(_, table)| table.is_followed) {
-            if table.usage.lookups() == 0 && !table.is_quiet_and_in_use(2) {
+            if table.usage.lookups() == 0 && !table.is_quiet_and_in_use(2, self.others) {
                 *table = Table::default();
             } else if !table.is_read_enough(gateways) {
-                table.ban(*id, "it changes much more often than it is read", config, now);
+                table.ban(*id, "it changes much more often than it is read", self.others, config, now);
             } else if table.working_set_bytes(size_of(id)) * u128::from(gateways.pow(2))
                 > config.capacity_bytes as u128
             {
-                table.ban(*id, "its lookups are too scattered", config, now);
+                table.ban(*id, "its lookups are too scattered", self.others, config, now);
             }
         }
         let most_changes = MOST_STREAMED_CHANGES / gateways;
@@ -212,7 +221,7 @@ impl Policy {
             && let Some((id, table)) = followed.pop()
         {
             total -= cost(id, table);
-            table.ban(*id, reason, config, now);
+            table.ban(*id, reason, self.others, config, now);
         }
         total
     }
@@ -236,11 +245,13 @@ impl Policy {
         }
         let admits_slow = self.reviews >= FIRST_BAN_REVIEWS;
         self.reviews *= u32::from(!admits_slow);
+        let others = self.others;
         let is_candidate = |table: &Table| {
             !table.is_followed
                 && now >= table.banned_until
                 && (table.usage.lookups() >= config.least_lookups
-                    || admits_slow && table.is_quiet_and_in_use(config.least_lookups.div_ceil(4).max(2)))
+                    || admits_slow
+                        && table.is_quiet_and_in_use(config.least_lookups.div_ceil(4).max(2), others))
                 && table.is_read_enough(gateways)
         };
         let is_urgent = |table: &&Table| is_candidate(table) && table.usage.lookups() >= config.least_lookups;
@@ -318,6 +329,25 @@ mod tests {
             policy.review(&BTreeMap::new(), 2, &config, now);
             assert!(review < 1000 || policy.followed().count() == 1, "it is not followed at review {review}");
         }
+    }
+
+    #[test]
+    fn among_many_gateways_a_table_is_given_up_soon_after_its_last_read() {
+        let is_followed = |gateways: usize| {
+            let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
+            for review in 0..150 {
+                now = now + config.review_interval;
+                policy.count_usage(
+                    TABLE,
+                    Usage { hits: if review < 100 { 8 } else { 0 }, misses: 0, writes: 0 },
+                );
+                policy.take_turns(gateways, |_| 0);
+                policy.review(&BTreeMap::new(), gateways as u64, &config, now);
+                assert!(review != 99 || policy.followed().count() == 1);
+            }
+            policy.followed().count() == 1
+        };
+        assert_eq!([4, 8, 58].map(is_followed), [true, true, false]);
     }
 
     #[test]
