@@ -86,6 +86,7 @@ impl Checker {
                 Some(Prospect { ranges: self.followed.clone(), until: context.now + LAPSE, asker: None });
             self.set_stride();
         } else {
+            self.send_histories(context);
             let known = self.history.sum_up(&self.ranges, &self.keys);
             self.history.inherited.add(known);
             (self.followed, self.prospect) = (KeyRange::coalesce(self.ranges.clone()), None);

@@ -26,7 +26,7 @@ use huge::{CommittedSlots, Huge, Slots};
 use intents::{Intent, Intents};
 use keys::{Keys, ReadWriteSet};
 use lock_table::{LockRequest, LockTable};
-use lock_transfer::{Incoming, Outgoing};
+use lock_transfer::{Incoming, Outgoing, OwedHistories};
 use protocol::message::admin::Admin;
 use protocol::message::check::{
     self, Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker, WaitLimit,
@@ -100,6 +100,7 @@ pub struct Checker {
     assigned_by: Arc<Topology>,
     incoming: Incoming,
     outgoing: Vec<Outgoing>,
+    owed_histories: OwedHistories,
     /// The newest generation known. No other is granted.
     generation: Generation,
     /// The newest cut by which a gateway has freed keys here, or supplied numbers. Our own stream may not have got there.
@@ -150,6 +151,7 @@ impl Checker {
             assigned_by: seed,
             incoming: Incoming::default(),
             outgoing: Vec::new(),
+            owed_histories: OwedHistories::default(),
             generation,
             told_basis: Basis::default(),
             keys: Keys::default(),
@@ -673,6 +675,7 @@ impl Node for Checker {
         let next_expiry = self
             .expire_awaited_locks(context.now)
             .min(self.repeat_transfers(context))
+            .min(self.send_histories_if_due(context))
             .min(self.resume_draws(context))
             .min(self.ask_to_leave(context));
         if self.progressed {
@@ -702,7 +705,8 @@ impl Node for Checker {
     }
 
     fn may_stop(&self) -> bool {
-        self.ranges.is_empty() && self.outgoing.is_empty() || !self.can_leave()
+        self.ranges.is_empty() && self.outgoing.is_empty() && self.owed_histories.is_empty()
+            || !self.can_leave()
     }
 
     fn report(&self) -> Report {

@@ -33,6 +33,22 @@ pub struct Outgoing {
     again_at: Time,
 }
 
+/// Keys that have gone, each with its heir, who has yet to be sent the summary of their history.
+///
+/// To make and encode that takes tens of milliseconds, and commits wait for the locks. So it follows in the next turn.
+#[derive(Default)]
+pub struct OwedHistories {
+    ceded: Vec<(KeyRange, NodeId)>,
+    /// The turn that sent the locks is over.
+    is_due: bool,
+}
+
+impl OwedHistories {
+    pub fn is_empty(&self) -> bool {
+        self.ceded.is_empty()
+    }
+}
+
 /// The locks that are on their way to this checker.
 #[derive(Default)]
 pub struct Incoming {
@@ -90,6 +106,7 @@ impl Checker {
 
     /// Tells each checker that gains some of our keys who is queued for them. `self.ranges` is still as it was.
     pub(crate) fn send_locks(&mut self, new: &Topology, context: &mut Context) {
+        self.send_histories(context);
         let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range));
         let heirs =
             pieces.filter_map(|(_, owner)| owner.map(|owner| owner.node)).filter(|it| *it != context.me);
@@ -116,9 +133,10 @@ impl Checker {
         }
         // One that is hard to reach would only make its link worse.
         if new.succession.well.iter().any(|owner| owner.node == context.me) {
-            for (heir, inherited) in self.histories_for_heirs(new, context.me) {
-                context.send(heir, ToChecker::InheritedHistory(inherited));
-            }
+            let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range));
+            let ceded = pieces.filter_map(|(range, owner)| Some((range, (*owner)?.node)));
+            let ceded = ceded.filter(|(_, heir)| *heir != context.me).collect();
+            self.owed_histories = OwedHistories { ceded, is_due: false };
         }
     }
 
@@ -157,18 +175,30 @@ impl Checker {
         self.outgoing.retain(|sent| (sent.heir, sent.generation) != (heir, generation));
     }
 
-    /// What is known of the past of the keys that go to each other checker.
-    fn histories_for_heirs(&self, new: &Topology, me: NodeId) -> BTreeMap<NodeId, Vec<LastChanges>> {
-        let heir_of =
-            |range: &KeyRange| new.checkers.get(&range.start).1.map(|it| it.node).filter(|it| *it != me);
-        let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range)).map(|(range, _)| range);
-        let ceded = Vec::from_iter(pieces.filter(|range| heir_of(range).is_some()));
-        let mut histories = BTreeMap::<NodeId, Vec<_>>::new();
+    /// Returns when to call again.
+    pub(crate) fn send_histories_if_due(&mut self, context: &mut Context) -> Time {
+        if std::mem::replace(&mut self.owed_histories.is_due, true) {
+            self.send_histories(context);
+        }
+        if self.owed_histories.is_empty() { Time::NEVER } else { context.now }
+    }
+
+    /// Tells each heir what is known of the past of its keys.
+    pub(crate) fn send_histories(&mut self, context: &mut Context) {
+        let owed = std::mem::take(&mut self.owed_histories.ceded);
+        if owed.is_empty() {
+            return;
+        }
+        let ceded = Vec::from_iter(owed.iter().map(|(range, _)| range.clone()));
+        let mut histories = BTreeMap::<NodeId, Vec<LastChanges>>::new();
         let inherited = ceded.iter().flat_map(|range| self.history.inherited.of(range));
         for part in inherited.chain(self.history.sum_up(&ceded, &self.keys)) {
-            histories.entry(heir_of(&part.range).expect("it is ceded")).or_default().push(part);
+            let (_, heir) = owed.iter().find(|(range, _)| range.covers(&part.range)).expect("it is ceded");
+            histories.entry(*heir).or_default().push(part);
         }
         histories
+            .into_iter()
+            .for_each(|(heir, parts)| context.send(heir, ToChecker::InheritedHistory(parts)));
     }
 
     /// Notes which of our new keys come from a checker that is alive. To wait for any other would prolong a failover.
