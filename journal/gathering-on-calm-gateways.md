@@ -52,4 +52,4 @@ The team gives up 40% of its weight at most, and the writers' pool a quarter of 
 
 A pool that an operator has listed gathers nothing, since all of its gateways might be among the team's latest.
 
-**The price is the benchmark's stock.** Each part has an equal share of the unsold seats, and a calm one may now sell twice its share of the buyers' pool.
+**The price is the benchmark's stock.** Each part has an equal share of the unsold seats, and a calm one may now sell twice its share of the buyers' pool. So the parts deal what is left anew after each run.

@@ -111,7 +111,7 @@ async fn close(
     let confirmations = driver.confirm(plan.clone()).await?;
     let mut closing = Record::merged(meeting.report(confirmations, 2 * began.elapsed()).await?);
     let inspection = async {
-        driver.catalogue().leave_off(&client.urls, meeting).await?;
+        driver.catalogue().leave_off(client, meeting).await?;
         if plan.seats.is_some() {
             closing.seats_sold = driver.catalogue().seats_sold(&client.urls).await?;
         }

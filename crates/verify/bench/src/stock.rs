@@ -7,6 +7,7 @@
 //!
 //! If the gateways choose their pools, every part has its Nth although only some sell. A fan whose event has nothing left
 //! at his part then draws another event, so the popular ones become less so as the stock runs low. The summary counts those draws.
+//! Between runs the parts then [deal](deal) what is left anew, so that the same few can sell again.
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
@@ -115,13 +116,19 @@ impl Catalogue {
     }
 
     /// Once every part has stopped selling.
-    pub async fn leave_off(&self, urls: &[Url], meeting: &mut Meeting<'_>) -> Result<()> {
-        let events = Session::new(urls, 0, &[]).persist(read_events).await?;
-        let own: Vec<_> = self.next_places.iter().map(|place| place.load(Ordering::Relaxed)).collect();
+    pub async fn leave_off(&self, client: &Client, meeting: &mut Meeting<'_>) -> Result<()> {
+        let events = Session::new(&client.urls, 0, &[]).persist(read_events).await?;
+        let mut own: Vec<_> = self.next_places.iter().map(|place| place.load(Ordering::Relaxed)).collect();
         let all = meeting.report(own.clone(), Duration::ZERO).await?;
         let furthest = (0..own.len())
             .map(|event| all.iter().filter_map(|places| places.get(event)).fold(0, |a, b| a.max(*b)));
         let furthest = meeting.announce(furthest.collect()).await?;
+        if self.buyers_share.is_some() {
+            let all = meeting.announce(all).await?;
+            if all.len() as i64 == self.parts && all.iter().all(|places| places.len() == own.len()) {
+                own = deal(&all, client.company.part.index as usize);
+            }
+        }
         meeting.remember(pairs_sold(&events).sum(), &Memo { parts: self.parts, own, furthest }).await
     }
 
@@ -187,6 +194,11 @@ impl Catalogue {
     }
 }
 
+/// The places at which this `part` goes on, given `all` parts' places. It takes each event's from another part.
+fn deal(all: &[Vec<i64>], part: usize) -> Vec<i64> {
+    (0..all[part].len()).map(|event| all[(part + event) % all.len()][event]).collect()
+}
+
 /// For events 1 and up, without the stadiums.
 fn pairs_sold(events: &[Event]) -> impl Iterator<Item = i64> {
     let others = events.iter().filter(|event| (1..FIRST_STADIUM).contains(&event.id));
@@ -227,6 +239,12 @@ mod tests {
         let catalogue = catalogue(1);
         let sold = (0..8_340).filter_map(|_| catalogue.unsold_pair(0.5)).count();
         assert_eq!((sold, catalogue.sold_out_draws.into_inner()), (8_333, 7));
+    }
+
+    #[test]
+    fn a_deal_gives_each_place_to_one_part_and_each_part_as_much() {
+        let all = [vec![900; 3], vec![1; 3], vec![2; 3]];
+        assert_eq!([0, 1, 2].map(|part| deal(&all, part)), [[900, 1, 2], [1, 2, 900], [2, 900, 1]]);
     }
 
     #[test]
