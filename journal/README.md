@@ -34,6 +34,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Readers off the buyers' path](readers-off-the-buyers-path.md): a replica, a cycle and relays for readers, why gateways strayed, and no magic widths
 - [The defaults are the fast settings](the-defaults-are-the-fast-settings.md): pinning, caches that take turns, the batching knobs, and `plan --rate`
 - [Gathering on calm gateways](gathering-on-calm-gateways.md): what a starved gateway costs, and why using fewer gains more than steering faster
+- [A gateway's packets](a-gateways-packets.md): every packet by peer, and three kinds that served nobody
+- [What a checker's move costs](what-a-checkers-move-costs.md): the locks had waited for a summary
 - [A bad day](a-bad-day.md): what each starved role costs, and steering that fills no gateway
 - [One corpus of stories](one-corpus-of-stories.md): SQL tests with several sessions, in six configurations, and how the reproductions became stories
 - [A head start](a-head-start.md): a call or a pipeline waits once before its append

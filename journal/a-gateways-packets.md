@@ -1,0 +1,51 @@
+# A gateway's packets
+
+**The problem.** A buying gateway's machine had 26,000 to 31,000 packets a second, and a router's 30,000, where waits double at about 35,000. Nobody had counted them by peer, or counted TCP's bare acknowledgements at all.
+**The decision.** The fleet's sampler reads the kernel's counts for each connection. Three kinds of packets served nobody, and are gone: probes of strange journals, the stream of a table that nobody read, and the balancer's handshakes.
+**The number.** By that count they were about 5,000 of a buyer's 26,000, 3,000 of a reader's 9,700, and 7,500 of a router's 30,000. The savings have not been seen on real machines yet.
+
+## The account
+
+These are packets a second, in and out, at the mean host of its kind among 99, at 110,000 commits a second on a bad day. The build was 4b4d3a08. In brackets are the bare acknowledgements among them.
+
+| peer | what they carry | a buying gateway | a reading one | an idle one |
+|---|---|--:|--:|--:|
+| Storage | Lookups | 8,960 (1,450) | 4,110 (730) | 350 |
+| Checkers | Locks and checks | 3,540 (520) | 120 | 0 |
+| Other gateways | Probes of their journals, appends there, steering's probes and reports | 3,460 (800) | 1,270 (370) | 1,300 |
+| Routers | The journal's slices, the threads' streams, the cache's stream, relayed snapshots | 3,330 (760) | 1,480 (350) | 1,100 |
+| Journals' followers | Raft | 2,170 (470) | 250 | 160 |
+| The sequencer | Snapshots and cuts | 1,310 (260) | 260 | 110 |
+| No lasting connection | The benchmark's questions for weights, by subtraction | 2,900 | 2,000 | 2,300 |
+| All | | 25,960 | 9,750 | 5,430 |
+
+The idle one is a single host whose weight was nil. Hardly a packet was sent twice.
+
+## What was removed
+
+| what | why it was there | now |
+|---|---|---|
+| Probes of strange journals, about 2,700 at a buyer | A thread searched while either of its two journals cost over 10 ms, and on a bad day all do. Each of six threads asked two random ones 40 times a second. That also had every idle journal make empty batches | Four eager searches in 2.5 s, and then one stranger in 250 ms. All threads ask the same at the same moment, and prefer the same journal elsewhere |
+| The stream of a quiet table, 600 batches and their acknowledgements at *every* gateway | The benchmark's parts meet in a table between rounds. A quiet table stayed in the cache for minutes after two reads, and each of three shards sent it every cut. That was 35,000 of the routers' 136,000 batches | Each gateway beyond the fourth asks for eight more reads in a minute. Among 58, a table goes about 3 s after its last read |
+| Trials of the sale's tables in the caches: 40,000 changes and 100,000 fetched rows a second in all, for 7 hits | A ban lasted 3 s at first, and a gateway's next turn came after 16 | Each gateway beyond the fourth lengthens a ban by half, up to ten minutes. Among 58 the first lasts 90 s |
+| A new connection for each question about a weight, about 2,300 at every gateway | Every part of the benchmark asks every gateway twice a second | It keeps a connection for the 3 s that a gateway allows. That is about four packets for a question in place of ten |
+
+The last is the benchmark's own, since a real balancer asks each gateway once. A part now asks its own gateway every 250 ms, as the HAProxy files do, in place of every 500.
+
+## Bare acknowledgements: not removed
+
+They are 15% of all packets. Linux acknowledges the second small packet that nothing has answered, once the reader has emptied the socket. Reading with `MSG_PEEK`, and discarding later, avoids that.
+But it also acknowledges whenever more bytes are owed than the largest recent packet had. These are acknowledgements for each packet of a one-way stream of 400 a second, on loopback:
+
+| packets of | plain | `TCP_QUICKACK` off, as we have it | discarding at every fourth read | … every eighth |
+|---|--:|--:|--:|--:|
+| 40 to 90 bytes | 1.00 | 0.50 | 0.25 | 0.13 |
+| 300 to 1,500 bytes | 1.00 | 0.50 | 0.45 | 0.44 |
+
+Slices and batches are of the second kind. And BBR, which these machines use, at times allows only four packets in flight, so a sender might wait 40 ms for the acknowledgement that we had saved.
+
+## What is left
+
+- **A buyer's lookups go to about twelve storage machines,** where its homes are six. It leaves those that are starved.
+- **A journal's leader sends each follower two packets for a batch,** the entries and then word of its own sync. The second draws a bare acknowledgement, so the two are 45% of Raft's packets.
+- **Appends from gateways without a journal** land on the calmest buyers, at a packet each. One such machine had 6,100 packets a second to and from other gateways.
