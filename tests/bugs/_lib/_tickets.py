@@ -1,6 +1,7 @@
 """Transactions that are sent whole, take a ticket from one hot row, and go on at random. PostgreSQL replays them in the tickets' order.
 
 Every answer and every table must be the same there. They use deltas, new and old keys, partitions, a policy, routines and serial ids.
+Some are cancelled, or run out of time.
 """
 import contextlib
 import itertools
@@ -13,6 +14,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+import psycopg
 from _pipelines import Wire, message
 from rig import Bug, Session, expect, meanwhile, postgres
 
@@ -54,6 +56,7 @@ STEPS = [
     "SELECT id, n FROM notes ORDER BY id", "INSERT INTO entries (ticket) SELECT n FROM turns WHERE id = 1", "INSERT INTO entries (ticket) SELECT n FROM turns, generate_series(1, 3)",
     SIGN, SIGN, SIGN,
 ]
+CANCEL = "SELECT pg_cancel_backend(pid) FROM (SELECT pid FROM pg_stat_activity WHERE usename = 'ann' AND state = 'active' ORDER BY random() LIMIT 1) AS one"
 Answer = tuple[str, list[list[str | None]]]
 
 
@@ -73,6 +76,10 @@ class Line(Wire):
     def __init__(self, url: str, role: str) -> None:
         self.names: dict[str, bytes] = {}
         super().__init__(re.sub(r"//\w+@", f"//{role}@", url))
+
+    def query(self, text: str) -> list[str]:
+        self.socket.sendall(message(b"Q", text.encode() + b"\0"))
+        return self.answers()
 
     def send(self, request: Request, style: str) -> None:
         """Fills in its answers, but for those of BEGIN and COMMIT. A transaction that has failed is rolled back."""
@@ -100,9 +107,8 @@ class Line(Wire):
             elif tag == b"E":
                 request.error = next(part[1:].decode() for part in body.split(b"\0") if part.startswith(b"C"))
             elif tag == b"Z":
-                if body == b"E":
-                    self.socket.sendall(message(b"Q", b"ROLLBACK\0"))
-                    self.answers()
+                while body == b"E" and self.query("ROLLBACK") != ["ROLLBACK"]:
+                    pass
                 return
 
 
@@ -127,6 +133,8 @@ def client(urls: list[str], index: int, is_over: list[bool]) -> list[Request]:
         request = Request(role, OPENING + steps, [number, keys[-1], dice.choice(keys[-20:]), dice.randrange(8), dice.randint(1, 9), index])
         try:
             line, signer = line or Line(urls[index % len(urls)], role), signer or Line(urls[(index + 1) % len(urls)], role)
+            if index % 6 == 5 and dice.random() < 0.2:
+                line.query(f"SET statement_timeout = {dice.choice([2, 5, 10, 20, 50])}")
             # Another gateway acknowledges this just before the request is sent, which must see it.
             sign = Request(role, ["UPDATE signs SET n = greatest(n, $1) WHERE id = $6"], request.values)
             if SIGN in steps:
@@ -134,9 +142,20 @@ def client(urls: list[str], index: int, is_over: list[bool]) -> list[Request]:
             if not sign.error:
                 requests.append(request)
                 line.send(request, style)
+            if "57014" in (sign.error, request.error):
+                time.sleep(0.03)
         except (OSError, struct.error):
             request.error, line, signer = "lost", None, None
             time.sleep(0.1)
+
+
+def cancel(url: str, is_over: list[bool]) -> None:
+    while not is_over:
+        with contextlib.suppress(psycopg.OperationalError):
+            session = Session(url)
+            while not is_over and session(CANCEL) != "connection lost":
+                time.sleep(0.05)
+        time.sleep(0.1)
 
 
 def tables(session: Session) -> dict[str, list[tuple]]:
@@ -154,7 +173,7 @@ def replay(requests: list[Request], found: dict[str, list[tuple]]) -> None:
             expect(ticket is None, bool(request.error), what=f"whether nothing is left of {request}")
         if ticket:
             order.append((ticket, 1, request))
-        elif request.error not in ("lost", "40003", "40001", "57P01"):
+        elif request.error not in ("lost", "40003", "40001", "57014", "57P01"):
             if not request.answers:
                 raise Bug(f"no ticket for {request}")
             order.append((int(request.answers[0][1][0][0]), 0, request))
@@ -179,6 +198,7 @@ def tickets(urls: list[str]) -> Iterator[None]:
     Session(urls[0]).must(*SCHEMA)
     is_over = []
     clients = [meanwhile(client, urls, index, is_over) for index in range(CLIENTS)]
+    meanwhile(cancel, urls[0], is_over)
     yield
     is_over.append(True)
     requests = [request for job in clients for request in job.result(90)]
