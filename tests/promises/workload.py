@@ -3,14 +3,14 @@ import asyncio
 import multiprocessing
 
 import clients
-from subjects import APART, HEAVY, SUBJECTS
+from subjects import APART, HEAVY, SUBJECTS, checkouts
 
 
 class Workload:
     def __init__(self, run):
         """Creates its tables."""
         self.run, self.options = run, run.options
-        without = self.options.without + HEAVY * (self.options.scenario != "copies")
+        without = self.options.without + HEAVY * (self.options.scenario != "copies") + ["feed"] * (self.options.scenario == "groups")
         self.subjects = {name: subject for name, subject in SUBJECTS.items() if name not in without}
         self.gateways = sorted(one["url"] for one in run.cluster.having(role="gateway"))
         self.description = dict(urls=self.gateways, subjects=list(self.subjects))
@@ -21,6 +21,7 @@ class Workload:
         run, options = self.run, self.options
         probes, others = clients.roster(len(self.gateways), ["archive"] * (options.scenario == "large"))
         others += [job for name, subject in self.subjects.items() if name not in APART for job in subject.JOBS]
+        others += [(gateway, checkouts.stampede, ()) for gateway in range(3)] * (options.scenario == "groups")
         others = [job for job in others if job[1].__name__ not in options.without]
         shares = [probes] + [others[n::options.processes] for n in range(options.processes)] + [SUBJECTS[name].JOBS for name in APART if name in self.subjects]
         return [multiprocessing.Process(target=clients.work, args=(jobs, run.root, n, self.gateways, options.seed, run.began, options.slowness, run.outage))

@@ -82,15 +82,25 @@ async def buy_in_steps(c: Client, op: Op) -> None:
     await c.commit(mark=False)
 
 
-async def rush(c: Client, database: str) -> None:
+async def buy_together(c: Client, database: str, spelling: str, buyers: int, times: int = 1) -> None:
     async def buy(buyer: Client) -> None:
-        fields = dict(block=c.random.choice(BLOCKS[spelling]), fan=c.random.randrange(FANS), places=c.random.randint(1, 3))
-        async with buyer.operation("purchase", database=database, spelling=spelling, **fields) as op:
-            await (buy_whole if spelling in WHOLE else buy_in_steps)(buyer, op)
+        for _ in range(times):
+            fields = dict(block=c.random.choice(BLOCKS[spelling]), fan=c.random.randrange(FANS), places=c.random.randint(1, 3))
+            async with buyer.operation("purchase", database=database, spelling=spelling, **fields) as op:
+                await (buy_whole if spelling in WHOLE else buy_in_steps)(buyer, op)
 
-    spelling = c.random.choice([*BLOCKS, *WHOLE])
-    await asyncio.gather(*(buy(c.helper(f"buyer {n}", wire=True, database=database)) for n in range(c.random.randint(1, RUSH))))
+    await asyncio.gather(*(buy(c.helper(f"buyer {n}", wire=True, database=database)) for n in range(buyers)))
+
+
+async def rush(c: Client, database: str) -> None:
+    await buy_together(c, database, c.random.choice([*BLOCKS, *WHOLE]), c.random.randint(1, RUSH))
     await c.rest(0.15 if database == MAIN else 0.4)
+
+
+async def stampede(c: Client) -> None:
+    """Enough whole transactions at one row for them to commit in groups, if the cluster has no slot."""
+    await buy_together(c, MAIN, c.random.choice(["pipeline", "ordered"]), 3 * RUSH, times=6)
+    await c.rest(0.5)
 
 
 async def restock(c: Client, database: str) -> None:
