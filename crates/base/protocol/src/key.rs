@@ -121,6 +121,11 @@ impl Key {
         Some(TableId(u32::from_be_bytes(self.get(1..Self::PREFIX_LENGTH)?.try_into().ok()?)))
     }
 
+    /// The first table that has keys from this boundary on.
+    pub fn first_table(&self) -> TableId {
+        TableId(u32::from_be_bytes([1, 2, 3, 4].map(|place| self.get(place).copied().unwrap_or(0))))
+    }
+
     /// The part that orders a table's rows across buckets.
     #[inline]
     pub fn columns(&self) -> &[u8] {

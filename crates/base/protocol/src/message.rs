@@ -90,6 +90,8 @@ messages! {
     BasedAppend(append::BasedAppend),
 
     Traffic(traffic::Traffic),
+
+    Tables(load::Tables),
 }
 
 impl Message {
@@ -146,6 +148,7 @@ impl Message {
                 | ReadReply(_)
                 | ProbeReply(_)
                 | Survey(_)
+                | Tables(load::Tables::Sizes { .. })
                 | Traffic(traffic::Traffic::Tell(_))
                 | Partitioning(
                     load::Partitioning::Load { .. }

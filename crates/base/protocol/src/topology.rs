@@ -3,8 +3,10 @@
 //! The topology is encoded [by name](codec::named), so the names of the fields and variants here are permanent.
 
 mod difference;
+mod tiers;
 
 pub use difference::{Difference, Lineage, Update};
+pub use tiers::{Tier, TierEdges};
 
 use crate::codec::{self, is_default};
 use crate::{
@@ -114,6 +116,9 @@ pub struct Topology {
     /// The machines that `scale` has taken out of the cluster. From version 10 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub removals: BTreeMap<String, Removal>,
+    /// Which tables belong on hot machines, and which on cold ones. From version 10 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub tier_edges: TierEdges,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -175,6 +180,9 @@ pub struct NodeSpec {
     /// It is to be given no new work, and relieved of what it has.
     #[serde(default, skip_serializing_if = "is_default")]
     pub draining: bool,
+    /// That of its machine. From version 10 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub tier: Tier,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -280,7 +288,8 @@ impl RangeSpec {
 
 impl NodeSpec {
     pub fn new(role: Role, address: impl Into<String>, machine: impl Into<String>) -> NodeSpec {
-        NodeSpec { role, address: address.into(), machine: machine.into(), zone: None, draining: false }
+        let (address, machine) = (address.into(), machine.into());
+        NodeSpec { role, address, machine, zone: None, draining: false, tier: Tier::Hot }
     }
 }
 
@@ -312,6 +321,7 @@ impl Topology {
             is_handed_over: false,
             has_just_recovered: false,
             removals: BTreeMap::new(),
+            tier_edges: TierEdges::default(),
             unsealed: Epoch::default(),
             cold_starts: Vec::new(),
             distance: Duration::ZERO,

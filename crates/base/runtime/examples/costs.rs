@@ -69,6 +69,7 @@ fn main() {
         machine: String::new(),
         zone: None,
         draining: false,
+        tier: Default::default(),
     });
     let topology = Arc::new(topology);
     let (seed, server) = (topology.clone(), Endpoint::member(SERVER, listener, Access::default()));

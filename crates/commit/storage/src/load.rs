@@ -3,7 +3,7 @@
 use crate::engine::{Effort, Engine, Error, Result, Snapshot, Walk};
 use crate::store::Store;
 use protocol::message::read::{Lookup, Scan};
-use protocol::{Key, KeyRange, limits};
+use protocol::{Key, KeyRange, TableId, limits};
 use std::ops::ControlFlow;
 
 /// The engine's estimate is in whole blocks of files, and so is of no use for less than this.
@@ -37,6 +37,34 @@ pub fn size_bytes(store: &Store<impl Engine>, rows: &impl Snapshot, keys: &KeyRa
     }
 }
 
+/// The size of each table within `keys`, in their first bucket. It reads no rows.
+pub fn tables(size_bytes: impl Fn(&KeyRange) -> u64, keys: &KeyRange) -> Vec<(TableId, u64)> {
+    let size_through = |table: u32| {
+        let end = Key::new(keys.start.bucket(), TableId(table), &[]).prefix_end();
+        KeyRange { start: Key::start(), end }.intersection(keys).map_or(0, |keys| size_bytes(&keys))
+    };
+    let (total, mut counted, mut sizes) = (size_through(u32::MAX), 0, Vec::new());
+    let mut low = keys.start.first_table().0;
+    while counted < total && low < u32::MAX {
+        // Beyond the first tables, each answer stands for a fair part of what is left, so that there are few.
+        let least = if sizes.len() < limits::SHORT_LIST { 0 } else { total / limits::SHORT_LIST as u64 };
+        let is_reached = |table| size_through(table) > (counted + least).min(total - 1);
+        // The next table's id is seldom far.
+        let (mut high, mut step) = (low, 1u32);
+        while high < u32::MAX && !is_reached(high) {
+            (low, high, step) = (high + 1, high.saturating_add(step), step.saturating_mul(4));
+        }
+        while low < high {
+            let middle = low.midpoint(high);
+            if is_reached(middle) { high = middle } else { low = middle + 1 }
+        }
+        let through = size_through(high).max(counted + 1);
+        sizes.push((TableId(high), through - counted));
+        (counted, low) = (through, high.saturating_add(1));
+    }
+    sizes
+}
+
 /// A key that divides a range's disk space about in half, found one byte at a time.
 pub fn middle(engine: &impl Engine, keys: &KeyRange) -> Key {
     let total = engine.size_bytes(keys);
@@ -52,4 +80,31 @@ pub fn middle(engine: &impl Engine, keys: &KeyRange) -> Key {
         middle = extended(&middle, byte as u8);
     }
     middle
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn measure(sizes: &[(u32, u64)], keys: &KeyRange) -> Vec<(u32, u64)> {
+        let is_within = |keys: &KeyRange, table| keys.contains(&Key::new(7, TableId(table), b"row"));
+        let size_bytes =
+            |keys: &KeyRange| sizes.iter().filter(|it| is_within(keys, it.0)).map(|it| it.1).sum();
+        tables(size_bytes, keys).into_iter().map(|(table, bytes)| (table.0, bytes)).collect()
+    }
+
+    #[test]
+    fn each_table_is_measured_unless_there_are_very_many() {
+        let (bucket, few) =
+            (KeyRange::with_prefix([7][..].into()), [(16, 1), (20_000, 900), (20_001, 5), (1 << 31, 7)]);
+        assert_eq!(measure(&few, &bucket), few);
+        assert_eq!(
+            measure(&few, &KeyRange { start: Key::new(7, TableId(20_001), &[]), ..bucket.clone() }),
+            few[2..]
+        );
+        let many = measure(&Vec::from_iter((100..5100).map(|table| (table, 10))), &bucket);
+        assert!(
+            many.len() <= 2 * limits::SHORT_LIST + 1 && many.iter().map(|it| it.1).sum::<u64>() == 50_000
+        );
+    }
 }

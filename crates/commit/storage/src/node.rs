@@ -15,7 +15,7 @@ use crate::store::{Owner, PendingEpoch, Progress, Store};
 use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::cut::{FromSequencer, ToSequencer};
-use protocol::message::load::{GetLoad, KeptRange, Load};
+use protocol::message::load::{GetLoad, KeptRange, Load, Tables};
 use protocol::message::probe::{Finding, Probe, ProbeReply, Question, Room};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
@@ -758,7 +758,10 @@ impl<E: Engine> Storage<E> {
 
 impl<E: Engine> Node for Storage<E> {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
-        if !matches!(message, Message::FromRouter(_) | Message::ToRouter(_) | Message::GetLoad(_)) {
+        if !matches!(
+            message,
+            Message::FromRouter(_) | Message::ToRouter(_) | Message::GetLoad(_) | Message::Tables(_)
+        ) {
             self.subscriber.rouse();
         }
         match message {
@@ -787,6 +790,10 @@ impl<E: Engine> Node for Storage<E> {
             Message::GetLoad(question) => {
                 let load = self.load(question, context);
                 context.send(from, load)
+            }
+            Message::Tables(Tables::Measure(keys)) if self.subscription.is_some() => {
+                let sizes = load::tables(|keys| self.store.engine.size_bytes(keys), &keys);
+                context.send(from, Tables::Sizes { keys, sizes })
             }
             Message::Probe(probe) if probe.question == Question::Durable => {
                 let finding = self.vouch(from, &probe, context);

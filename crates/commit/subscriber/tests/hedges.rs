@@ -12,7 +12,7 @@ use subscriber::{Config, Event, Subscriber};
 fn a_hedge_goes_to_another_machine() {
     let router = |id: u64| {
         let (machine, address) = (format!("machine{}", id / 3), String::new());
-        (NodeId(id), NodeSpec { role: Role::Router, address, machine, zone: None, draining: false })
+        (NodeId(id), NodeSpec::new(Role::Router, address, machine))
     };
     let shards = RangeMap::even(vec![(0..6).map(NodeId).collect()]);
     let topology = Topology { nodes: (0..6).map(router).collect(), shards, ..Topology::empty(1) };

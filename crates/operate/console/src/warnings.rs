@@ -27,8 +27,12 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
     let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
     let rest =
         old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology)).chain(expiry(processes));
+    let misplaced = Some(topology.misplaced_ranges()).filter(|count| *count > 0);
     maintenance
         .chain(low_disks(processes))
+        .chain(misplaced.map(|count| {
+            format!("{count} ranges have yet to move between the hot machines and the cold ones")
+        }))
         .chain(slow_disks(processes))
         .chain(failing_logs(processes))
         .chain(overdue_passes(processes))

@@ -5,8 +5,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{
-    BUCKETS, ClusterVersion, Epoch, JournalId, JournalSpec, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD,
-    RangeId, RangeMap, RangeSpec, Role, Topology,
+    BUCKETS, ClusterVersion, JournalId, JournalSpec, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeMap,
+    Role, Tier, Topology,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -53,12 +53,14 @@ impl Ports {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Machine {
     /// The name or address by which the other machines reach it.
     pub host: String,
     pub zone: Option<String>,
+    #[serde(default, skip_serializing_if = "protocol::codec::is_default")]
+    pub tier: Tier,
     pub run: BTreeMap<Role, usize>,
 }
 
@@ -69,7 +71,7 @@ impl Machine {
 
     pub fn node(&self, role: Role, port: u16) -> NodeSpec {
         let (address, machine) = (format!("{}:{port}", self.host), self.host.clone());
-        NodeSpec { role, address, machine, zone: self.zone.clone(), draining: false }
+        NodeSpec { role, address, machine, zone: self.zone.clone(), draining: false, tier: self.tier }
     }
 
     /// One role for each of its processes.
@@ -105,8 +107,10 @@ impl ClusterFile {
         );
         for machine in &self.machines {
             let zone = machine.zone.as_ref().map(|zone| format!(", zone = {zone:?}")).unwrap_or_default();
+            let tier = if machine.tier == Tier::Cold { ", tier = \"cold\"" } else { "" };
             let run: Vec<_> = machine.run.iter().map(|(role, count)| format!("{role} = {count}")).collect();
-            text += &format!("  {{ host = {:?}{zone}, run = {{ {} }} }},\n", machine.host, run.join(", "));
+            text +=
+                &format!("  {{ host = {:?}{zone}{tier}, run = {{ {} }} }},\n", machine.host, run.join(", "));
         }
         text + "]\n"
     }
@@ -139,20 +143,23 @@ impl ClusterFile {
         let nodes = self.nodes();
         let groups = |role, size| group(&nodes, role, size, self.total(role) / size);
         let journal = |(id, replicas)| (JournalId(id), JournalSpec { replicas, open: true, founding: false });
-        let range =
-            |(id, replicas)| RangeSpec { id: RangeId(id), since: Epoch(0), replicas, joining: Vec::new() };
-        let ranges = (0..).zip(groups(Role::Storage, REPLICAS)?).map(range).take(BUCKETS);
-        Ok(Topology {
+        let [hot, cold] = Tier::BOTH.map(|tier| {
+            let mut stores = nodes.clone();
+            stores.retain(|_, spec| spec.role == Role::Storage && spec.tier == tier);
+            group(&stores, Role::Storage, REPLICAS, stores.len() / REPLICAS)
+        });
+        let mut topology = Topology {
             // Any further ones are spares.
             sequencer: group(&nodes, Role::Sequencer, REPLICAS, 1)?.concat(),
             journals: (0..).zip(groups(Role::Journal, REPLICAS)?).map(journal).collect(),
             shards: RangeMap::even(groups(Role::Router, ROUTERS_PER_SHARD)?),
             checkers: RangeMap::even(vec![None; placement::partitions_for(self.total(Role::Checker))]),
-            ranges: RangeMap::even(ranges.collect()),
             nodes,
             cluster_version: ClusterVersion::NEWEST,
             ..Topology::empty(self.name()?)
-        })
+        };
+        topology.found_ranges([hot?, cold?]);
+        Ok(topology)
     }
 
     pub fn total(&self, role: Role) -> usize {
@@ -189,6 +196,13 @@ impl ClusterFile {
             "a cluster needs at least {REPLICAS} sequencer processes"
         );
         ensure!(total(Role::Storage) >= REPLICAS, "a cluster needs at least {REPLICAS} storage processes");
+        let [hot, cold] = Tier::BOTH.map(|tier| {
+            self.machines.iter().filter(|it| it.tier == tier && it.count(Role::Storage) > 0).count()
+        });
+        ensure!(
+            cold == 0 || hot.min(cold) >= REPLICAS,
+            "each tier needs {REPLICAS} storage machines, but {hot} are hot and {cold} cold"
+        );
         for (role, size) in [(Role::Journal, REPLICAS), (Role::Router, ROUTERS_PER_SHARD)] {
             let total = total(role);
             ensure!(
@@ -301,6 +315,7 @@ mod tests {
             ("host = \"b\"", "host = \"a\"", "listed twice"),
             ("checker = 1, journal = 2", "checker = 1, journal = 1", "groups of 3"),
             ("checker = 1, journal = 2", "checker = 1, journal = 5", "too few machines"),
+            ("zone = \"east\"", "tier = \"cold\"", "2 are hot and 1 cold"),
             ("console = 8432", "console = 9401", "overlap"),
         ] {
             let error = ClusterFile::parse(&THREE_MACHINES.replace(right, wrong)).unwrap_err();

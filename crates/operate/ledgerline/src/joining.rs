@@ -258,7 +258,11 @@ mod tests {
                 "c" => &[Role::Sequencer, Role::Journal, Role::Storage, Role::Router],
                 _ => &[Role::Sequencer, Role::Journal, Role::Storage],
             };
-            Machine { host: host.to_owned(), zone: None, run: roles.iter().map(|role| (*role, 1)).collect() }
+            Machine {
+                host: host.to_owned(),
+                run: roles.iter().map(|role| (*role, 1)).collect(),
+                ..Machine::default()
+            }
         };
         let file = ClusterFile {
             cluster: "c0ffee".into(),

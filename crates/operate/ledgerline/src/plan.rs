@@ -3,20 +3,20 @@
 mod demand;
 
 use crate::cluster_file::{ClusterFile, Machine, Ports};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use console::single_points;
 use demand::Demand;
-use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role};
+use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role, Tier};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// HOST[,cores=N][,disk=GB][,zone=NAME][,roles=ROLE+ROLE…]. A role that some host names runs only on the
+    /// HOST[,cores=N][,disk=GB][,zone=NAME][,tier=cold][,roles=ROLE+ROLE…]. A role that some host names runs only on the
     /// hosts that name it, and those run nothing else, except that each journal has its leader beside a
     /// gateway. Hosts are loaded in proportion to their cores. If more than three name the sequencer, the others keep a
-    /// spare replica, which relieves one on a starved host
+    /// spare replica, which relieves one on a starved host. A cold host runs only storage, for the large tables
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
     #[command(flatten)]
@@ -98,21 +98,33 @@ impl FromStr for Host {
     fn from_str(text: &str) -> Result<Host> {
         let mut parts = text.split(',');
         let name = parts.next().unwrap_or_default().to_owned();
-        let machine = Machine { host: name, zone: None, run: BTreeMap::new() };
+        let machine = Machine { host: name, ..Machine::default() };
         let mut host = Host { machine, cores: 4, disk_gb: None, roles: Vec::new() };
         for part in parts {
             match part.split_once('=') {
                 Some(("cores", cores)) => host.cores = cores.parse::<std::num::NonZeroU16>()?.get().into(),
                 Some(("disk", size)) => host.disk_gb = Some(size.parse::<u32>()?.into()),
                 Some(("zone", zone)) => host.machine.zone = Some(zone.to_owned()),
+                Some(("tier", tier)) => host.machine.tier = Tier::deserialize(toml::Value::from(tier))?,
                 Some(("roles", roles)) => {
                     let role = |name| Role::deserialize(toml::Value::from(name));
                     host.roles = roles.split('+').map(role).collect::<Result<_, _>>()?;
                 }
-                _ => bail!("{part:?} is not cores=N, disk=GB, zone=NAME or roles=ROLE+ROLE"),
+                _ => bail!("{part:?} is not cores=N, disk=GB, zone=NAME, tier=cold or roles=ROLE+ROLE"),
             }
         }
+        ensure!(!host.is_cold() || host.may_store(), "a cold host is for storage");
         Ok(host)
+    }
+}
+
+impl Host {
+    fn may_store(&self) -> bool {
+        self.roles.is_empty() || self.roles.contains(&Role::Storage)
+    }
+
+    fn is_cold(&self) -> bool {
+        self.machine.tier == Tier::Cold
     }
 }
 
@@ -144,7 +156,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn plan(Arguments { mut hosts, demand, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {
-    demand.lay_out(&mut hosts, &mut counts)?.iter().for_each(|remark| eprintln!("{remark}"));
+    let order = BTreeMap::from_iter(hosts.iter().map(|host| host.machine.host.clone()).zip(0..));
+    demand.choose_cold(&mut hosts, counts)?;
+    let (mut cold, mut hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(Host::is_cold);
+    demand.lay_out(&mut hosts, &cold, &mut counts)?.iter().for_each(|remark| eprintln!("{remark}"));
+    let cold_stores = fill_cold(&mut cold, &hosts, &mut counts)?;
     let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
     let for_gateways = naming(&hosts, Role::Gateway);
     let for_anything = hosts.iter().filter(|host| host.roles.is_empty());
@@ -154,7 +170,8 @@ fn plan(Arguments { mut hosts, demand, mut counts, ports, cluster }: Arguments) 
     counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { usual });
     let cores = hosts.iter().map(|host| host.cores).sum();
     // Across a network, each further router costs packets at every journal's leader and at the sequencer.
-    counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(100).min(BUCKETS));
+    let stores = counts.processes_for(cores)[&Role::Storage] + cold_stores;
+    counts.shards.get_or_insert(stores.div_ceil(100).min(BUCKETS));
     // A checker is one thread, and requests queue for it from half a core on. Those of one host share its packets.
     let own_hosts = hosts.iter().filter(|host| host.roles == [Role::Checker]);
     let for_checkers = own_hosts.map(|host| host.cores).sum::<usize>() / 2;
@@ -197,10 +214,32 @@ fn plan(Arguments { mut hosts, demand, mut counts, ports, cluster }: Arguments) 
             *host.machine.run.entry(role).or_default() += 1;
         }
     }
+    hosts.append(&mut cold);
+    hosts.sort_by_key(|host| order[&host.machine.host]);
     let mut file = ClusterFile::new(ports, hosts.into_iter().map(|host| host.machine).collect());
     file.cluster = cluster.unwrap_or(file.cluster);
     file.first_topology()?;
     Ok(file)
+}
+
+/// Gives the `cold` hosts their stores, takes those from the `counts`, and returns their number. One each costs the fewest
+/// packets, so there are more only where the `others` would have over two for each core.
+fn fill_cold(cold: &mut [Host], others: &[Host], counts: &mut Counts) -> Result<usize> {
+    let are_named = others.iter().any(|host| host.roles.contains(&Role::Storage));
+    let hot = others.iter().filter(|host| host.may_store() && host.roles.is_empty() != are_named);
+    let surplus =
+        counts.subscribers.unwrap_or(0).saturating_sub(2 * hot.map(|host| host.cores).sum::<usize>());
+    let each = surplus.checked_div(cold.len()).unwrap_or(0).max(1);
+    cold.iter_mut().for_each(|host| host.machine.run = [(Role::Storage, each)].into());
+    let stores = each * cold.len();
+    if let Some(subscribers) = &mut counts.subscribers {
+        ensure!(
+            *subscribers >= stores + REPLICAS,
+            "the cold hosts take {stores} subscribers, and the hot ones need {REPLICAS} more"
+        );
+        *subscribers -= stores;
+    }
+    Ok(stores)
 }
 
 #[cfg(test)]
@@ -254,8 +293,34 @@ mod tests {
     #[test]
     fn a_stated_size_gets_disks_enough_or_is_refused() {
         let storage = |hosts| machines_for(hosts, "cores=8,disk=100", 10_000, Some(1000), Counts::default());
-        assert_eq!(storage(70).unwrap()[5], 45);
+        assert_eq!(storage(70).unwrap()[5], 3 + 45);
         assert!(storage(50).unwrap_err().to_string().contains("need 4286 GB"));
+    }
+
+    #[test]
+    fn data_that_needs_many_disks_goes_to_small_cold_hosts_and_the_rate_to_few_large_ones() {
+        let host =
+            |index| format!("h{index},disk=25,cores={}", if index % 9 < 4 { 8 } else { 2 }).parse().unwrap();
+        let demand = Demand { rate: Some(150_000), reads: None, size: Some(727) };
+        let counts = Counts { journals: Some(48), subscribers: Some(300), ..Counts::default() };
+        let hosts = (0..232).map(host).collect();
+        let file = plan(Arguments { hosts, demand, counts, ports: Ports::DEFAULT, cluster: None }).unwrap();
+        let file = toml::from_str::<ClusterFile>(&file.to_text()).unwrap();
+        let [hot, cold] = Tier::BOTH.map(|tier| {
+            Vec::from_iter(
+                (0..).zip(&file.machines).filter(|(_, it)| it.tier == tier && it.count(Role::Storage) > 0),
+            )
+        });
+        assert_eq!((hot.len(), cold.len(), file.total(Role::Storage)), (18, 129, 300));
+        assert!(hot.iter().all(|(index, _)| index % 9 < 4));
+        assert!(cold.iter().all(|(_, machine)| machine.roles().eq([Role::Storage])));
+        let topology = file.first_topology().unwrap();
+        let machines = |nodes: &[_]| BTreeSet::from_iter(nodes.iter().map(|it| &topology.nodes[it].machine));
+        let trios = BTreeSet::from_iter(topology.ranges.values().map(|range| machines(&range.replicas)));
+        assert_eq!(
+            (trios.len(), topology.ranges.pieces().len(), topology.misplaced_ranges()),
+            (6 + 43, 512, 0)
+        );
     }
 
     #[test]

@@ -229,7 +229,7 @@ fn pretend_machines(topology: &Topology, counts: Counts) -> Result<Vec<Machine>>
     }
     let mut machines = BTreeMap::<&str, Machine>::new();
     for spec in kept.values() {
-        let new = || Machine { host: spec.machine.clone(), zone: spec.zone.clone(), run: BTreeMap::new() };
+        let new = || Machine { host: spec.machine.clone(), zone: spec.zone.clone(), ..Machine::default() };
         *machines.entry(&spec.machine).or_insert_with(new).run.entry(spec.role).or_default() += 1;
     }
     let added = added.into_iter().zip(topology.highest_ids().0.0 + 1..).map(|(role, number)| {

@@ -87,5 +87,9 @@ pub fn first_topology(counts: Counts) -> Result<Topology> {
 
 pub fn pretend_machine(number: u16, role: Role) -> Machine {
     let [high, low] = number.to_be_bytes();
-    Machine { host: Ipv4Addr::new(127, 0, high, low).to_string(), zone: None, run: [(role, 1)].into() }
+    Machine {
+        host: Ipv4Addr::new(127, 0, high, low).to_string(),
+        run: [(role, 1)].into(),
+        ..Machine::default()
+    }
 }

@@ -51,7 +51,7 @@ pub struct Config {
     pub rounds_of_grace: u32,
     /// A storage node that is further behind than this is not counted on.
     pub most_lag: Duration,
-    /// A larger range is split.
+    /// A larger range is split, unless the data is so large that it would make too many.
     pub most_range_bytes: u64,
     /// A cluster with less than this for each node is padded to it with imagined rows, spread evenly
     /// over the buckets. So an empty one is balanced too, and no whim of compaction upsets a small one.

@@ -52,7 +52,7 @@ pub struct Placement {
     /// It outlasts the host's leadership for as long as it is [timing](Survey::is_timing) something. Otherwise frequent
     /// elections would put off every repair for good.
     survey: Option<Survey>,
-    history: ranges::History,
+    history: ranges::Memory,
     partitions: Partitions,
     followers: Followers,
     distance: Distance,
@@ -101,7 +101,8 @@ impl Placement {
             match spec.role {
                 // A store tells of each read only once, and that is for the leader.
                 Role::Storage if self.host_leads => {
-                    context.send(node, GetLoad { large_bytes: self.config.most_range_bytes })
+                    let large_bytes = self.history.range_bytes.max(self.config.most_range_bytes);
+                    context.send(node, GetLoad { large_bytes })
                 }
                 _ => context.send(node, Admin::Inspect),
             }
@@ -149,6 +150,10 @@ impl Placement {
         groups::plan(&mut next, survey, &self.config, &mut steps);
         self.followers.plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
+        self.history.census.questions.drain(..).for_each(|(node, question)| context.send(node, question));
+        if next.tier_edges != self.topology.tier_edges {
+            tracing::info!(edges = ?next.tier_edges.0, "other tables belong on the hot machines");
+        }
         if next != *self.topology {
             tracing::info!(version = next.version + 1, steps = ?steps.counts, "proposing a topology");
         }
@@ -193,6 +198,7 @@ impl Node for Placement {
             Message::Admin(Admin::Update(update)) => {
                 update.apply(&self.topology).into_iter().for_each(|topology| self.topology = topology);
             }
+            Message::Tables(answer) => self.history.census.hear(answer),
             Message::Load(load) => {
                 if let Some(survey) = &mut self.survey {
                     if survey.hear_load(from, load) {

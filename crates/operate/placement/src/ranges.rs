@@ -3,6 +3,8 @@
 //! Each step works on one [`Draft`], which already counts every copy in progress as done, so nothing
 //! is remedied twice. Repairs come first, and tidying last.
 //!
+//! In a cluster with tiers, each is balanced by itself, and only a repair or a full disk may use the other.
+//!
 //! Measurements waver while storage is busy, and copies make it busier. So a copy has to be earned by an imbalance that
 //! has lasted, in proportion to its size. Otherwise each round's copies would call for the next.
 
@@ -10,18 +12,28 @@ mod bulk;
 mod draft;
 mod heat;
 mod repair;
+mod tables;
 mod tidy;
+mod tiers;
 
 use crate::Config;
 use crate::node::Steps;
 use crate::survey::Survey;
 use draft::Draft;
-use protocol::{HashMap, Key, NodeId, RangeId, Topology};
+use protocol::{HashMap, Key, NodeId, RangeId, Tier, TierEdges, Topology};
 use std::ops::RangeInclusive;
 
 /// What earlier rounds showed. Losing it only delays a decision.
 #[derive(Default)]
-pub struct History {
+pub struct Memory {
+    by_tier: [History; 2],
+    pub census: tables::Census,
+    /// A larger range was split.
+    pub range_bytes: u64,
+}
+
+#[derive(Default)]
+struct History {
     hot_spells: HashMap<NodeId, HotSpell>,
     /// For how many rounds in a row each node has had too many bytes, or too few.
     uneven_rounds: HashMap<NodeId, u32>,
@@ -50,7 +62,7 @@ impl History {
 pub fn plan(
     topology: &mut Topology,
     survey: &Survey,
-    history: &mut History,
+    memory: &mut Memory,
     config: &Config,
     steps: &mut Steps,
 ) {
@@ -61,14 +73,29 @@ pub fn plan(
     bulk::split_large(&mut draft);
     bulk::leave_full_disks(&mut draft, &topology.full_disks);
     let is_repairing = repair::is_under_way(&draft);
-    if !is_repairing {
-        bulk::even_out(&mut draft, history);
+    let has_tiers = topology.has_tiers();
+    topology.tier_edges = match has_tiers {
+        true => memory.census.choose(&draft, &topology.tier_edges),
+        false => TierEdges::default(),
+    };
+    let is_sorting = has_tiers && !is_repairing && tiers::sort(&mut draft, &topology.tier_edges);
+    let tiers = &Tier::BOTH[..1 + usize::from(has_tiers)];
+    for (tier, history) in tiers.iter().zip(&mut memory.by_tier) {
+        draft.keep_to(Some(*tier));
+        if !is_repairing && !is_sorting {
+            bulk::even_out(&mut draft, history);
+        }
+        heat::spread(&mut draft, history);
     }
-    heat::spread(&mut draft, history);
     if !is_repairing {
+        draft.keep_to(None);
         repair::spread_over_zones(&mut draft);
-        tidy::tidy(&mut draft, history);
+        for (tier, history) in tiers.iter().zip(&mut memory.by_tier) {
+            draft.keep_to(Some(*tier));
+            tidy::tidy(&mut draft, history);
+        }
     }
+    memory.range_bytes = draft.range_bytes as u64;
     topology.ranges = draft.finish();
     if let Some(stranded) = stranded {
         repair::recruit_for(stranded, topology, survey, steps);

@@ -178,7 +178,7 @@ impl Plan {
             let add = |machine| {
                 let id = NodeId(nodes.len() as u64 + 1);
                 let address = format!("{machine}:{}", 7000 + id.0);
-                nodes.insert(id, NodeSpec { role, address, machine, zone: None, draining: false });
+                nodes.insert(id, NodeSpec::new(role, address, machine));
                 id
             };
             machines.into_iter().take(count).map(add).collect::<Vec<_>>()

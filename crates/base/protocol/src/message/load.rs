@@ -1,6 +1,6 @@
 //! Between placement and the nodes that it gives keys to: storage and checkers.
 
-use crate::{Epoch, Key, KeyRange, KeySet};
+use crate::{Epoch, Key, KeyRange, KeySet, TableId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +37,15 @@ pub struct KeptRange {
     pub size_bytes: u64,
     /// The key that halves its size, if it is large.
     pub middle: Option<Key>,
+}
+
+/// Between placement and storage, in a cluster with [tiers](crate::Tier). From version 10 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Tables {
+    /// The keys lie in one bucket.
+    Measure(KeyRange),
+    /// About how much disk each table takes of them. Among very many, a small one may count as part of a later one.
+    Sizes { keys: KeyRange, sizes: Vec<(TableId, u64)> },
 }
 
 /// Between a checker and placement, or the sequencer's leader. None of it bears on safety.

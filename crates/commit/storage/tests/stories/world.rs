@@ -115,6 +115,7 @@ impl World {
             machine: "".into(),
             zone: None,
             draining: false,
+            tier: Default::default(),
         };
         let seed = Arc::new(Topology {
             awaited: Default::default(),
@@ -137,6 +138,7 @@ impl World {
             is_handed_over: false,
             has_just_recovered: false,
             removals: Default::default(),
+            tier_edges: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),

@@ -2,12 +2,14 @@
 //!
 //! The figures are those of a ticket sale on virtual machines, with each role about half busy. See docs/capacity.md.
 //!
+//! Where the data needs far more hosts than the rate does, the smallest become [cold](Tier), and the rest is laid out without them.
+//!
 //! Invariant: a host that no role needs becomes a gateway or a spare of the sequencer. Any other role would give each
 //! gateway one more machine to talk to.
 
 use super::{Counts, Host};
 use anyhow::{Result, ensure};
-use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role};
+use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role, Tier};
 use std::collections::BTreeMap;
 
 /// What one core serves in a second.
@@ -21,11 +23,13 @@ const COMMITS_PER_PARTITION: f64 = 6_250.0;
 const COMMITS_PER_JOURNAL: f64 = 6_250.0;
 const COMMITS_PER_SHARD: f64 = 50_000.0;
 const READS_PER_COMMIT: u32 = 10;
-/// A router sends each cut to every storage machine of its shard.
+/// A router sends each cut to every storage machine of its shard. A cold one has one store, and so hears from only one of the two.
 const STORAGE_MACHINES_PER_SHARD: usize = 25;
 const SUBSCRIBERS_PER_SHARD: usize = 100;
 /// The rest of a disk is for compaction, and for the replicas of a machine that is lost.
 const USABLE_DISK: f64 = 0.7;
+/// There are tiers once the data would fill the hosts that the rate needs this many times.
+const LEAST_OVERFLOW: f64 = 2.0;
 /// With its spares.
 const SEQUENCER_HOSTS: usize = 2 * REPLICAS;
 /// The fewest hosts with which each role survives the loss of one. The largest hosts go to the first.
@@ -47,7 +51,8 @@ pub struct Demand {
     /// Reads a second beside those [default: ten for each commit]
     #[arg(long, requires = "rate")]
     pub reads: Option<u32>,
-    /// The size of one copy of the data. Each host must then say how much disk it has [default: it fits]
+    /// The size of one copy of the data. Each host must then say how much disk it has. If the data needs far more
+    /// hosts than the rate does, those with the fewest cores for their disks become cold [default: it fits]
     #[arg(long, value_name = "GB", requires = "rate")]
     pub size: Option<u32>,
 }
@@ -65,24 +70,77 @@ struct Needs {
     reads: f64,
     disk_gb: f64,
     counts: Counts,
+    cold_hosts: usize,
 }
 
 impl Demand {
-    /// Gives the `hosts` their roles, and fills in the `counts` that are missing. Returns what the operator should know.
-    pub fn lay_out(self, hosts: &mut [Host], counts: &mut Counts) -> Result<Vec<String>> {
-        let Some(rate) = self.rate else { return Ok(Vec::new()) };
-        let (commits, reads) =
-            (f64::from(rate), self.reads.unwrap_or(rate.saturating_mul(READS_PER_COMMIT)).into());
+    fn needs(self, counts: Counts) -> Option<Needs> {
+        let rate = self.rate?;
+        Some(Needs {
+            commits: rate.into(),
+            reads: self.reads.unwrap_or(rate.saturating_mul(READS_PER_COMMIT)).into(),
+            disk_gb: f64::from(self.size.unwrap_or(0)) * REPLICAS as f64 / USABLE_DISK,
+            counts,
+            cold_hosts: 0,
+        })
+    }
+
+    /// Makes hosts cold if that is worthwhile and leaves enough others, unless the operator has chosen some.
+    pub fn choose_cold(self, hosts: &mut [Host], counts: Counts) -> Result<()> {
         ensure!(
             self.size.is_none() || hosts.iter().all(|it| it.disk_gb.is_some() || !it.may_store()),
             "--size needs disk=GB for each host that may run storage"
         );
+        let Some(needs) = self.needs(counts).filter(|_| !hosts.iter().any(Host::is_cold)) else {
+            return Ok(());
+        };
+        let are_named = hosts.iter().any(|host| host.roles.contains(&Role::Storage));
+        let is_candidate =
+            |host: &&Host| if are_named { host.roles == [Role::Storage] } else { host.roles.is_empty() };
+        let mut rest = Vec::from_iter(hosts.iter().filter(is_candidate).cloned());
+        rest.sort_by_key(|host| std::cmp::Reverse(host.cores));
+        let has_cores = |count: &usize| {
+            rest.iter().take(*count).map(|host| host.cores as f64).sum::<f64>() >= needs.cores(Role::Storage)
+        };
+        let Some(hot) = (REPLICAS..rest.len()).step_by(REPLICAS).find(has_cores) else { return Ok(()) };
+        if needs.disk_gb <= LEAST_OVERFLOW * rest[..hot].iter().filter_map(|host| host.disk_gb).sum::<f64>() {
+            return Ok(());
+        }
+        let others = LEAST_HOSTS.iter().filter(|(role, _)| !are_named && *role != Role::Storage);
+        let others: usize =
+            others.map(|(role, least)| least.saturating_sub(supply(hosts, *role).hosts)).sum();
+        let mut cold = Vec::<Host>::new();
+        while !cold.len().is_multiple_of(REPLICAS) || usable_gb(&cold) < needs.disk_gb {
+            let in_zone = |host: &Host| cold.iter().filter(|it| it.machine.zone == host.machine.zone).count();
+            let rank =
+                |place: &usize| (in_zone(&rest[*place]), std::cmp::Reverse(rest[*place].disk_per_core()));
+            match (hot..rest.len()).rev().min_by_key(rank) {
+                Some(place) if rest.len() > hot + others => cold.push(rest.remove(place)),
+                _ => return Ok(()),
+            }
+        }
+        let is_chosen = |host: &&mut Host| cold.iter().any(|it| it.machine.host == host.machine.host);
+        hosts.iter_mut().filter(is_chosen).for_each(|host| host.machine.tier = Tier::Cold);
+        Ok(())
+    }
+
+    /// Gives the `hosts` their roles, and fills in the `counts` that are missing. Returns what the operator should know.
+    pub fn lay_out(self, hosts: &mut [Host], cold: &[Host], counts: &mut Counts) -> Result<Vec<String>> {
+        let Some(Needs { commits, reads, disk_gb, .. }) = self.needs(*counts) else { return Ok(Vec::new()) };
         counts.journals.get_or_insert(at_least(2, commits / COMMITS_PER_JOURNAL).min(1000));
         counts.checkers.get_or_insert(at_least(1, commits / COMMITS_PER_PARTITION).min(BUCKETS));
-        let disk_gb = f64::from(self.size.unwrap_or(0)) * REPLICAS as f64 / USABLE_DISK;
-        let needs = Needs { commits, reads, disk_gb, counts: *counts };
+        let hot_gb = if cold.is_empty() { disk_gb } else { 0.0 };
+        let subscribers = counts.subscribers.map(|count| count.saturating_sub(cold.len()));
+        let needs = Needs {
+            commits,
+            reads,
+            disk_gb: hot_gb,
+            counts: Counts { subscribers, ..*counts },
+            cold_hosts: cold.len(),
+        };
         let is_divided = needs.assign(hosts);
-        let disks: f64 = hosts.iter().filter(|it| it.may_store()).filter_map(|it| it.disk_gb).sum();
+        let keepers = if cold.is_empty() { &*hosts } else { cold };
+        let disks: f64 = keepers.iter().filter(|it| it.may_store()).filter_map(|it| it.disk_gb).sum();
         ensure!(
             disks >= disk_gb,
             "three copies and room to work need {disk_gb:.0} GB, and storage can have only {disks:.0}"
@@ -98,9 +156,8 @@ impl Demand {
             ));
         }
         let storage = supply(hosts, Role::Storage);
-        counts
-            .subscribers
-            .get_or_insert(storage.hosts.max(storage.cores / 2).next_multiple_of(REPLICAS).min(9_999));
+        let stores = storage.hosts.max(storage.cores / 2).next_multiple_of(REPLICAS).min(9_999);
+        counts.subscribers.get_or_insert(stores + cold.len());
         counts.shards.get_or_insert(
             needs.shards(storage).min(supply(hosts, Role::Router).hosts.div_ceil(ROUTERS_PER_SHARD)).max(1),
         );
@@ -111,7 +168,15 @@ impl Demand {
         let percent =
             (100.0 * commits / COMMITS_PER_GATEWAY_CORE / needs.cores(Role::Gateway)).clamp(1.0, 99.0);
         let writers = at_least(1, supply(hosts, Role::Gateway).hosts as f64 * percent / 100.0);
+        let tiers = (!cold.is_empty()).then(|| {
+            format!(
+                "note: {} hot hosts keep the small tables, and {} cold ones the large",
+                storage.hosts,
+                cold.len()
+            )
+        });
         Ok(short
+            .chain(tiers)
             .chain([format!(
                 "note: give writers a pool of {percent:.0}% of the gateways, which is {writers}"
             )])
@@ -121,6 +186,12 @@ impl Demand {
 
 fn shortage(what: &str, cores: usize, needed: f64) -> String {
     format!("warning: {what} has {cores} cores, and needs about {needed:.0} for this rate")
+}
+
+/// The disks of the `cold` hosts, less what is lost because each trio begins with whole buckets.
+fn usable_gb(cold: &[Host]) -> f64 {
+    let buckets_each = BUCKETS as f64 / (cold.len() / REPLICAS).clamp(1, BUCKETS) as f64;
+    cold.iter().filter_map(|host| host.disk_gb).sum::<f64>() * buckets_each / buckets_each.ceil()
 }
 
 fn at_least(least: usize, amount: f64) -> usize {
@@ -149,10 +220,10 @@ impl Needs {
     }
 
     fn shards(&self, storage: Supply) -> usize {
-        let subscribers = self.counts.subscribers.unwrap_or(storage.cores / 2);
+        let subscribers = self.counts.subscribers.unwrap_or(storage.cores / 2) + self.cold_hosts;
         let usual = subscribers
             .div_ceil(SUBSCRIBERS_PER_SHARD)
-            .max(storage.hosts.div_ceil(STORAGE_MACHINES_PER_SHARD));
+            .max((storage.hosts + self.cold_hosts / 2).div_ceil(STORAGE_MACHINES_PER_SHARD));
         self.counts.shards.unwrap_or(at_least(usual, self.commits / COMMITS_PER_SHARD).min(BUCKETS))
     }
 
@@ -198,9 +269,7 @@ impl Needs {
             }
             // Storage takes the hosts with the most disk for each core, and the others those with the most cores.
             let merit = |host: &Host| match role {
-                Role::Storage if self.disk_gb > 0.0 => {
-                    (host.disk_gb.unwrap_or(0.0) * 1e3) as usize / host.cores
-                }
+                Role::Storage if self.disk_gb > 0.0 => host.disk_per_core(),
                 _ => host.cores,
             };
             let rank =
@@ -213,7 +282,7 @@ impl Needs {
 }
 
 impl Host {
-    fn may_store(&self) -> bool {
-        self.roles.is_empty() || self.roles.contains(&Role::Storage)
+    fn disk_per_core(&self) -> usize {
+        (self.disk_gb.unwrap_or(0.0) * 1e3) as usize / self.cores
     }
 }

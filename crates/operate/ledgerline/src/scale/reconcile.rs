@@ -4,21 +4,28 @@
 //! earlier one ended: each starts from the topology alone, and asks only for what can be done.
 
 use crate::cluster_file::{self, Machine, Ports};
-use anyhow::{Context, Result};
-use protocol::{BUCKETS, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, Role, Topology};
+use anyhow::{Context, Result, ensure};
+use protocol::{
+    BUCKETS, ClusterVersion, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, Role, Tier, Topology,
+};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// `topology` after the next step. It is unchanged if placement has to act first, or if it is what
 /// `machines` say.
 pub fn reconcile(topology: &Topology, machines: &[Machine], ports: Ports) -> Result<Topology> {
+    ensure!(
+        topology.cluster_version >= ClusterVersion::V10 || machines.iter().all(|it| it.tier == Tier::Hot),
+        "a cluster can have cold machines only after `ledgerline upgrade`"
+    );
     let mut next = topology.clone();
     // The machines that are wanted say anew where each process belongs.
     next.stand_ins.clear();
-    // Placement cannot balance a machine whose old and new processes disagree about its zone.
+    // Placement cannot balance a machine whose old and new processes disagree about its zone or its tier.
     for spec in next.nodes.values_mut() {
         if let Some(machine) = machines.iter().find(|machine| machine.host == spec.machine) {
             spec.zone.clone_from(&machine.zone);
+            spec.tier = machine.tier;
         }
     }
     for role in [Role::Gateway, Role::Checker, Role::Journal, Role::Sequencer, Role::Router, Role::Storage] {

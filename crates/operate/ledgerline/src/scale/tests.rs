@@ -125,6 +125,7 @@ fn first_topology(machines: &[Machine]) -> Result<Topology> {
 fn random_machines(random: &mut SmallRng) -> Vec<Machine> {
     let (count, zones) = (random.random_range(3..=6), random.random_bool(0.3));
     let machine = |it: usize| Machine {
+        tier: Default::default(),
         host: format!("m{it}"),
         zone: zones.then(|| format!("z{}", it % 3)),
         run: BTreeMap::new(),
@@ -217,7 +218,7 @@ fn five_machines(journals: [usize; 5], routers: [usize; 5]) -> Vec<Machine> {
         let few = [Role::Gateway, Role::Checker, Role::Sequencer, Role::Storage];
         let run = few.map(|role| (role, usize::from(it < REPLICAS))).into_iter();
         let run = run.chain([(Role::Journal, journals[it]), (Role::Router, routers[it])]).collect();
-        Machine { host: (it + 1).to_string(), zone: None, run }
+        Machine { host: (it + 1).to_string(), run, ..Machine::default() }
     };
     (0..5).map(machine).collect()
 }

@@ -14,7 +14,7 @@ pub fn split_large(draft: &mut Draft) {
     for index in 0..draft.pieces.len() {
         let piece = &draft.pieces[index];
         let middle = piece.middle.clone().filter(|key| piece.keys.contains(key) && *key != piece.keys.start);
-        if let Some(middle) = middle.filter(|_| piece.size_bytes > draft.config.most_range_bytes as f64) {
+        if let Some(middle) = middle.filter(|_| piece.size_bytes > draft.range_bytes) {
             draft.split(index, middle, "splits_for_size");
         }
     }
@@ -44,8 +44,9 @@ pub fn leave_full_disks(draft: &mut Draft, full_disks: &[NodeId]) {
         if 2 * full.len() <= piece.future().count() || piece.safe.is_empty() {
             continue;
         }
-        let takers = draft.fit_by(|replica| replica.bulk).into_iter();
-        let takers = takers.filter(|&to| draft.has_room(to, piece.size_bytes));
+        let mut takers = draft.fit_by(|replica| replica.bulk);
+        takers.sort_by_key(|node| draft.replicas[node].tier != draft.tier_of(index));
+        let takers = takers.into_iter().filter(|&to| draft.has_room(to, piece.size_bytes));
         let mut moves = takers.flat_map(|to| full.iter().map(move |&from| (from, to)));
         if let Some((from, to)) = moves.find(|&(from, to)| draft.may_move(index, from, to)) {
             draft.start_copy(index, Join { node: to, replaces: Some(from) }, "moves_for_size");
@@ -122,7 +123,8 @@ fn give(draft: &mut Draft, from: NodeId, to: NodeId) -> bool {
     // A piece as it is beats a slightly better one that has to be cut out.
     let miss =
         |it: &Portion| (it.bulk - ideal).abs() + if it.first_buckets.is_some() { ideal * 0.6 } else { 0.0 };
-    let portions = giver.pieces.iter().flat_map(|index| portions(draft, *index, ideal)).filter(is_allowed);
+    let own = giver.pieces.iter().filter(|index| draft.is_own(**index));
+    let portions = own.flat_map(|index| portions(draft, *index, ideal)).filter(is_allowed);
     let Some(best) = portions.filter(|it| it.bulk >= gap / 256.0).min_by_key(|it| miss(it) as u64) else {
         return false;
     };

@@ -6,7 +6,8 @@ use crate::Config;
 use crate::node::Steps;
 use crate::survey::Survey;
 use protocol::{
-    BUCKETS, HashMap, Join, Key, KeyRange, NodeId, REPLICAS, RangeId, RangeMap, RangeSpec, Role, Topology,
+    BUCKETS, HashMap, Join, Key, KeyRange, NodeId, REPLICAS, RangeId, RangeMap, RangeSpec, Role, Tier,
+    Topology,
 };
 use std::collections::BTreeMap;
 
@@ -14,6 +15,10 @@ use std::collections::BTreeMap;
 /// only one it would stand idle for the rounds between two copies.
 const MOST_COPIES: usize = 32;
 const MOST_LARGE_COPIES: f64 = 4.0;
+/// Every process keeps all ranges, so these grow with the data until about twice this many hold it…
+const FULL_RANGES: f64 = 1024.0;
+/// …but a node's share of it still makes this many, so that it can be balanced and rebuilt by many.
+const FULL_RANGES_OF_A_NODE: f64 = 16.0;
 
 #[derive(Clone)]
 pub struct Piece {
@@ -56,8 +61,15 @@ pub fn buckets(keys: &KeyRange) -> std::ops::Range<usize> {
     begun_before(&keys.start)..begun_before(&keys.end)
 }
 
+/// How many buckets end within these keys.
+fn bucket_ends(keys: &KeyRange) -> usize {
+    usize::from(keys.end.bucket() - keys.start.bucket()) + usize::from(keys.end == Key::end())
+}
+
 pub struct Replica {
     pub machine: usize,
+    /// All are hot in a cluster without tiers.
+    pub tier: Tier,
     zone: Option<usize>,
     /// It is dead or draining.
     pub is_leaving: bool,
@@ -70,7 +82,7 @@ pub struct Replica {
     copies: usize,
     copying_bytes: f64,
     /// How much more its disk can take.
-    room_bytes: f64,
+    pub room_bytes: f64,
 }
 
 pub struct Draft<'a> {
@@ -80,12 +92,17 @@ pub struct Draft<'a> {
     /// In no order, so that a place in it stays good.
     pub pieces: Vec<Piece>,
     pub replicas: HashMap<NodeId, Replica>,
-    /// The nodes that can be given work, by id.
+    /// The one that it [keeps to](Self::keep_to).
+    tier: Option<Tier>,
+    /// The nodes there that can be given work, by id.
     pub fit: Vec<NodeId>,
-    /// Over the nodes that are staying.
+    /// Over the nodes there that are staying.
     pub mean_bulk: f64,
     pub mean_reads: f64,
-    bucket_bytes: f64,
+    /// A larger range is split.
+    pub range_bytes: f64,
+    /// The padding of each bucket, for each tier. The hot one has the bucket's beginning, and the cold one its end.
+    bucket_bytes: [f64; 2],
     last_id: RangeId,
 }
 
@@ -97,30 +114,71 @@ impl<'a> Draft<'a> {
         steps: &'a mut Steps,
     ) -> Draft<'a> {
         let (pieces, replicas) = (measure(topology, survey), all_replicas(topology, survey));
-        let staying = replicas.values().filter(|replica| !replica.is_leaving).count().max(1) as f64;
-        let least_bytes = config.least_node_bytes as f64 * staying / REPLICAS as f64;
-        let size_bytes: f64 = pieces.iter().map(|piece| piece.size_bytes).sum();
         let mut draft = Draft {
-            fit: topology.nodes_in(Role::Storage).filter(|node| replicas[node].is_fit).collect(),
-            bucket_bytes: (least_bytes - size_bytes).max(0.0) / BUCKETS as f64,
             last_id: pieces.iter().map(|piece| piece.spec.id).max().unwrap_or_default(),
-            mean_reads: pieces.iter().map(|piece| piece.reads).sum::<f64>() / staying,
+            tier: None,
+            fit: Vec::new(),
             mean_bulk: 0.0,
+            mean_reads: 0.0,
+            range_bytes: config.most_range_bytes as f64,
+            bucket_bytes: [0.0; 2],
             config,
             survey,
             steps,
             pieces,
             replicas,
         };
-        for index in 0..draft.pieces.len() {
-            draft.account(index, true);
-            draft.mean_bulk += draft.bulk(index) * draft.pieces[index].future().count() as f64 / staying;
+        for tier in Tier::BOTH {
+            draft.tier = Some(tier);
+            let shares = draft.staying() as f64 / REPLICAS as f64;
+            let size_bytes: f64 = draft.own_pieces().map(|index| draft.pieces[index].size_bytes).sum();
+            let least_bytes = config.least_node_bytes as f64 * shares;
+            draft.bucket_bytes[tier as usize] = (least_bytes - size_bytes).max(0.0) / BUCKETS as f64;
+            let grown = size_bytes / FULL_RANGES.max(FULL_RANGES_OF_A_NODE * shares);
+            draft.range_bytes = draft.range_bytes.max(grown);
         }
+        (0..draft.pieces.len()).for_each(|index| draft.account(index, true));
+        draft.keep_to(None);
         draft
     }
 
+    /// From now on sees only the nodes of one tier, or else all.
+    pub fn keep_to(&mut self, tier: Option<Tier>) {
+        self.tier = tier;
+        let fit = self.replicas.iter().filter(|(_, it)| it.is_fit && tier.is_none_or(|tier| tier == it.tier));
+        self.fit = fit.map(|(node, _)| *node).collect();
+        self.fit.sort();
+        let staying = self.staying().max(1) as f64;
+        let bulk = |index| self.bulk(index) * self.pieces[index].future().count() as f64 / staying;
+        self.mean_bulk = self.own_pieces().map(bulk).sum();
+        self.mean_reads = self.own_pieces().map(|index| self.pieces[index].reads).sum::<f64>() / staying;
+    }
+
+    fn staying(&self) -> usize {
+        self.replicas
+            .values()
+            .filter(|it| !it.is_leaving && self.tier.is_none_or(|tier| tier == it.tier))
+            .count()
+    }
+
+    /// Where most of a piece's replicas will be.
+    pub fn tier_of(&self, index: usize) -> Tier {
+        let vote = |node| if self.replicas[&node].tier == Tier::Cold { 1 } else { -1 };
+        if self.pieces[index].future().map(vote).sum::<i32>() > 0 { Tier::Cold } else { Tier::Hot }
+    }
+
+    /// Whether a piece is of the tier that the draft keeps to.
+    pub fn is_own(&self, index: usize) -> bool {
+        self.tier.is_none_or(|tier| tier == self.tier_of(index))
+    }
+
+    fn own_pieces(&self) -> impl Iterator<Item = usize> {
+        (0..self.pieces.len()).filter(|index| !self.pieces[*index].keys.is_empty() && self.is_own(*index))
+    }
+
     pub fn bulk(&self, index: usize) -> f64 {
-        self.pieces[index].size_bytes + buckets(&self.pieces[index].keys).len() as f64 * self.bucket_bytes
+        let (Piece { keys, size_bytes, .. }, [hot, cold]) = (&self.pieces[index], self.bucket_bytes);
+        size_bytes + buckets(keys).len() as f64 * hot + bucket_ends(keys) as f64 * cold
     }
 
     /// Adds a piece to the totals of its nodes, or takes it out of them.
@@ -178,7 +236,11 @@ impl<'a> Draft<'a> {
 
     /// What a node has yet to copy, in halves of the largest range.
     pub fn backlog(&self, node: NodeId) -> u64 {
-        2 * self.replicas[&node].copying_bytes as u64 / self.config.most_range_bytes
+        2 * self.replicas[&node].copying_bytes as u64 / self.range_bytes as u64
+    }
+
+    pub fn is_copying(&self, node: NodeId) -> bool {
+        self.replicas[&node].copies > 0
     }
 
     /// Whether its disk is down to its reserve, so that it is no use to wait for it.
@@ -190,8 +252,7 @@ impl<'a> Draft<'a> {
     pub fn has_room(&self, node: NodeId, size_bytes: f64) -> bool {
         let Replica { copies, copying_bytes, room_bytes, .. } = self.replicas[&node];
         let bytes = copying_bytes.max(0.0) + size_bytes;
-        let has_time =
-            copies < MOST_COPIES && bytes <= MOST_LARGE_COPIES * self.config.most_range_bytes as f64;
+        let has_time = copies < MOST_COPIES && bytes <= MOST_LARGE_COPIES * self.range_bytes;
         bytes < room_bytes && (copies == 0 || has_time)
     }
 
@@ -268,10 +329,12 @@ fn all_replicas(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Replica
         let next = numbers.len();
         *numbers.entry(name).or_insert(next)
     };
+    let has_tiers = topology.has_tiers();
     let replica = |node: NodeId| {
         let spec = &topology.nodes[&node];
         let replica = Replica {
             machine: number(&spec.machine),
+            tier: if has_tiers { spec.tier } else { Tier::Hot },
             zone: spec.zone.as_ref().map(&mut number),
             is_leaving: spec.draining || survey.is_dead(node),
             is_fit: !spec.draining && survey.is_sound(node) && survey.load(node).is_some(),

@@ -98,9 +98,10 @@ fn quantile(piece: &Piece, share: f64) -> Key {
 
 fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &History) {
     let cooling_times = f64::from(spell.rounds) / f64::from(draft.config.rounds_until_cool);
-    let earned_bytes = draft.config.most_range_bytes as f64 * cooling_times;
+    let earned_bytes = draft.range_bytes * cooling_times;
     // The most reads for the fewest bytes come first.
     let mut pieces = draft.replicas[&node].pieces.clone();
+    pieces.retain(|index| draft.is_own(*index));
     let density = |index: usize| draft.pieces[index].reads_each() / (1e6 + draft.bulk(index));
     pieces.sort_by(|left, right| density(*right).total_cmp(&density(*left)));
     // What has been cut is moved in the next round, when its size is known.

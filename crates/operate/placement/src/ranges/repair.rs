@@ -104,9 +104,16 @@ pub fn is_under_way(draft: &Draft) -> bool {
     replaced.any(|node| draft.replicas[&node].is_leaving)
 }
 
-/// The emptiest of the nodes that could start soonest, in the best zone that there is.
+/// The emptiest of the nodes that could start soonest, in the best zone that there is, and there in the
+/// piece's own tier.
 fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
-    let crowding = |node: NodeId| draft.crowding(index, Join { node, replaces: Some(leaver) });
+    let tier = draft.tier_of(index);
+    let crowding = |node: NodeId| {
+        Some((
+            draft.crowding(index, Join { node, replaces: Some(leaver) })?,
+            draft.replicas[&node].tier != tier,
+        ))
+    };
     let others = draft.fit.iter().filter(|node| **node != leaver && !draft.is_full(**node));
     let candidates: Vec<_> = others.filter_map(|node| Some((crowding(*node)?, *node))).collect();
     let least = candidates.iter().min()?.0;

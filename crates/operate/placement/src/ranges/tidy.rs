@@ -10,7 +10,10 @@ const SLIVER_BULK: f64 = 1.0 / 32.0;
 
 pub fn tidy(draft: &mut Draft, history: &mut History) {
     let order = draft.in_key_order();
-    let cool = order.iter().filter(|index| is_cool(draft, **index)).map(|index| draft.pieces[*index].spec.id);
+    let cool = order
+        .iter()
+        .filter(|it| draft.is_own(**it) && is_cool(draft, **it))
+        .map(|index| draft.pieces[*index].spec.id);
     let streaks =
         cool.map(|id| (id, history.cool_rounds.get(&id).map_or(1, |rounds| rounds.saturating_add(1))));
     history.cool_rounds = streaks.collect();
@@ -18,6 +21,10 @@ pub fn tidy(draft: &mut Draft, history: &mut History) {
     // The piece before this one, and the one that the slivers since then will be merged into.
     let (mut lower, mut anchor) = (None, None);
     for index in order {
+        if !draft.is_own(index) {
+            (lower, anchor) = (None, None);
+            continue;
+        }
         if let Some(lower) = lower.filter(|lower| may_merge(draft, *lower, index)) {
             draft.merge(lower, index);
             continue;
@@ -72,7 +79,7 @@ fn fit_together(draft: &Draft, lower: usize, upper: usize) -> bool {
     // Balancing takes a range's buckets to be equally full. If a merger hid that they are not, it would cut the
     // range, move the wrong amount, and so on for ever.
     let hidden_bytes = (pieces[0].size_bytes - size_bytes * lower_buckets / all_buckets).abs();
-    size_bytes <= draft.config.most_range_bytes as f64 / 2.0
+    size_bytes <= draft.range_bytes / 2.0
         && (all_buckets <= 1.0 || hidden_bytes <= draft.mean_bulk * SLIVER_BULK)
 }
 

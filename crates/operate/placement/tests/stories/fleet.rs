@@ -5,7 +5,7 @@
 use placement::{Config, Placement};
 use protocol::message::admin::Admin;
 use protocol::message::cut::ToSequencer;
-use protocol::message::load::{KeptRange, Load, Partitioning};
+use protocol::message::load::{KeptRange, Load, Partitioning, Tables};
 use protocol::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -27,6 +27,25 @@ fn key_at(position: f64) -> Key {
     Key::from(&((position * 2f64.powi(32)) as u32).to_be_bytes()[..])
 }
 
+#[derive(Clone, Copy)]
+pub struct Table {
+    pub bytes: f64,
+    /// Its share of the reads is in proportion to this.
+    pub weight: f64,
+}
+
+fn row_at(bucket: u8, table: TableId, position: f64) -> Key {
+    Key::new(bucket, table, &key_at(position))
+}
+
+/// How much of a bucket's part of `table` lies before `key`.
+fn share_before(key: &Key, bucket: u8, table: TableId) -> f64 {
+    match (key.bucket(), key.first_table()).cmp(&(bucket, table)) {
+        std::cmp::Ordering::Equal => position(&key.columns().into()),
+        order => f64::from(order.is_gt()),
+    }
+}
+
 #[derive(Default)]
 pub struct Fleet {
     pub topology: Option<Arc<Topology>>,
@@ -35,6 +54,10 @@ pub struct Fleet {
     pub data_bytes: f64,
     /// More data, which is not spread: each lump has a bucket and a size.
     pub lumps: Vec<(u8, f64)>,
+    /// More data, and in place of all other reads. It is spread evenly over the buckets.
+    pub tables: BTreeMap<TableId, Table>,
+    /// Of each machine.
+    pub disk_bytes: Option<f64>,
     pub reads_per_second: f64,
     /// Of the reads. A tenth of it is of the event's inventory row, and the rest of 400 seat maps.
     pub hot_share: f64,
@@ -123,6 +146,52 @@ impl Fleet {
         fleet.topology = Some(Arc::new(topology));
         fleet.fail_over();
         fleet
+    }
+
+    /// The first machines are hot and have several storage nodes each. The others are cold and have one.
+    pub fn tiered(hot: usize, nodes_each: usize, cold: usize) -> Fleet {
+        let mut fleet = Fleet::mirrored(hot, nodes_each, 3);
+        let mut topology = Topology::clone(fleet.topology());
+        let hot_trios = topology.ranges.values().map(|range| range.replicas.clone()).collect();
+        let store = |machine| NodeSpec { tier: Tier::Cold, ..spec(Role::Storage, machine, 3) };
+        let stores = Vec::from_iter((hot..hot + cold).map(|machine| topology.add_node(store(machine))));
+        topology.found_ranges([hot_trios, stores.chunks(3).map(<[_]>::to_vec).collect()]);
+        fleet.topology = Some(Arc::new(topology));
+        fleet.fail_over();
+        fleet
+    }
+
+    pub fn table_sizes(&self, keys: &KeyRange) -> Vec<(TableId, u64)> {
+        let size = |(id, table): (&TableId, &Table)| {
+            let share =
+                |bucket| share_before(&keys.end, bucket, *id) - share_before(&keys.start, bucket, *id);
+            let buckets: f64 = (keys.start.bucket()..=keys.end.bucket()).map(share).sum();
+            (*id, (table.bytes * buckets / BUCKETS as f64) as u64)
+        };
+        self.tables.iter().map(size).filter(|(_, bytes)| *bytes > 0).collect()
+    }
+
+    fn table_bytes(&self, keys: &KeyRange) -> f64 {
+        self.table_sizes(keys).iter().map(|(_, bytes)| *bytes as f64).sum()
+    }
+
+    /// The middle of the largest table's rows in the first bucket.
+    fn middle_row(&self, keys: &KeyRange) -> Option<Key> {
+        let (table, _) = self.table_sizes(keys).into_iter().max_by_key(|(_, bytes)| *bytes)?;
+        let [start, end] = [&keys.start, &keys.end].map(|key| share_before(key, keys.start.bucket(), table));
+        Some(row_at(keys.start.bucket(), table, start.midpoint(end)))
+    }
+
+    /// What the tables take on each machine.
+    pub fn machine_bytes(&self) -> BTreeMap<String, f64> {
+        let mut machines = BTreeMap::new();
+        for (keys, range) in self.topology().ranges.pieces().iter().filter(|_| !self.tables.is_empty()) {
+            for node in &range.replicas {
+                *machines.entry(self.topology().nodes[node].machine.clone()).or_default() +=
+                    self.table_bytes(keys);
+            }
+        }
+        machines
     }
 
     pub fn topology(&self) -> &Arc<Topology> {
@@ -228,6 +297,9 @@ impl Fleet {
         loads: &mut BTreeMap<NodeId, Load>,
     ) -> Option<Message> {
         match message {
+            Message::Tables(Tables::Measure(keys)) => {
+                Some(Tables::Sizes { sizes: self.table_sizes(&keys), keys }.into())
+            }
             Message::GetLoad(_) => loads.remove(&node).map(Message::Load),
             Message::Admin(Admin::GetUpdate { known }) => {
                 Some(Admin::Update(self.topology().update_from(known)).into())
@@ -325,11 +397,12 @@ impl Fleet {
                     true => self.copying.get(&(join.node, old_keys.start.clone())).copied(),
                     false => Some(f64::MAX),
                 };
-                copying.extend(
-                    left.map(|left| {
-                        ((join.node, keys.start.clone()), left.min(self.data_bytes * width(keys)))
-                    }),
-                );
+                copying.extend(left.map(|left| {
+                    (
+                        (join.node, keys.start.clone()),
+                        left.min(self.data_bytes * width(keys) + self.table_bytes(keys)),
+                    )
+                }));
             }
         }
         next.generation = Generation(old.generation.0 + u64::from(next.checkers != old.checkers));
@@ -351,8 +424,11 @@ impl Fleet {
 
     fn loads(&mut self) -> BTreeMap<NodeId, Load> {
         let (topology, epoch) = (self.topology().clone(), self.epoch());
+        let stored = self.machine_bytes();
         let idle = |node| {
-            let room_bytes = self.full.contains(&topology.nodes[&node].machine).then_some(0);
+            let machine = &topology.nodes[&node].machine;
+            let room_bytes = self.disk_bytes.map(|disk| (disk - stored.get(machine).unwrap_or(&0.0)) as u64);
+            let room_bytes = self.full.contains(machine).then_some(0).or(room_bytes);
             let Fleet { holds_history, row_log_overrun, .. } = *self;
             let is_stalled = self.stalled.contains(&topology.nodes[&node].machine);
             let epoch = if is_stalled { epoch.before(Duration::from_secs(5)) } else { epoch };
@@ -371,11 +447,11 @@ impl Fleet {
         let mut loads: BTreeMap<_, _> =
             topology.nodes_in(Role::Storage).filter(|it| self.answers(*it)).map(idle).collect();
         for (keys, range) in topology.ranges.pieces() {
-            let middle = Some(key_at(position(&keys.start) + width(keys) / 2.0));
+            let middle = self.middle_row(keys).or(Some(key_at(position(&keys.start) + width(keys) / 2.0)));
             let lumps =
                 self.lumps.iter().filter(|(bucket, _)| keys.contains(&Key::new(*bucket, TableId(22), &[])));
             let lump_bytes: f64 = lumps.map(|(_, bytes)| bytes).sum();
-            let size_bytes = (self.data_bytes * width(keys) + lump_bytes) as u64;
+            let size_bytes = (self.data_bytes * width(keys) + lump_bytes + self.table_bytes(keys)) as u64;
             let kept = KeptRange { keys: keys.clone(), size_bytes, middle };
             let is_new = epoch.since(range.since) <= Duration::from_secs(2);
             let knows = |node: &NodeId| !(is_new && self.lagging.contains(&topology.nodes[node].machine));
@@ -390,8 +466,13 @@ impl Fleet {
         }
         let random = &mut SmallRng::seed_from_u64(self.seconds);
         let samples = (200 * loads.len()).min(self.reads_per_second as usize);
+        let tables = Vec::from_iter(&self.tables);
         for _ in 0..samples {
             let key = match random.random::<f64>() / self.hot_share {
+                _ if !tables.is_empty() => {
+                    let (table, _) = tables.choose_weighted(random, |(_, table)| table.weight).unwrap();
+                    row_at(random.random(), **table, random.random())
+                }
                 ..0.1 => Key::new(HOT_BUCKET, TableId(20), &[0]),
                 ..1.0 => {
                     Key::new(HOT_BUCKET, TableId(21), &(10 * random.random_range(0..400u16)).to_be_bytes())

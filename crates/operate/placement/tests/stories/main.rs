@@ -2,6 +2,7 @@
 
 mod fleet;
 mod partitions;
+mod tiers;
 mod zones;
 
 use fleet::{Fleet, spec};

@@ -87,6 +87,7 @@ impl TryFrom<v7::Topology> for Topology {
             is_handed_over: false,
             has_just_recovered: false,
             removals: Default::default(),
+            tier_edges: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),
@@ -112,7 +113,7 @@ impl From<v7::NodeSpec> for NodeSpec {
             v7::Role::Router => Role::Router,
             v7::Role::Storage => Role::Storage,
         };
-        NodeSpec { role, address, machine, zone, draining }
+        NodeSpec { role, address, machine, zone, draining, tier: Default::default() }
     }
 }
 
