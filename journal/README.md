@@ -165,6 +165,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Three terabytes, attempted](three-terabytes.md): what limits a load on 200 machines, and why it ended at 1.7
 - [Beyond memory](beyond-memory.md): copies as sorted files, reads that wait for the disk elsewhere, and Zstandard
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
+- [Hot and cold machines](hot-and-cold-machines.md): small tables on few machines, and a new order's lookup through a relay
 - [Placement](placement.md): one stateless planner, and slivers before replicas
 - [Scaling in steps](scaling-in-steps.md): reaching the cluster file from whatever repairs have left
 - [Restoring to a moment](restoring-to-a-moment.md): folding the stream, telling the time without a clock in the commit path, and old backups

@@ -48,7 +48,8 @@ pub use table_id::TableId;
 pub use throttled::Throttled;
 pub use topology::{
     Difference, Join, JournalSpec, Lineage, NodeSpec, PartitionOwner, REPLICAS, ROUTERS_PER_SHARD, RangeSpec,
-    Removal, Role, Slot, SlotScope, Standing, Succession, Tier, TierEdges, Topology, Update as TopologyUpdate,
+    Removal, Role, Slot, SlotScope, Standing, Succession, Tier, TierEdges, Topology,
+    Update as TopologyUpdate,
 };
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays.

@@ -92,6 +92,8 @@ messages! {
     Traffic(traffic::Traffic),
 
     Tables(load::Tables),
+
+    Relayed(read::Relayed),
 }
 
 impl Message {
@@ -146,6 +148,11 @@ impl Message {
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)
+                | Relayed(
+                    read::Relayed::Passed { .. }
+                        | read::Relayed::Return { .. }
+                        | read::Relayed::Returned { .. }
+                )
                 | ProbeReply(_)
                 | Survey(_)
                 | Tables(load::Tables::Sizes { .. })

@@ -10,6 +10,8 @@ use std::time::Duration;
 pub const RESOLUTION: Duration = Duration::from_millis(1);
 /// Between machines, no commit or snapshot is held back for longer, so that it can share a journal's batch, a cut or a request.
 pub const LONGEST_BEAT: Duration = Duration::from_millis(4);
+/// How often a store passes on the lookups that it [relays](crate::message::read::Relayed). They have a round trip to spare.
+pub const RELAYS_BEAT: Duration = Duration::from_millis(3);
 /// A round trip between busy machines. To ask again sooner than this would only repeat a request that is on its way.
 pub const ROUND_TRIP: Duration = Duration::from_millis(5);
 /// A healthy thread is seldom later than this. Whoever has waited longer for one asks another as well.

@@ -33,6 +33,7 @@ mod node;
 mod quarantine;
 mod reader;
 mod record;
+mod relay;
 mod row_log;
 mod scan;
 mod store;

@@ -10,6 +10,7 @@ use crate::log_copier::LogCopier;
 use crate::long_rows::{Fetched, LongRows};
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
+use crate::relay::Relay;
 use crate::row_log::Trimmer;
 use crate::store::{Owner, PendingEpoch, Progress, Store};
 use protocol::format::LAYOUT_VERSION;
@@ -17,7 +18,7 @@ use protocol::message::admin::Admin;
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::load::{GetLoad, KeptRange, Load, Tables};
 use protocol::message::probe::{Finding, Probe, ProbeReply, Question, Room};
-use protocol::message::read::{Answer, Read, ReadReply};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
     Changes, Context, Epoch, Fatal, Key, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, TableId,
@@ -88,6 +89,7 @@ pub struct Storage<E: Engine> {
     attaching_since: Option<Time>,
     store: Store<E>,
     reader: Reader,
+    relay: Relay,
     copier: Copier<E>,
     log_copier: LogCopier,
     flusher: Flusher,
@@ -136,6 +138,7 @@ impl<E: Engine> Storage<E> {
             next_row_log_trim: Time::ZERO,
             trimmer: Trimmer::default(),
             reader: Reader::new(config.clone()),
+            relay: Relay::default(),
             copier: Copier::new(config.clone()),
             log_copier: LogCopier::new(&config),
             flusher: Flusher::new(config.clone()),
@@ -176,7 +179,7 @@ impl<E: Engine> Storage<E> {
         let arrivals = self.arrivals.tick(self.flusher.durable.epoch, &mut self.store.engine, context);
         let writes = self.follow_stream(context)?.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;
-        let reads = self.reader.tick(&self.store, context)?;
+        let reads = self.reader.tick(&self.store, context)?.min(self.relay.tick(context));
         self.store.learn_from_reads()?;
         self.store.index.evict();
         let has_more_to_sweep = self.store.index.sweep(self.config.swept_blocks_per_turn);
@@ -743,16 +746,22 @@ impl<E: Engine> Storage<E> {
     fn receive_read(
         &mut self,
         node: NodeId,
-        Read { id, era, snapshot, lookup, .. }: Read,
+        relay: Option<NodeId>,
+        Read { id, era, timeline, snapshot, lookup }: Read,
         context: &mut Context,
     ) {
+        let asker = Asker { node, id, era, snapshot, relay };
+        // The asker means other commits by that epoch than we do.
+        if self.subscriber.seen().contradicts(timeline, snapshot) {
+            return asker.answer(Answer::Elsewhere, context);
+        }
         // A peer replica's copy is load that will pass by itself.
         if node.is_visitor() {
             self.meter.count(|| load::span(&lookup), &mut context.random);
             self.log_copier.has_readers = true;
         }
         self.newest_known = self.newest_known.max(snapshot);
-        self.reader.receive(Asker { node, id, era, snapshot }, Subject::Read(lookup));
+        self.reader.receive(asker, Subject::Read(lookup));
     }
 }
 
@@ -765,14 +774,23 @@ impl<E: Engine> Node for Storage<E> {
             self.subscriber.rouse();
         }
         match message {
-            // The asker means other commits by that epoch than we do.
-            Message::Read(read) if self.subscriber.seen().contradicts(read.timeline, read.snapshot) => {
-                context.send(from, ReadReply { id: read.id, answer: Answer::Elsewhere })
-            }
             Message::Probe(probe) if self.subscriber.seen().contradicts(probe.timeline, probe.snapshot) => {
                 context.send(from, ProbeReply { id: probe.id, finding: None })
             }
-            Message::Read(read) => self.receive_read(from, read, context),
+            Message::Read(read) => self.receive_read(from, None, read, context),
+            Message::Relayed(Relayed::Pass { to, read })
+                if from.is_visitor() && self.subscriber.topology().is_cold(to) =>
+            {
+                self.relay.pass(to, Relayed::Passed { from, read })
+            }
+            Message::Relayed(Relayed::Passed { from: asker, read })
+                if matches!(read.lookup, Lookup::Key(_)) =>
+            {
+                self.receive_read(asker, Some(from), *read, context)
+            }
+            Message::Relayed(Relayed::Return { to, reply }) if to.is_visitor() => {
+                context.send(to, Relayed::Returned { from, reply })
+            }
             Message::FromRouter(message) => self.subscriber.receive(from, message, context),
             Message::Hold(hold) => self.store.hold(hold.snapshot, context.now),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology().version => {
@@ -819,7 +837,8 @@ impl<E: Engine> Node for Storage<E> {
                     .send(from, ProbeReply { id, finding: Some(Finding::Room(self.room_after(snapshot))) });
             }
             Message::Probe(probe) => {
-                let asker = Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot };
+                let asker =
+                    Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot, relay: None };
                 self.reader.receive(asker, Subject::Probe(probe.question));
             }
             Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) => {
@@ -887,6 +906,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_reads_waited_total", counters.waited),
             ("storage_read_wait_microseconds_total", counters.wait_micros),
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
+            ("storage_reads_relayed_total", self.relay.lookups),
             ("storage_reads_ahead_total", counters.ahead),
             ("storage_reads_too_old_total", counters.too_old),
             ("storage_long_scans_total", counters.long_scans),

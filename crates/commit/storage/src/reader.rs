@@ -16,7 +16,7 @@ use crate::scan::{Cursor, Sink};
 use crate::store::{Ahead, Gap, PageLimit, Store, View};
 use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
-use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
+use protocol::message::read::{Answer, Lookup, Page, ReadReply, Relayed, Scan};
 use protocol::message::row_log::ReadLog;
 use protocol::{Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
@@ -83,11 +83,18 @@ pub struct Asker {
     pub id: u64,
     pub era: Era,
     pub snapshot: Epoch,
+    /// The store that has passed on its lookup of one key.
+    pub relay: Option<NodeId>,
 }
 
 impl Asker {
-    fn answer(self, answer: Answer, context: &mut Context) {
-        context.send(self.node, ReadReply { id: self.id, answer });
+    pub fn answer(self, answer: Answer, context: &mut Context) {
+        let Some(relay) = self.relay else {
+            return context.send(self.node, ReadReply { id: self.id, answer });
+        };
+        let is_long = matches!(&answer, Answer::Row(Some(row)) if row.len() > limits::FULL_BUFFER_BYTES);
+        let reply = ReadReply { id: self.id, answer: if is_long { Answer::AskAgain } else { answer } };
+        context.send(relay, Relayed::Return { to: self.node, reply });
     }
 
     fn tell(self, finding: Option<Finding>, context: &mut Context) {

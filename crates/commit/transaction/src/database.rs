@@ -18,6 +18,7 @@ use crate::locks::lockers::Lockers;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::cached::Cached;
+use crate::read::far::FarReads;
 use crate::read::holds::{Holds, InUse};
 use crate::read::inflow::SharedInflow;
 use crate::read::lookups::{Asker, Reads};
@@ -33,7 +34,7 @@ use protocol::message::append::AppendReply;
 use protocol::message::check::{FromChecker, ToChecker};
 use protocol::message::cut::FromSequencer;
 use protocol::message::probe::{Finding, Question};
-use protocol::message::read::{Answer, Lookup};
+use protocol::message::read::{Answer, Lookup, Relayed};
 use protocol::message::sequence::{FromOwner, Request};
 use protocol::message::stream::Stride;
 use protocol::{
@@ -169,6 +170,7 @@ struct Parts {
     snapshot_patience: Patience,
     crowd: Crowd,
     reads: Reads,
+    far_reads: FarReads,
     single_reads: SingleReads,
     cached: Option<Cached>,
     holds: Holds,
@@ -260,6 +262,7 @@ impl Database {
             stream: Stream::new(me, seed, &config),
             snapshot_patience: Patience::default(),
             crowd: Crowd::default(),
+            far_reads: FarReads::default(),
             single_reads: SingleReads::default(),
             reads: Reads::new(&config),
             cached: config.cache.clone().map(Cached::new),
@@ -513,6 +516,10 @@ impl Database {
         self.request(|parts, sender| parts.reads.start(snapshot, lookup, timeout, asker, inflow, sender))
     }
 
+    pub(crate) fn far_reads<T>(&self, with: impl FnOnce(&mut FarReads) -> T) -> T {
+        with(&mut self.parts_to_send().far_reads)
+    }
+
     pub(crate) fn single_reads<T>(&self, join: impl FnOnce(&mut SingleReads) -> T) -> T {
         join(&mut self.parts_to_send().single_reads)
     }
@@ -701,6 +708,9 @@ impl Node for Database {
         match message {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
+            Message::Relayed(Relayed::Returned { from, reply }) => {
+                parts.reads.receive(from, reply, context.now)
+            }
             Message::Traffic(message) => parts.background.receive(from, message, context.now),
             Message::ProbeReply(reply) => parts.questions.receive(reply),
             Message::FromSequencer(FromSequencer::Cut(cut)) if cut.era == parts.stream.topology().era() => {
@@ -800,6 +810,7 @@ impl Node for Database {
             parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &parts.checkers, &mut parts.journals, config, context),
             parts.tick_cache_and_single_reads(config, context),
+            parts.far_reads.tick(&mut parts.reads, config, context.now),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
             parts.owners.tick(parts.stream.topology(), parts.stream.basis(), config, context),
@@ -850,6 +861,7 @@ impl Node for Database {
         let metrics = own
             .into_iter()
             .chain(parts.reads.metrics())
+            .chain(parts.far_reads.metrics())
             .chain(parts.cached.iter().flat_map(Cached::metrics))
             .chain(parts.attempts.metrics())
             .chain(parts.admission.metrics())

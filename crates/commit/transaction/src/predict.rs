@@ -195,6 +195,7 @@ impl Transaction {
         let has_news = state.reach_moment(false, &self.database);
         drop(state);
         if has_news {
+            self.read_far_ahead();
             self.act_on_predictions();
         }
         name
@@ -334,6 +335,14 @@ impl Predictor {
     pub fn note_vain_head_start(&mut self) -> bool {
         self.lesson.iter_mut().flatten().for_each(|moment| moment.is_in_vain |= self.has_head_start);
         self.has_head_start
+    }
+
+    /// What is likely to be read after the start of the running statement.
+    pub fn likely_reads(&self) -> impl Iterator<Item = Key> {
+        self.shape
+            .iter()
+            .flat_map(|(_, shape)| shape)
+            .flat_map(|shape| shape.at_start.likely_reads(&self.values))
     }
 
     pub fn due_reads(&self) -> &[Key] {

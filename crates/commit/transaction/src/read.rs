@@ -2,6 +2,7 @@
 
 pub(crate) mod cached;
 pub(crate) mod cycle;
+pub(crate) mod far;
 pub(crate) mod holds;
 mod homes;
 pub(crate) mod inflow;

@@ -146,7 +146,7 @@ pub(crate) struct State {
     pub waited: Duration,
     /// Present while a statement runs that has read little so far.
     short_read: Option<ShortRead>,
-    inflow: SharedInflow,
+    pub inflow: SharedInflow,
     exchanges: u64,
     /// It waited long for admission, so its thread is overloaded. To save a round trip by a tentative snapshot, or by a
     /// check with its first lock, would then only add work, and lengthen the queues for contested rows.
@@ -167,6 +167,7 @@ pub(crate) struct State {
     /// See [`Transaction::load`].
     pub loaded: Changes,
     pub nearby: Nearby,
+    pub far: Vec<crate::read::far::FarRow>,
     pub counted: Vec<head_start::Counted>,
     pub predictor: Predictor,
     pub trace: Trace,

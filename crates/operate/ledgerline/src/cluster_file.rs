@@ -158,7 +158,8 @@ impl ClusterFile {
             cluster_version: ClusterVersion::NEWEST,
             ..Topology::empty(self.name()?)
         };
-        topology.found_ranges([hot?, cold?]);
+        // Nobody knows yet how large a table will be, and only the cold tier has room for any.
+        topology.found_ranges([hot?, cold?], protocol::TableId::FIRST_FOR_USERS);
         Ok(topology)
     }
 

@@ -26,7 +26,7 @@ use protocol::message::append::{Append, BasedAppend};
 use protocol::message::check::{Check, FromChecker, Question, Refusal, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::message::probe::{self, FilePiece, Probe};
-use protocol::message::read::{Answer, Lookup, Page, Read, Scan};
+use protocol::message::read::{Answer, Lookup, Page, Read, Relayed, Scan};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::reduce::{Reducer, Reduction};
 use protocol::{
@@ -185,6 +185,12 @@ impl Oracle {
                 ..
             }) => {
                 self.files.entry(*file).or_default().insert(*offset, bytes.clone());
+            }
+            Message::Relayed(Relayed::Pass { read, .. }) => {
+                _ = self.reads.insert((from, read.id), *read.clone())
+            }
+            Message::Relayed(Relayed::Returned { from, reply }) => {
+                self.check_answer(*from, &self.reads[&(to, reply.id)], &reply.answer)
             }
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
             Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),

@@ -8,7 +8,7 @@ use crate::workload::awkward_boundaries;
 use consensus::Timing;
 use protocol::{
     Epoch, JournalId, JournalSpec, Key, KeyRange, NodeId, NodeSpec, RangeId, RangeMap, RangeSpec, Role,
-    Topology,
+    TableId, Tier, TierEdges, Topology,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -162,6 +162,24 @@ impl Plan {
         let shrink_percent = dice.pick(&[0, 10, 30, 60]);
         let settings = Shrinker { dice: dice.fork(), percent: shrink_percent }.settings();
         Plan::new(&shape, dice, pace, settings)
+    }
+
+    /// Three more machines are cold, and get nearly all keys. It is left to placement to cut each bucket in two.
+    pub fn add_cold_machines(&mut self) {
+        let (topology, names) = (Arc::make_mut(&mut self.topology), ["cold0", "cold1", "cold2"]);
+        let store = |name| NodeSpec {
+            tier: Tier::Cold,
+            ..NodeSpec::new(Role::Storage, format!("{name}:7000"), name)
+        };
+        let replicas = names.map(|name| topology.add_node(store(name))).to_vec();
+        let cold = (
+            Key::new(0, TableId::FIRST_FOR_USERS, &[]),
+            RangeSpec { id: RangeId(1), replicas, ..RangeSpec::default() },
+        );
+        topology.ranges =
+            RangeMap::from_starts(vec![(Key::start(), topology.ranges.pieces()[0].1.clone()), cold]);
+        topology.tier_edges = TierEdges(vec![TableId::FIRST_FOR_USERS]);
+        self.machines.extend(names.map(String::from));
     }
 
     fn new(

@@ -68,6 +68,8 @@ pub enum Scenario {
     Deposits,
     /// That on-sale, among checkouts that are one call and get head starts
     Calls,
+    /// That on-sale, on hot and cold machines, among transactions whose rows are fetched early through relays
+    Tiers,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// Three zones: spares, maintenance, slow disks, crash loops and restarts, after which all must be whole and spread
@@ -132,6 +134,7 @@ pub fn simulate_like(
                 | Scenario::Tenants
                 | Scenario::Deposits
                 | Scenario::Calls
+                | Scenario::Tiers
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Upkeep => run.go_through_upkeep(),
@@ -220,7 +223,13 @@ impl Run {
             | Scenario::Tenants
             | Scenario::Deposits
             | Scenario::Calls
+            | Scenario::Tiers
             | Scenario::Rights => {
+                if scenario == Scenario::Tiers {
+                    plan.add_cold_machines();
+                    // Placement makes hundreds of ranges there, and so takes long to simulate.
+                    plan.settings.placement.take_if(|_| seed % 16 != 15);
+                }
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
@@ -281,6 +290,7 @@ impl Run {
                 Scenario::Venues => Some(Rc::new(Sale::among_venues())),
                 Scenario::Tenants => Some(Rc::new(Sale::among_tenants())),
                 Scenario::Calls => Some(Rc::new(Sale::among_calls())),
+                Scenario::Tiers => Some(Rc::new(Sale::among_vouchers())),
                 Scenario::Deposits => Some(Rc::new(Sale::among_deposits())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),

@@ -104,6 +104,17 @@ fn calls_with_head_starts_keep_their_books() {
 }
 
 #[test]
+fn rows_that_are_fetched_early_from_cold_machines_are_never_stale() {
+    let mut awaited =
+        vec!["gateway_far_rows_used_total", "gateway_far_rows_wasted_total", "storage_reads_relayed_total"];
+    for seed in 0..4 {
+        let run = simulate(Scenario::Tiers, seed, Verbosity::Silent).unwrap_or_else(|it| panic!("{it}"));
+        awaited.retain(|name| run.counters.get(*name).is_none_or(|count| *count == 0));
+    }
+    assert!(awaited.is_empty(), "no seed has {awaited:?}");
+}
+
+#[test]
 fn serial_ids_rise_in_real_time() {
     check(Scenario::Serials, 0..12);
 }

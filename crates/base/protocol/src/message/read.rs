@@ -3,7 +3,7 @@
 use super::probe::LogPosition;
 use crate::reduce::{Group, Reduction};
 use crate::row::Filter;
-use crate::{Epoch, Era, Key, KeyRange, TableId, Timeline};
+use crate::{Epoch, Era, Key, KeyRange, NodeId, TableId, Timeline};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -18,6 +18,16 @@ pub struct Read {
     pub timeline: Timeline,
     pub snapshot: Epoch,
     pub lookup: Lookup,
+}
+
+/// The four legs of a read that goes to a cold store by way of a hot one. An answer that is long does not come this way, and
+/// is [`Answer::AskAgain`] instead. From version 10 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Relayed {
+    Pass { to: NodeId, read: Box<Read> },
+    Passed { from: NodeId, read: Box<Read> },
+    Return { to: NodeId, reply: ReadReply },
+    Returned { from: NodeId, reply: ReadReply },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -47,15 +47,15 @@ impl TierEdges {
 }
 
 impl Topology {
-    /// Gives a new cluster its ranges. Each tier's buckets are divided among its trios of stores. All of the users' tables
-    /// begin cold, since nobody knows yet how large they will be.
-    pub fn found_ranges(&mut self, trios: [Vec<Vec<NodeId>>; 2]) {
+    /// Gives a new cluster its ranges. Each tier's buckets are divided among its trios of stores. The tables from
+    /// `first_cold` on begin cold.
+    pub fn found_ranges(&mut self, trios: [Vec<Vec<NodeId>>; 2], first_cold: TableId) {
         let spec = |(id, replicas)| RangeSpec { id: RangeId(id), replicas, ..RangeSpec::default() };
         if trios[Tier::Cold as usize].is_empty() {
             let [hot, _] = trios;
             return self.ranges = RangeMap::even((0..).zip(hot).map(spec).take(BUCKETS).collect());
         }
-        self.tier_edges = TierEdges(vec![TableId::FIRST_FOR_USERS]);
+        self.tier_edges = TierEdges(vec![first_cold]);
         let owners = trios.map(|trios| RangeMap::even(trios.into_iter().take(BUCKETS).collect()));
         let starts =
             Vec::from_iter([Key::start()].into_iter().chain(self.tier_edges.cuts_in(&KeyRange::all())));

@@ -36,6 +36,8 @@ pub struct Sequel {
 struct Guess<T> {
     what: T,
     points: i8,
+    /// How much more often it has lately been right than wrong.
+    lead: i8,
 }
 
 /// An [`Expected`], with recipes in place of its keys.
@@ -55,7 +57,7 @@ struct PredictedKey {
 
 impl<T> Guess<T> {
     fn new(what: T) -> Guess<T> {
-        Guess { what, points: 0 }
+        Guess { what, points: 0, lead: 0 }
     }
 
     fn trusted(&self) -> Option<&T> {
@@ -64,7 +66,8 @@ impl<T> Guess<T> {
 
     /// Returns whether it is worth keeping.
     fn score(&mut self, was_right: bool) -> bool {
-        self.points = (self.points + if was_right { 1 } else { -TRUST }).min(2 * TRUST);
+        self.points = (self.points + if was_right { 1 } else { -TRUST }).clamp(-1, 2 * TRUST);
+        self.lead = (self.lead + if was_right { 1 } else { -1 }).min(2 * TRUST);
         self.points >= 0
     }
 }
@@ -86,6 +89,11 @@ impl Forecast {
     /// The keys to prefetch.
     pub fn reads(&self, values: &Values) -> impl Iterator<Item = Key> {
         self.reads.iter().filter_map(|guess| guess.trusted()?.key(values))
+    }
+
+    /// Those, and the keys that are read only more often than not, as when some transactions end after their first statement.
+    pub fn likely_reads(&self, values: &Values) -> impl Iterator<Item = Key> {
+        self.reads.iter().filter(|guess| guess.lead >= TRUST).filter_map(|guess| guess.what.key(values))
     }
 
     /// All that the transaction will still do, if that can be foreseen.
@@ -115,7 +123,7 @@ impl Forecast {
             // A NULL leads nowhere, so nothing would have been fetched in vain.
             let Some(key) = guess.what.key(values) else { return true };
             let place = unforeseen.iter().position(|read| *read == key);
-            guess.score(place.map(|place| unforeseen.remove(place)).is_some())
+            guess.score(place.map(|place| unforeseen.remove(place)).is_some()) || guess.lead >= TRUST
         });
         let recipes = unforeseen.iter().map(|key| Recipe::for_key(key, values));
         let recipes = recipes.filter(|recipe| !(skips_constants && recipe.is_constant()));

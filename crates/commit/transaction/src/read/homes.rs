@@ -5,6 +5,8 @@
 //!
 //! Among many gateways, writers share the first two columns and readers have the third. So no lookup that holds up a lock
 //! queues behind the readers' batches. See journal/readers-off-the-buyers-path.md.
+//!
+//! Cold machines are small, and hold up no lock as a rule. So readers use all three columns of those.
 
 use protocol::{HashMap, HashSet, NodeId, REPLICAS, RangeId, RangeSpec, Role, Topology};
 
@@ -26,6 +28,9 @@ pub struct Homes {
     by_range: HashMap<RangeId, [[NodeId; 2]; 2]>,
     /// The storage nodes that are the home of readers only.
     of_readers: HashSet<NodeId>,
+    /// The cold ones, each with its [relays](super::far): the writers' home and stand-in for the start of its first bucket.
+    /// So all gateways of a column choose the same, and each hot machine has few cold peers.
+    cold: HashMap<NodeId, Option<[NodeId; 2]>>,
 }
 
 impl Homes {
@@ -47,7 +52,21 @@ impl Homes {
             if everywhere.1.len() > few_gateways { columns(topology) } else { HashMap::default() };
         everywhere.1.iter().filter_map(machine_of).for_each(|machine| _ = columns.remove(machine));
         let mut homes = Homes::default();
-        for RangeSpec { id, replicas, .. } in topology.ranges.values() {
+        // Thousands of ranges have the same replicas as one before them.
+        let (mut known, mut first_of_bucket) = (HashMap::<&[NodeId], RangeId>::default(), RangeId::default());
+        for (keys, RangeSpec { id, replicas, .. }) in topology.ranges.pieces() {
+            first_of_bucket = if keys.start.len() <= 1 { *id } else { first_of_bucket };
+            let alike = *known.entry(replicas).or_insert(*id);
+            if alike != *id {
+                homes.by_range.extend(homes.by_range.get(&alike).map(|lanes| (*id, *lanes)));
+                continue;
+            }
+            let cold =
+                replicas.iter().filter(|it| !topology.tier_edges.0.is_empty() && topology.is_cold(**it));
+            let (is_cold, relays) =
+                (cold.clone().count() == replicas.len(), homes.get(first_of_bucket, Lane::Writers));
+            let relays = relays.filter(|relays| !relays.iter().any(|it| topology.is_cold(*it)));
+            cold.for_each(|node| _ = homes.cold.entry(*node).or_insert(relays));
             let (mut replicas, is_near) = (replicas.clone(), |node: &NodeId| topology.zone_of(*node) == zone);
             let stays_near = replicas.iter().any(is_near)
                 && replicas.iter().all(|it| zones.contains_key(&topology.zone_of(*it)));
@@ -64,8 +83,9 @@ impl Homes {
             if let [Some(own), Some(other), Some(readers)] =
                 [rank % 2, 1 - rank % 2, READERS_COLUMN].map(in_column)
             {
-                homes.by_range.insert(*id, [[own, other], [readers, own]]);
-                homes.of_readers.insert(readers);
+                let in_turn = [rank, &(rank + 1)].map(|rank| in_column(rank % REPLICAS).unwrap_or(own));
+                homes.by_range.insert(*id, [[own, other], if is_cold { in_turn } else { [readers, own] }]);
+                homes.of_readers.extend((!is_cold).then_some(readers));
             } else if let Some(both) = in_turn(&replicas, *rank, gateways.len()) {
                 homes.by_range.insert(*id, [both; 2]);
             }
@@ -76,6 +96,15 @@ impl Homes {
     /// The home and its stand-in.
     pub fn get(&self, range: RangeId, lane: Lane) -> Option<[NodeId; 2]> {
         self.by_range.get(&range).map(|lanes| lanes[lane as usize])
+    }
+
+    pub fn is_cold(&self, node: NodeId) -> bool {
+        self.cold.contains_key(&node)
+    }
+
+    /// The better one first.
+    pub fn relays(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.cold.get(&node).copied().flatten().into_iter().flatten()
     }
 
     pub fn is_readers(&self, node: NodeId) -> bool {

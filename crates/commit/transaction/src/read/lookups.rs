@@ -15,7 +15,7 @@ use crate::read::slow_machines::SlowMachines;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
-use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed, Scan};
 use protocol::{
     Context, Epoch, HashMap, Key, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Timeline, Topology,
     limits, timing,
@@ -57,6 +57,8 @@ const READERS_WAIT: Duration = timing::HEARTBEAT;
 pub enum Asker {
     SingleRead,
     Transaction,
+    /// Nobody yet, so it may go [by a relay](super::far).
+    Foresight,
     /// A transaction that may be holding up others.
     LockHolder,
 }
@@ -115,6 +117,8 @@ struct Pending {
     /// Whether all its waiters may be holding up other transactions.
     blocks_others: bool,
     lane: Lane,
+    /// All its waiters are [`Asker::Foresight`], and no replica has had anything else to say.
+    is_foreseen: bool,
     began: Option<Time>,
     /// That of its first waiter.
     inflow: SharedInflow,
@@ -213,7 +217,8 @@ impl Reads {
         sender: Sender<Result<Answer>>,
     ) {
         let blocks_others = asker == Asker::LockHolder;
-        let may_write = blocks_others || asker == Asker::Transaction && self.has_writers;
+        let is_foreseen = asker == Asker::Foresight;
+        let may_write = blocks_others || is_foreseen || asker == Asker::Transaction && self.has_writers;
         let lane = if may_write { Lane::Writers } else { Lane::Readers };
         inflow.borrow_mut().unclaimed_bytes = 0;
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
@@ -225,6 +230,7 @@ impl Reads {
             duplicate.waiters.push(sender);
             duplicate.timeout = duplicate.timeout.min(timeout);
             duplicate.blocks_others &= blocks_others;
+            duplicate.is_foreseen &= is_foreseen;
             self.merged += 1;
             return;
         }
@@ -237,6 +243,7 @@ impl Reads {
             timeout,
             blocks_others,
             lane,
+            is_foreseen,
             began: None,
             inflow: inflow.clone(),
             inflow_time_before: Duration::ZERO,
@@ -285,6 +292,7 @@ impl Reads {
         }
         let Some(pending) = self.pending.get_mut(&id) else { return self.end_trial(id, now) };
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
+        pending.is_foreseen = false;
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
             | (Answer::Page(_), Lookup::Scan(_) | Lookup::Merge(_))
@@ -368,7 +376,7 @@ impl Reads {
         let (give_up, range) = (context.now + read.timeout, range_for(&read.lookup, topology).id);
         let is_behind_others = self.held.contains_key(&range);
         if let Some(&node) = self.routes.get(&(range, read.lane))
-            && !(is_behind_others || is_bulk(&read.lookup) || read.is_abandoned())
+            && !(is_behind_others || read.is_foreseen || is_bulk(&read.lookup) || read.is_abandoned())
             && let Some(under_way) =
                 self.under_way.get_mut(&node).filter(|count| window_has_room(**count, self.answer_bytes))
         {
@@ -472,9 +480,9 @@ impl Reads {
             let is_queued = is_bulk(&read.lookup)
                 && now - heard < config.ask_again_after
                 && now - ask.sent < config.read_timeout / 3;
+            let is_apart = self.homes.is_readers(ask.node) || self.homes.is_cold(ask.node);
             if is_queued
-                || read.lane == Lane::Readers
-                    && self.homes.is_readers(ask.node)
+                || (read.is_foreseen || read.lane == Lane::Readers && is_apart)
                     && now - ask.sent < READERS_WAIT
                 || is_busy && now - ask.sent < times * config.ask_again_after
                 || now - ask.sent < self.overload_wait(read, ask.node, topology, config, now)
@@ -539,16 +547,13 @@ impl Reads {
         let preferred = is_bulk(&read.lookup).then(|| replicas.iter().copied().find(is_alive)).flatten();
         let preferred = preferred.or(home.filter(|home| self.keeps_to(*home, &replicas, now)));
         let Some(node) = preferred.or_else(|| self.selector.choose(&replicas, now)) else { return };
-        context.send(
-            node,
-            Read {
-                id,
-                era: topology.era(),
-                timeline: self.timeline,
-                snapshot: read.snapshot,
-                lookup: read.lookup.clone(),
-            },
-        );
+        let (snapshot, lookup) = (read.snapshot, read.lookup.clone());
+        let request = Read { id, era: topology.era(), timeline: self.timeline, snapshot, lookup };
+        match (read.is_foreseen && read.asks.is_empty()).then(|| self.relay_for(node, config, now)).flatten()
+        {
+            Some(relay) => context.send(relay, Relayed::Pass { to: node, read: Box::new(request) }),
+            None => context.send(node, request),
+        }
         self.selector.sent(node, id, now);
         self.slow_machines.note_request(node, now);
         self.sent += 1;
@@ -587,6 +592,16 @@ impl Reads {
         let bytes = asks.iter().find(|ask| ask.node == node).map_or(0, |ask| ask.bytes);
         asks.retain(|ask| ask.node != node);
         asks.push(Ask { node, sent: now, state: AskState::Waiting, bytes });
+    }
+
+    /// A store that is well, and that this gateway talks to anyway.
+    fn relay_for(&self, node: NodeId, config: &Config, now: Time) -> Option<NodeId> {
+        let answers = |relay: &NodeId| self.selector.expected(*relay, now) <= 2 * self.timeout(config);
+        self.homes.relays(node).find(|relay| self.is_well(*relay, now) && answers(relay))
+    }
+
+    fn is_well(&self, node: NodeId, now: Time) -> bool {
+        !self.slow_machines.is_shunned(node, now) && !self.slow_machines.is_stalled(node, now)
     }
 
     /// Keeps those of the `replicas` that may be asked for what another still owes, and gives the rest a trial.
@@ -634,7 +649,8 @@ impl Reads {
     /// Whether to ask `home`, though it may seem a little slower than other `replicas`. With twenty stores on a machine,
     /// one of them always does, and for its sake the gateway would keep up a link to every machine.
     fn keeps_to(&self, home: NodeId, replicas: &[NodeId], now: Time) -> bool {
-        let margin = if self.homes.is_readers(home) { READERS_WAIT / 2 } else { timing::RESOLUTION };
+        let is_apart = self.homes.is_readers(home) || self.homes.is_cold(home);
+        let margin = if is_apart { READERS_WAIT / 2 } else { timing::RESOLUTION };
         self.slow_machines.watches(home) && !self.selector.is_far_slower(home, replicas, margin, now)
     }
 
@@ -653,10 +669,7 @@ impl Reads {
             Lookup::Scan(scan) if scan.bulk => (None, scan.range.start.bucket().into()),
             _ => (self.homes.get(range, read.lane), self.shuffle),
         };
-        let is_well = |node: &NodeId| {
-            !self.slow_machines.is_shunned(*node, now) && !self.slow_machines.is_stalled(*node, now)
-        };
-        let mut well = both.into_iter().flatten().filter(is_well);
+        let mut well = both.into_iter().flatten().filter(|node| self.is_well(*node, now));
         let (home, stand_in, hasher) = (well.next(), well.next(), self.routes.hasher());
         replicas.sort_unstable_by_key(|node| {
             (Some(*node) != home, Some(*node) != stand_in, hasher.hash_one((shuffle, node)))

@@ -7,7 +7,7 @@
 //! long before any one of its stores is overdue.
 //!
 //! Readers can afford a starved machine, and would burden the writers' machines if they left it. So they leave only one
-//! that has a standing queue.
+//! that has a standing queue. The same goes for a cold machine, whose lookups take longer by design.
 
 use super::homes::Homes;
 use protocol::{HashMap, NodeId, Role, Time, Topology, timing};
@@ -33,6 +33,8 @@ pub struct SlowMachines {
     /// The place in `machines` of each storage process that shares its machine, or serves only readers.
     places: HashMap<NodeId, usize>,
     machines: Vec<Machine>,
+    /// How many of those are cold.
+    cold: usize,
     next_review: Time,
     /// When any machine last answered.
     heard_at: Time,
@@ -45,6 +47,7 @@ struct Machine {
     sampled_at: Time,
     shunned_until: Time,
     is_readers: bool,
+    queue: Duration,
     queues_since: Option<Time>,
     /// When it was first asked after its last answer.
     owes_since: Option<Time>,
@@ -56,10 +59,12 @@ impl SlowMachines {
         stores.sort_by_key(|(_, spec)| &spec.machine);
         let mut new = SlowMachines { distance: topology.distance, ..SlowMachines::default() };
         for stores in stores.chunk_by(|one, next| one.1.machine == next.1.machine) {
-            let is_readers = stores.iter().any(|(id, _)| homes.is_readers(**id));
+            let is_readers = stores.iter().any(|(id, _)| homes.is_readers(**id) || homes.is_cold(**id));
+            let queue = if homes.is_cold(*stores[0].0) { 2 * QUEUE } else { QUEUE };
             if stores.len() > 1 || is_readers {
+                new.cold += usize::from(homes.is_cold(*stores[0].0));
                 new.places.extend(stores.iter().map(|(id, _)| (**id, new.machines.len())));
-                new.machines.push(Machine { is_readers, ..Machine::default() });
+                new.machines.push(Machine { is_readers, queue, ..Machine::default() });
             }
         }
         new
@@ -100,7 +105,7 @@ impl SlowMachines {
     pub fn observe(&mut self, node: NodeId, time: Duration, now: Time) {
         let Some(machine) = self.places.get(&node).map(|place| &mut self.machines[*place]) else { return };
         if machine.is_readers {
-            return machine.watch_queue(time > QUEUE + self.distance, now);
+            return machine.watch_queue(time > machine.queue + self.distance, now);
         }
         (machine.samples, machine.sampled_at) = ((machine.samples + 1).min(SAMPLES), now);
         // One frozen process must not count against its neighbours.
@@ -114,7 +119,7 @@ impl SlowMachines {
 
     fn review(&mut self, now: Time) {
         let shunned = self.machines.iter().filter(|it| now < it.shunned_until && !it.is_readers).count();
-        let has_room = (shunned + 1) * MACHINES_PER_SHUNNED <= self.machines.len();
+        let has_room = (shunned + 1) * MACHINES_PER_SHUNNED <= self.machines.len() - self.cold;
         let is_known = |it: &&mut Machine| it.samples == SAMPLES && now - it.sampled_at < timing::STALL;
         let mut known = Vec::from_iter(self.machines.iter_mut().filter(is_known));
         known.sort_by_key(|it| it.mean);

@@ -123,6 +123,11 @@ impl Transaction {
     pub(super) fn start_lookup(&self, state: &State, key: &Key, snapshot: Epoch) -> Receiver<Result<Answer>> {
         let lookup = Lookup::Key(key.clone());
         let epoch = state.staged.epoch_for(&lookup, snapshot);
+        if epoch == snapshot
+            && let Some(answer) = self.use_far_row(state, key, snapshot)
+        {
+            return answer;
+        }
         self.database.read(epoch, lookup, state.waited, state.may_block_others(), &state.inflow)
     }
 }

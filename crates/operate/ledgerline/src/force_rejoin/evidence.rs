@@ -156,7 +156,6 @@ mod tests {
             ready: false,
             state: Condition::Rejoining,
             draining: false,
-            tier: Default::default(),
             machine: "db".into(),
             address: String::new(),
             ranges: Vec::new(),

@@ -155,7 +155,10 @@ impl Fleet {
         let hot_trios = topology.ranges.values().map(|range| range.replicas.clone()).collect();
         let store = |machine| NodeSpec { tier: Tier::Cold, ..spec(Role::Storage, machine, 3) };
         let stores = Vec::from_iter((hot..hot + cold).map(|machine| topology.add_node(store(machine))));
-        topology.found_ranges([hot_trios, stores.chunks(3).map(<[_]>::to_vec).collect()]);
+        topology.found_ranges(
+            [hot_trios, stores.chunks(3).map(<[_]>::to_vec).collect()],
+            TableId::FIRST_FOR_USERS,
+        );
         fleet.topology = Some(Arc::new(topology));
         fleet.fail_over();
         fleet

@@ -178,6 +178,7 @@ enum Request {
     Checkout { order: i64, account: i64, event: i64, seat: i64 },
     Refund { seat: i64 },
     Read { account: i64 },
+    List { account: i64 },
 }
 
 #[derive(Default)]
@@ -261,14 +262,16 @@ impl Contention {
         let (length, clock) = (warm_up + measured, cluster.clock());
         let (mut requests, unsold_pairs) = self.requests(size, length, &mut dice);
         cluster.world.wiretap = Box::new(|_, _, _| {});
-        load(&mut cluster, size, unsold_pairs, self.ordinary_role);
+        load(&mut cluster, size, unsold_pairs, self.ordinary_role, self.wide.cold_machines.is_some());
 
         let start = clock.now() + Duration::from_millis(100);
         cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * scale / 1e6);
         self.starve(&mut cluster, &mut dice);
         requests.reverse();
         let threads = size.threads.len();
-        let is_apart = |(_, request): &_| size.reading_threads > 0 && matches!(request, Request::Read { .. });
+        let is_apart = |(_, request): &_| {
+            size.reading_threads > 0 && matches!(request, Request::Read { .. } | Request::List { .. })
+        };
         let (reads, others): (Vec<_>, Vec<_>) = requests.into_iter().partition(is_apart);
         let buying_threads = threads - size.reading_threads;
         for (thread, machine) in size.threads.iter().enumerate() {
@@ -381,7 +384,9 @@ impl Contention {
         // Reads take most of the time to simulate, and need little warming up.
         let first_read = warm_up - RISE_TIME;
         for _ in 0..(f64::from(self.reads) / scale * (length - first_read).as_secs_f64()) as u64 {
-            let request = Request::Read { account: dice.between(0..=accounts - 1) };
+            let account = dice.between(0..=accounts - 1);
+            let is_list = self.wide.cold_machines.is_some() && dice.percent(10);
+            let request = if is_list { Request::List { account } } else { Request::Read { account } };
             requests.push((dice.between(first_read..=length), request));
         }
         requests.sort_by_key(|(arrival, _)| *arrival);
@@ -482,10 +487,15 @@ fn load(
     &Size { pairs, accounts, events, .. }: &Size,
     unsold_pairs: i64,
     has_shop: bool,
+    has_covering_index: bool,
 ) {
     let mut connection = Connection::open(engine(&cluster.add_gateway(), cluster.clock(), Dice::new(0)));
     let mut run = |text: &str| cluster.block_on(connection.simple(text)).expect("nothing else is going on");
-    run(SCHEMA);
+    run(&match has_covering_index {
+        true => SCHEMA
+            .replace("ON orders (account_id)", "ON orders (account_id) INCLUDE (event_id, total, status)"),
+        false => SCHEMA.to_owned(),
+    });
     if has_shop {
         run("CREATE ROLE shop; GRANT SELECT, INSERT, UPDATE ON wallets, inventory, seats, orders TO shop");
     }
@@ -501,6 +511,15 @@ fn load(
             run(&format!("INSERT INTO {rows} FROM generate_series({first}, {last}) n"));
         }
     }
+}
+
+/// The id that `orders` gets in a new cluster. Its index comes after it, and the other tables before.
+fn first_table_of_orders() -> protocol::TableId {
+    let mut cluster = Cluster::start();
+    let mut connection = Connection::open(engine(&cluster.add_gateway(), cluster.clock(), Dice::new(0)));
+    let text = format!("{SCHEMA} SELECT 'orders'::regclass::oid");
+    let rows = cluster.block_on(connection.simple(&text)).expect("nothing else is going on");
+    protocol::TableId(rows[0].parse().expect("an oid is a number"))
 }
 
 /// Creates a table and drops it, in turns, for ever.
@@ -555,6 +574,7 @@ impl Fan {
                 (Request::Checkout { .. }, false) => &["refusals", "refusals: checkouts"],
                 (Request::Refund { .. }, false) => &["refusals", "refusals: refunds"],
                 (Request::Read { .. }, _) => &["reads"],
+                (Request::List { .. }, _) => &["reads", "reads: lists of orders"],
             };
             let latency = self.clock.now() - (start + arrival);
             if arrival >= self.warm_up && latency > TARGET_LATENCY {
@@ -580,6 +600,10 @@ impl Fan {
             Request::Refund { seat } => self.refund(seat).await?,
             Request::Read { account } => {
                 self.ask("SELECT balance FROM wallets WHERE account_id = $1", &[account]).await?;
+                return Ok(false);
+            }
+            Request::List { account } => {
+                self.ask("SELECT order_id, total FROM orders WHERE account_id = $1", &[account]).await?;
                 return Ok(false);
             }
         };
@@ -661,6 +685,7 @@ impl Tally {
                 "messages from checkers"
             }
             Message::Read(_) => "lookups",
+            Message::Relayed(protocol::message::read::Relayed::Pass { .. }) => "relayed lookups",
             Message::ToRouter(ToRouter::GetSnapshot { .. }) => "requests to routers for snapshots",
             Message::FromRouter(FromRouter::Batch(_)) => "batches from routers",
             Message::Replication(_) => "messages between replicas",

@@ -15,6 +15,7 @@ mod scores;
 mod serials;
 mod tenants;
 mod venues;
+mod vouchers;
 
 use super::{Connection, Engines, Rows, engine_with};
 use crate::workload::Client;
@@ -87,6 +88,7 @@ enum Errand {
     PromoteShows,
     Deposit,
     CallForService,
+    RedeemVouchers,
 }
 
 const ERRANDS: &[Errand] = {
@@ -123,6 +125,8 @@ pub struct Sale {
     logins: Cell<i32>,
     /// How many calls have been told that they are served.
     served: Cell<i64>,
+    /// The most uses of each voucher that have been acknowledged.
+    vouchers: RefCell<BTreeMap<i64, i64>>,
 }
 
 struct Buyer {
@@ -175,6 +179,10 @@ impl Sale {
 
     pub fn among_calls() -> Sale {
         Sale { speciality: Some(Errand::CallForService), ..Sale::default() }
+    }
+
+    pub fn among_vouchers() -> Sale {
+        Sale { speciality: Some(Errand::RedeemVouchers), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -274,6 +282,7 @@ impl Buyer {
         let special = match self.sale.speciality {
             Some(Errand::Gates) => gates::SCHEMA,
             Some(Errand::CallForService) => calls::SCHEMA,
+            Some(Errand::RedeemVouchers) => vouchers::SCHEMA,
             Some(Errand::FollowTheMatch) => scores::SCHEMA,
             Some(Errand::Venues) => venues::SCHEMA,
             Some(Errand::PromoteShows) => tenants::SCHEMA,
@@ -305,6 +314,7 @@ impl Buyer {
             Errand::PromoteShows => self.promote_shows().await,
             Errand::Deposit => self.make_deposits().await,
             Errand::CallForService => self.call_for_service().await,
+            Errand::RedeemVouchers => self.redeem_vouchers().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,

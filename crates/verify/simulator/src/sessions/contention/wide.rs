@@ -5,8 +5,13 @@
 
 use super::{Contention, REAL_PAIRS, Size};
 use crate::Cluster;
+use crate::dice::Dice;
 use crate::plan::{Fleet, Plan};
-use protocol::{HashMap, HashSet, Message, NodeId, NodeSpec, RangeSpec, Role, Topology};
+use protocol::limits::FEW_GATEWAYS;
+use protocol::message::read::{Lookup, Relayed, Scan};
+use protocol::{
+    HashMap, HashSet, Message, NodeId, NodeSpec, REPLICAS, RangeSpec, Role, Tier, Topology, timing,
+};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -19,6 +24,7 @@ const ROUNDS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(6
 const PACED: Duration = Duration::from_micros(500);
 /// A link with fewer packets in a second carries only probes and hedges, and its other end counts as no peer.
 const LEAST_PACKETS: f64 = 100.0;
+const STORAGE_TRIOS: usize = 6;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Wide {
@@ -40,6 +46,15 @@ pub struct Wide {
     /// With --gateways, their --beat
     #[arg(long, default_value_t = 3)]
     beat_millis: u64,
+    /// With --gateways, so many further machines are needed for the orders, and a tenth of the reads list a fan's
+    #[arg(long, requires = "gateways", value_parser = clap::value_parser!(u8).range(3..=240))]
+    pub cold_machines: Option<u8>,
+    /// With --cold-machines, every table is spread over all storage machines
+    #[arg(long, requires = "cold_machines")]
+    no_tiers: bool,
+    /// With --gateways, the shards of two routers each
+    #[arg(long, default_value_t = 3)]
+    shards: usize,
 }
 
 /// What the machines of one kind have each second: the most that any of them has.
@@ -67,10 +82,14 @@ struct Packets {
 impl Contention {
     /// Runs the sale on the target's layout. Returns its report, and the traffic of each kind of machine.
     pub fn run_wide(&self) -> Option<(String, BTreeMap<String, Traffic>)> {
-        let Wide { gateways, buyers, threads, scale, stores, beat_millis } = self.wide;
+        let Wide { gateways, buyers, threads, scale, stores, beat_millis, cold_machines, no_tiers, shards } =
+            self.wide;
         let (gateways, measured) = (gateways?, Duration::from_secs(self.seconds));
         let buyers = buyers.unwrap_or(gateways).min(gateways);
-        let mut plan = layout(gateways, buyers, stores as usize / 3, self.round_trip_micros / 3);
+        let mut plan = layout(gateways, buyers, stores as usize / 3, shards, self.round_trip_micros / 3);
+        if let Some(cold) = cold_machines {
+            add_machines(&mut plan, usize::from(cold) / REPLICAS, !no_tiers);
+        }
         plan.settings.gateway.most_patience = Duration::from_millis(beat_millis);
         if self.placement {
             let topology = Arc::make_mut(&mut plan.topology);
@@ -95,16 +114,17 @@ impl Contention {
             measured,
         };
         let (packets, names) = (Rc::<RefCell<Packets>>::default(), plan.machines.clone());
-        let report =
-            self.sell(plan, &size, |cluster| count(cluster, &names, buyers, measured, packets.clone()));
+        let report = self.sell(plan, &size, |cluster| {
+            count(cluster, &names, buyers, measured, cold_machines.map(|_| scale), packets.clone())
+        });
         Some((report, packets.take().by_kind(&names, gateways, buyers, measured, scale)))
     }
 }
 
 /// The gateways' machines come first, and those with buyers lead the journals.
-fn layout(gateways: usize, buyers: usize, trios: usize, latency_micros: u64) -> Plan {
+fn layout(gateways: usize, buyers: usize, trios: usize, shards: usize, latency_micros: u64) -> Plan {
     let fleet =
-        Fleet { gateways, partitions: 24, shards: 3, journals: 48, storage: 3 * trios, is_packed: false };
+        Fleet { gateways, partitions: 24, shards, journals: 48, storage: 3 * trios, is_packed: false };
     let mut plan = Plan::fleet(fleet, latency_micros);
     let Topology { nodes, journals, ranges, .. } = Arc::make_mut(&mut plan.topology);
     let mut place = |node: NodeId, role: Role, host: usize| {
@@ -115,22 +135,50 @@ fn layout(gateways: usize, buyers: usize, trios: usize, latency_micros: u64) -> 
         (1..3).for_each(|rank| place(journal.replicas[rank], Role::Journal, (2 * number + rank) % 6));
     }
     for (number, RangeSpec { replicas, .. }) in ranges.values().enumerate() {
-        (0..3).for_each(|rank| place(replicas[rank], Role::Storage, 10 + number * 6 / trios * 3 + rank));
+        (0..3).for_each(|rank| {
+            place(replicas[rank], Role::Storage, 10 + number * STORAGE_TRIOS / trios * 3 + rank)
+        });
     }
     let checkers = nodes.values_mut().filter(|spec| spec.role == Role::Checker);
     checkers.enumerate().for_each(|(number, spec)| spec.machine = format!("checker{}", number % 7));
-    let mut seen = HashSet::default();
-    plan.machines =
-        nodes.values().map(|it| it.machine.clone()).filter(|it| seen.insert(it.clone())).collect();
+    list_machines(&mut plan);
     plan
 }
 
-/// Has requests wait for their rounds from now on, and notes the packets for so `long`.
+fn list_machines(plan: &mut Plan) {
+    let (names, mut seen) = (plan.topology.nodes.values().map(|it| it.machine.clone()), HashSet::default());
+    plan.machines = names.filter(|it| seen.insert(it.clone())).collect();
+}
+
+/// Moves stores to so many further `trios` of machines: one to each if there are tiers, and otherwise their share.
+fn add_machines(plan: &mut Plan, trios: usize, has_tiers: bool) {
+    let topology = Arc::make_mut(&mut plan.topology);
+    let mut hot = Vec::from_iter(topology.ranges.values().map(|range| range.replicas.clone()));
+    let cold = if has_tiers { hot.split_off(hot.len() - trios) } else { Vec::new() };
+    let machines = if has_tiers { STORAGE_TRIOS } else { STORAGE_TRIOS + trios };
+    for (groups, name, machines, tier) in
+        [(&hot, "storage", machines, Tier::Hot), (&cold, "cold storage", trios, Tier::Cold)]
+    {
+        for (number, rank) in
+            (0..groups.len()).flat_map(|number| (0..REPLICAS).map(move |rank| (number, rank)))
+        {
+            let spec = topology.nodes.get_mut(&groups[number][rank]).expect("it is a replica");
+            (spec.machine, spec.tier) =
+                (format!("{name}{}", 100 + number * machines / groups.len() * REPLICAS + rank), tier);
+        }
+    }
+    topology.found_ranges([hot, cold], super::first_table_of_orders());
+    list_machines(plan);
+}
+
+/// Has requests wait for their rounds from now on, and notes the packets for so `long`. A link to one of very many machines is
+/// idle in most rounds, so there each lookup counts as the `lookups_for_each` that it stands for, at moments of their own.
 fn count(
     cluster: &mut Cluster,
     names: &[String],
     buyers: usize,
     long: Duration,
+    lookups_for_each: Option<u32>,
     packets: Rc<RefCell<Packets>>,
 ) {
     let (topology, clock) = (cluster.topology(), cluster.clock());
@@ -142,13 +190,32 @@ fn count(
     cluster.world.network.rounds = visitors.map(|(id, machine)| (*id, round(*machine))).collect();
     let (mut other, end) =
         (std::mem::replace(&mut cluster.world.wiretap, Box::new(|_, _, _| {})), clock.now() + long);
+    let (cycle, mut dice) =
+        (timing::readers_cycle(topology.nodes_in(Role::Gateway).count(), FEW_GATEWAYS), Dice::new(0));
     cluster.world.wiretap = Box::new(move |from, to, message| {
         other(from, to, message);
         let (now, Packets { all, unanswered, lookups }) = (clock.now(), &mut *packets.borrow_mut());
         let (Some(&here), Some(&there)) = (places.get(&from), places.get(&to)) else { return };
         let role = |node| topology.nodes.get(&node).map_or(Role::Gateway, |spec| spec.role);
         let moment = |period: Duration| now.micros.next_multiple_of(period.as_micros() as u64);
+        // A probe is a scan of one key, and probes do not grow with the rate.
+        let is_probe = |it: &Lookup| matches!(it, Lookup::Scan(Scan { range, .. }) if range.end == range.start.successor());
+        let period = match message {
+            Message::Read(read) if is_probe(&read.lookup) => None,
+            Message::Read(_) if here >= buyers => Some(round(here).max(cycle)),
+            Message::Read(_) | Message::Relayed(Relayed::Pass { .. }) => Some(round(here)),
+            Message::Relayed(Relayed::Passed { .. }) => Some(timing::RELAYS_BEAT),
+            _ => None,
+        };
         if here == there || now >= end {
+        } else if let Some((count, period)) = lookups_for_each.zip(period) {
+            for _ in 0..count {
+                let moment = (end.micros - dice.between(1..=long.as_micros() as u64))
+                    .next_multiple_of(period.as_micros() as u64);
+                all.extend([(here, there, moment), (there, here, moment)]);
+            }
+            lookups.entry(there).or_default()[usize::from(from.is_visitor() && here >= buyers)] += 1;
+        } else if matches!(message, Message::Relayed(_)) {
         } else if runtime::direct_peers(role(from)).contains(&role(to)) {
             unanswered.remove(&(to, from));
             if all.insert((here, there, now.micros)) && !unanswered.insert((from, to)) {
@@ -195,11 +262,7 @@ impl Packets {
             };
             let is_peer = |(other, packets): &(usize, &f64)| {
                 **packets >= LEAST_PACKETS
-                    && if machine < gateways {
-                        names[*other].starts_with("storage")
-                    } else {
-                        *other < gateways
-                    }
+                    && if machine < gateways { names[*other].contains("storage") } else { *other < gateways }
             };
             let kind = if Some(machine) == leader { "sequencer's leader" } else { kind };
             let most = kinds.entry(kind.to_owned()).or_default();
