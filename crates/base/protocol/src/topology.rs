@@ -119,6 +119,10 @@ pub struct Topology {
     /// Which tables belong on hot machines, and which on cold ones. From version 10 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub tier_edges: TierEdges,
+    /// The storage machines that their hosts starve, each with how badly: 1 or 2. Gateways read elsewhere if they can. From
+    /// version 10 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub starved_stores: BTreeMap<String, u8>,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -287,6 +291,10 @@ impl RangeSpec {
 }
 
 impl NodeSpec {
+    fn rank_as_lookout(&self) -> (bool, bool, bool) {
+        (self.draining, self.role != Role::Checker, self.role != Role::Sequencer)
+    }
+
     pub fn new(role: Role, address: impl Into<String>, machine: impl Into<String>) -> NodeSpec {
         let (address, machine) = (address.into(), machine.into());
         NodeSpec { role, address, machine, zone: None, draining: false, tier: Tier::Hot }
@@ -322,6 +330,7 @@ impl Topology {
             has_just_recovered: false,
             removals: BTreeMap::new(),
             tier_edges: TierEdges::default(),
+            starved_stores: BTreeMap::new(),
             unsealed: Epoch::default(),
             cold_starts: Vec::new(),
             distance: Duration::ZERO,
@@ -426,9 +435,14 @@ impl Topology {
     /// it is one of those, since placement asks them often.
     pub fn lookout(&self, machine: &str) -> Option<NodeId> {
         let here = self.nodes.iter().filter(|(_, spec)| spec.machine == machine);
-        let rank =
-            |spec: &NodeSpec| (spec.draining, spec.role != Role::Checker, spec.role != Role::Sequencer);
-        here.min_by_key(|(_, spec)| rank(spec)).map(|(id, _)| *id)
+        here.min_by_key(|(_, spec)| spec.rank_as_lookout()).map(|(id, _)| *id)
+    }
+
+    /// Those of all machines.
+    pub fn lookouts(&self) -> BTreeMap<&str, NodeId> {
+        let mut nodes = Vec::from_iter(&self.nodes);
+        nodes.sort_by_key(|(_, spec)| spec.rank_as_lookout());
+        nodes.into_iter().rev().map(|(id, spec)| (&*spec.machine, *id)).collect()
     }
 
     /// The machines with full disks that keep `key` from being given a row. Those are most of its replicas, since a

@@ -18,6 +18,7 @@ mod partitions;
 mod ranges;
 mod sites;
 mod stand_ins;
+mod starved_stores;
 mod survey;
 mod zones;
 

@@ -3,12 +3,13 @@
 use crate::distance::Distance;
 use crate::followers::Followers;
 use crate::partitions::Partitions;
+use crate::starved_stores::StarvedStores;
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
 use protocol::message::admin::Admin;
 use protocol::message::cut::{Awaited, ToSequencer};
 use protocol::message::load::GetLoad;
-use protocol::{Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
+use protocol::{ClusterVersion, Context, Fatal, Message, Node, NodeId, Report, Role, Time, Topology};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -55,6 +56,9 @@ pub struct Placement {
     history: ranges::Memory,
     partitions: Partitions,
     followers: Followers,
+    starved_stores: StarvedStores,
+    /// What storage has served each second, by its answers in this round.
+    reads: u64,
     distance: Distance,
     next_round: Time,
     next_glance: Time,
@@ -78,6 +82,8 @@ impl Placement {
             history,
             partitions,
             followers: Followers::default(),
+            starved_stores: StarvedStores::default(),
+            reads: 0,
             distance: Distance::default(),
             next_round,
             next_glance: Time::ZERO,
@@ -106,6 +112,13 @@ impl Placement {
                 }
                 _ => context.send(node, Admin::Inspect),
             }
+        }
+        // Where hardly anybody reads, it does not matter which stores are starved.
+        if std::mem::take(&mut self.reads) >= self.config.least_excess_reads {
+            self.starved_stores
+                .lookouts(&self.topology)
+                .iter()
+                .for_each(|node| context.send(*node, Admin::Inspect));
         }
     }
 
@@ -149,6 +162,9 @@ impl Placement {
         next.full_disks = survey.full_disks(&next);
         groups::plan(&mut next, survey, &self.config, &mut steps);
         self.followers.plan(&mut next, survey, &self.config, &mut steps);
+        if next.cluster_version >= ClusterVersion::V10 {
+            self.starved_stores.plan(&mut next, &mut steps);
+        }
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
         self.history.census.questions.drain(..).for_each(|(node, question)| context.send(node, question));
         if next.tier_edges != self.topology.tier_edges {
@@ -183,6 +199,7 @@ impl Node for Placement {
                 self.partitions.hear_report(from, &report, &self.topology, context.now);
                 if let Some((spec, lateness)) = self.topology.nodes.get(&from).zip(report.lateness()) {
                     self.followers.hear(&spec.machine, lateness);
+                    self.starved_stores.hear(&spec.machine, lateness);
                 }
             }
             Message::Partitioning(message) if self.host_leads => {
@@ -200,6 +217,7 @@ impl Node for Placement {
             }
             Message::Tables(answer) => self.history.census.hear(answer),
             Message::Load(load) => {
+                self.reads = self.reads.saturating_add(load.reads_per_second);
                 if let Some(survey) = &mut self.survey {
                     if survey.hear_load(from, load) {
                         context.send(from, Admin::Inspect);

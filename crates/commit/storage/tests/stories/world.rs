@@ -139,6 +139,7 @@ impl World {
             has_just_recovered: false,
             removals: Default::default(),
             tier_edges: Default::default(),
+            starved_stores: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),

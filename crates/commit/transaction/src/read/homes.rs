@@ -7,6 +7,8 @@
 //! queues behind the readers' batches. See journal/readers-off-the-buyers-path.md.
 //!
 //! Cold machines are small, and hold up no lock as a rule. So readers use all three columns of those.
+//!
+//! All that gives way to what placement says of [starved machines](Topology::starved_stores).
 
 use protocol::{HashMap, HashSet, NodeId, REPLICAS, RangeId, RangeSpec, Role, Topology};
 
@@ -80,13 +82,18 @@ impl Homes {
                 let all = Vec::from_iter(replicas.iter().filter(is_there));
                 Some(*all[(rank / READERS_COLUMN).checked_rem(all.len())?])
             };
-            if let [Some(own), Some(other), Some(readers)] =
-                [rank % 2, 1 - rank % 2, READERS_COLUMN].map(in_column)
-            {
-                let in_turn = [rank, &(rank + 1)].map(|rank| in_column(rank % REPLICAS).unwrap_or(own));
-                homes.by_range.insert(*id, [[own, other], if is_cold { in_turn } else { [readers, own] }]);
-                homes.of_readers.extend((!is_cold).then_some(readers));
-            } else if let Some(both) = in_turn(&replicas, *rank, gateways.len()) {
+            let grade = |node: NodeId| {
+                machine_of(&node).and_then(|it| topology.starved_stores.get(it)).map_or(0, |it| *it)
+            };
+            if let [Some(first), Some(second), Some(third)] = [0, 1, READERS_COLUMN].map(in_column) {
+                let [writers, readers] = lanes([first, second, third], *rank, grade);
+                let calmest = calmest(&[first, second, third], grade);
+                let in_turn = [0, 1].map(|step| calmest[(rank + step) % calmest.len()]);
+                homes.by_range.insert(*id, [writers, if is_cold { in_turn } else { readers }]);
+                homes
+                    .of_readers
+                    .extend((!is_cold && !writers[..1].contains(&readers[0])).then_some(readers[0]));
+            } else if let Some(both) = in_turn(&calmest(&replicas, grade), *rank, gateways.len()) {
                 homes.by_range.insert(*id, [both; 2]);
             }
         }
@@ -109,6 +116,30 @@ impl Homes {
 
     pub fn is_readers(&self, node: NodeId) -> bool {
         self.of_readers.contains(&node)
+    }
+}
+
+/// Leaves out the replicas on starved machines, as long as two others remain.
+fn calmest(replicas: &[NodeId], grade: impl Fn(NodeId) -> u8) -> Vec<NodeId> {
+    let mut grades = Vec::from_iter(replicas.iter().map(|node| grade(*node)));
+    grades.sort_unstable();
+    let worst = grades.get(1).copied().unwrap_or(u8::MAX);
+    replicas.iter().copied().filter(|node| grade(*node) <= worst).collect()
+}
+
+/// The home and the stand-in of the writers, and those of the readers, given a replica in each column.
+///
+/// If one of those is starved, the writers share the calmest and the readers have the next. Only from a badly starved machine do
+/// the readers join the writers.
+fn lanes(mut columns: [NodeId; REPLICAS], rank: usize, grade: impl Fn(NodeId) -> u8) -> [[NodeId; 2]; 2] {
+    let [own, other, third] = [rank % 2, 1 - rank % 2, READERS_COLUMN].map(|column| columns[column]);
+    if grade(own) == grade(other) && grade(own) == grade(third) {
+        return [[own, other], [third, own]];
+    }
+    columns.sort_by_key(|node| grade(*node));
+    match columns {
+        [best, next, _] if grade(next) >= grade(best) + 2 => [[best, next]; 2],
+        [best, next, _] => [[best, next], [next, best]],
     }
 }
 
@@ -163,7 +194,13 @@ mod tests {
     /// The machines from which each of the `gateways` reads the last of the `ranges`, for writers and for readers.
     /// Each machine's name is one letter.
     fn machines_read(gateways: &str, ranges: &[&str]) -> [String; 2] {
+        machines_read_beside(gateways, ranges, "")
+    }
+
+    /// A machine is as badly `starved` as it is often named there.
+    fn machines_read_beside(gateways: &str, ranges: &[&str], starved: &str) -> [String; 2] {
         let mut topology = Topology::empty(1);
+        starved.chars().for_each(|machine| *topology.starved_stores.entry(machine.into()).or_default() += 1);
         let mut add = |role, machine: char| topology.add_node(NodeSpec::new(role, "", machine));
         gateways.chars().for_each(|machine| _ = add(Role::Gateway, machine));
         let range = |(id, machines): (u64, &&str)| {
@@ -183,6 +220,17 @@ mod tests {
         assert_eq!(machines_read("123456", &["cab"]), ["ababab", "cccccc"]);
         assert_eq!(machines_read("123", &["cab"]), ["abc", "abc"]);
         assert_eq!(machines_read("abcdef", &["cab"]), ["abcabc", "abcabc"]);
+    }
+
+    #[test]
+    fn a_starved_machine_is_read_only_if_the_lanes_could_not_be_kept_apart_without_it() {
+        let read = |starved| machines_read_beside("123456", &["cab"], starved);
+        assert_eq!(read("a"), ["bbbbbb", "cccccc"]);
+        assert_eq!(read("c"), ["aaaaaa", "bbbbbb"]);
+        assert_eq!(read("aab"), ["cccccc", "bbbbbb"]);
+        assert_eq!(read("aacc"), ["bbbbbb", "bbbbbb"]);
+        assert_eq!(read("abc"), read(""));
+        assert_eq!(machines_read_beside("1234", &["cab"], "b"), ["acac", "acac"]);
     }
 
     #[test]

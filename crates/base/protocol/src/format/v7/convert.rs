@@ -88,6 +88,7 @@ impl TryFrom<v7::Topology> for Topology {
             has_just_recovered: false,
             removals: Default::default(),
             tier_edges: Default::default(),
+            starved_stores: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),
