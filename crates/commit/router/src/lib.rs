@@ -345,7 +345,12 @@ impl Router {
         let Some(live) = live else {
             // Whoever still comes to us must at least learn where to go instead.
             if std::mem::take(stirred) {
-                sessions.serve(std::iter::empty(), &Ancestry::default(), topology, context);
+                sessions.serve(
+                    std::iter::empty(),
+                    (&Ancestry::default(), Default::default()),
+                    topology,
+                    context,
+                );
             }
             return Ok(Time::NEVER);
         };
@@ -381,7 +386,7 @@ impl Router {
             }
             sessions.serve(
                 std::iter::once(&live.ring).chain(replay.chunks()),
-                &live.ancestry,
+                (&live.ancestry, live.merger.newest().schema_changed),
                 topology,
                 context,
             );

@@ -162,11 +162,11 @@ impl Sessions {
         }
     }
 
-    /// Sends every subscriber as much as `runs` have for it and its credit allows.
+    /// Sends every subscriber as much as `runs` have for it and its credit allows. The schema was last changed by `schema_changed`.
     pub fn serve<'a>(
         &mut self,
         runs: impl Iterator<Item = &'a Run> + Clone,
-        ancestry: &Ancestry,
+        (ancestry, schema_changed): (&Ancestry, Epoch),
         topology: &Arc<Topology>,
         context: &mut Context,
     ) {
@@ -195,7 +195,9 @@ impl Sessions {
                 continue;
             }
             // A new topology may have ended the subscriber's attempts, so it is not kept waiting for that epoch.
-            if !cursor.stride.is_due(cursor.place.epoch, newest) && cursor.place.epoch >= topology.since {
+            // Nor for a change of schema, which a gateway has to pass before it gives out another snapshot.
+            let awaited = if cursor.is_storage { topology.since } else { topology.since.max(schema_changed) };
+            if !cursor.stride.is_due(cursor.place.epoch, newest) && cursor.place.epoch >= awaited {
                 continue;
             }
             while cursor.has_credit()

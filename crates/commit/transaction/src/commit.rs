@@ -152,6 +152,9 @@ impl Transaction {
         if self.should_renew_snapshot() {
             rarely(|| self.renew_snapshot()).await?;
         }
+        if self.state().schema.announces {
+            self.touch_announcement();
+        }
         if self.state().changes_anything() {
             self.touch_unwritten_rows().await;
             self.state().forget_locks_of_own_parents();

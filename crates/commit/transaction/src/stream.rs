@@ -7,6 +7,7 @@
 //! While the cuts tell it all that it needs, the gateway asks for its subscription in long strides. That spares the
 //! routers a message, and this thread a wake-up, for nearly every cut. It changes when things are heard, never what.
 
+pub(crate) mod announcement;
 pub mod notifications;
 mod schema_log;
 mod settled;
@@ -27,7 +28,7 @@ use protocol::{
     Topology, timing,
 };
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
@@ -332,13 +333,20 @@ impl Stream {
     }
 
     fn apply(&mut self, epoch: Epoch, changes: &Changes, attempts: &mut Attempts, now: Time) {
+        // By each commit that changes the schema, the rows that it has announced.
+        let mut announced = BTreeMap::<_, Option<Vec<Key>>>::new();
         for change in changes.iter() {
             if change.key == &self.receipt_key[..] {
                 attempts.committed(change.attempt, epoch, now);
             } else if change.operation != Operation::Mark {
                 self.schema_log.record(epoch, guarded_table(change.key));
+                let known = announced.entry(change.attempt).or_default();
+                if let Some(rows) = announcement::rows(change.key) {
+                    known.get_or_insert_default().extend(rows);
+                }
             }
         }
+        announced.into_values().for_each(|rows| self.schema_log.record_rows(epoch, rows));
     }
 
     fn answer_waiters(&mut self, now: Time) {

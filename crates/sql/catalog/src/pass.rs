@@ -106,6 +106,11 @@ impl Terms {
         self.roles.iter().any(|it| it.role.oid == role)
     }
 
+    /// Whether a change of this object, or of the rights to it, could break them. If `catalog` lacks it, it is new or in another database.
+    pub fn may_rest_on(&self, object: Oid, catalog: &Catalog) -> bool {
+        self.cover(object) || self.definitions.is_some() || catalog.get(object).is_some_and(Object::is_shared)
+    }
+
     /// Whether they may give more than `catalog` does. That of another database shows only what the roles have lost.
     pub fn are_broken_in(&self, catalog: &Catalog) -> bool {
         let is_changed = |(&oid, &schema)| standing(catalog, oid).is_some_and(|it| it != (schema, false));

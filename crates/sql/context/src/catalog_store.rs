@@ -8,10 +8,11 @@ mod memory;
 mod text_only_sql;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use bytes::Bytes;
 use catalog::format::{self, tombstone};
-use catalog::{CATALOG, Catalog, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
+use catalog::{CATALOG, Catalog, FIRST_OID, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId};
@@ -23,6 +24,9 @@ use self::memory::Sorted;
 pub use self::text_only_sql::resolve_text_only_sql;
 use crate::failure::Outcome;
 use crate::services::oids::counter_in;
+
+/// Those of the catalog's own table.
+pub(crate) type Rows = BTreeMap<Key, Bytes>;
 
 const PAGE_ROWS: u32 = 4096;
 /// About a megabyte.
@@ -60,7 +64,7 @@ pub async fn load_roles(
 
 /// The catalog's rows, for a statement that waits for them. The first pages share that statement's time limit. Each
 /// further one has what is left of that, or a very large catalog could never be loaded.
-pub(crate) async fn scan_for_statement(transaction: &Transaction) -> Outcome<BTreeMap<Key, Bytes>> {
+pub(crate) async fn scan_for_statement(transaction: &Transaction) -> Outcome<Rows> {
     let (mut rows, mut sharing_pages) = (BTreeMap::new(), 0..PAGES_WITHIN_ONE_LIMIT);
     let mut rest = Some(KeyRange::with_prefix(Key::new(0, CATALOG, &[])));
     while let Some(range) = rest.take() {
@@ -72,6 +76,35 @@ pub(crate) async fn scan_for_statement(transaction: &Transaction) -> Outcome<BTr
             rows.extend(page.rows);
             rest = page.rest;
         }
+    }
+    Ok(rows)
+}
+
+/// The same, from the `rows` of an earlier version and the keys of those that have `changed` since.
+pub(crate) async fn amend_for_statement(
+    transaction: &Transaction,
+    mut rows: Rc<Rows>,
+    mut changed: BTreeSet<Key>,
+) -> Outcome<Rc<Rows>> {
+    // The rights to a dropped object are deleted with no announcement. An object's row comes just before that of its rights.
+    let mut object = None;
+    for key in rows.keys() {
+        match key.columns().split_first_chunk().map(|(oid, suffix)| (Oid::from_be_bytes(*oid), suffix)) {
+            Some((oid, [])) => object = Some(oid),
+            Some((oid, [RIGHTS_SUFFIX])) if object != Some(oid) && oid >= FIRST_OID => {
+                changed.insert(key.clone());
+            }
+            _ => {}
+        }
+    }
+    let keys = Vec::from_iter(changed);
+    let found = transaction.count_wait_for(transaction.get(&keys, Reading::Schema)).await?;
+    for (key, row) in keys.into_iter().zip(found) {
+        match row {
+            // Or it would hold on to the message that brought it.
+            Some(row) => Rc::make_mut(&mut rows).insert(key, Bytes::copy_from_slice(&row)),
+            None => Rc::make_mut(&mut rows).remove(&key),
+        };
     }
     Ok(rows)
 }
@@ -116,33 +149,33 @@ pub(crate) async fn scan_first_under(
 
 /// The catalog of `database`, from all the stored rows of the catalog's own table.
 pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) -> types::Result<Catalog> {
-    from_known_rows(BTreeMap::from_iter(stored), database, &mut Memory::default())
+    from_known_rows(&BTreeMap::from_iter(stored), database, &mut Memory::default())
 }
 
 /// The same, for a thread that has met most of the rows before.
-pub(crate) fn from_known_rows(
-    mut rows: BTreeMap<Key, Bytes>,
-    database: Oid,
-    memory: &mut Memory,
-) -> types::Result<Catalog> {
+pub(crate) fn from_known_rows(rows: &Rows, database: Oid, memory: &mut Memory) -> types::Result<Catalog> {
     let implied = implied_rows();
     let stored = rows.iter().filter(|(_, row)| format::implies_owner(row)).map(|(key, _)| key);
     let oid_of = |key: &Key| Some(Oid::from_be_bytes(key.columns().try_into().ok()?));
     let mut inherited: Vec<Oid> =
         stored.chain(implied.keys().filter(|key| !rows.contains_key(*key))).filter_map(oid_of).collect();
-    implied.into_iter().for_each(|(key, row)| _ = rows.entry(key).or_insert(row));
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
-    let wraparound = rows.remove(&wraparound_key()).map_or(Ok(0), |row| counter_in(&row))?;
+    let wraparound_key = wraparound_key();
+    let wraparound = rows.get(&wraparound_key).map_or(Ok(0), |row| counter_in(row))?;
     let (mut objects, mut rights) = (Vec::new(), Vec::new());
-    for (key, row) in &rows {
+    for (key, row) in implied.iter().filter(|(key, _)| !rows.contains_key(*key)).chain(rows) {
         if let Some(oid) = oid_of(key) {
             objects.push((oid, &row[..]));
-        } else if let Some(Entry::Rights(oid, found)) = decode(key, row)? {
+        } else if *key != wraparound_key
+            && let Some(Entry::Rights(oid, found)) = decode(key, row)?
+        {
             rights.push((oid, found));
         }
     }
+    objects.sort_by_key(|(oid, _)| *oid);
+    rights.sort_by_key(|(oid, _)| *oid);
     let decode_object = |oid, row: &[u8]| {
         Ok(match decode(&object_key(oid), row)? {
             Some(Entry::Object(object)) => Some(object),
@@ -226,6 +259,11 @@ fn rows_of(catalog: &Catalog) -> BTreeMap<Key, Bytes> {
 
 pub fn object_key(oid: Oid) -> Key {
     Key::new(0, CATALOG, &oid.to_be_bytes())
+}
+
+/// Of the object that a row of the catalog defines, or gives the rights to.
+pub(crate) fn oid_in(key: &Key) -> Option<Oid> {
+    key.columns().first_chunk().copied().map(Oid::from_be_bytes)
 }
 
 /// The row that says which [`catalog::OidWraparound`] it is, unless that is the first.

@@ -190,21 +190,34 @@ impl Services {
             Either::Left(catalog) => return Ok(catalog),
             Either::Right(load) => load,
         };
-        let catalog = governor::without_rests(self.read_catalog(transaction, database)).await?;
+        let catalog = governor::without_rests(self.read_catalog(transaction, version, database)).await?;
         let counted = time_left.saturating_sub(transaction.count_wait(Duration::ZERO));
         transaction.count_wait((self.database.now() - turn_came).saturating_sub(counted));
         self.has_new_catalog.set(true);
         Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes()))
     }
 
-    async fn read_catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
-        let rows = catalog_store::scan_for_statement(transaction).await?;
+    async fn read_catalog(
+        &self,
+        transaction: &Transaction,
+        version: Epoch,
+        database: Oid,
+    ) -> Outcome<Catalog> {
+        let known = self.known_rows.borrow().newest();
+        let changed = |(from, rows)| Some((rows, self.database.catalog_rows_changed(from, version)?));
+        let rows = match known.and_then(changed) {
+            Some((rows, changed)) => catalog_store::amend_for_statement(transaction, rows, changed).await?,
+            None => Rc::new(catalog_store::scan_for_statement(transaction).await?),
+        };
         let bytes: usize =
             rows.values().map(|row| size_of::<(protocol::Key, bytes::Bytes)>() + row.len()).sum();
         self.loading
             .most_besides
             .set((self.catalog_share_bytes() / bytes.max(1)).min(protocol::limits::SHORT_LIST));
-        Ok(catalog_store::from_known_rows(rows, database, &mut self.known_rows.borrow_mut())?)
+        let memory = &mut *self.known_rows.borrow_mut();
+        let catalog = catalog_store::from_known_rows(&rows, database, memory)?;
+        memory.keep(version, Some(rows).filter(|_| bytes <= self.catalog_share_bytes()));
+        Ok(catalog)
     }
 
     /// How much of the catalog one role may have. A thread needs several times that while it loads a new version.

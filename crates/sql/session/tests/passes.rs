@@ -517,3 +517,19 @@ fn a_role_that_keeps_losing_rights_gets_no_pass() {
         assert_eq!(office.owner(GRANT), "GRANT");
     }
 }
+
+#[test]
+fn a_pass_serves_past_the_changes_of_other_objects_only() {
+    let beside = ["CREATE TABLE attic.boxes (id int)", "ALTER TABLE office.others ADD note text"];
+    let within = [
+        "COMMENT ON TABLE office.notes IS 'a'",
+        "ALTER ROLE clerk CREATEDB",
+        "GRANT CREATE ON SCHEMA office TO staff",
+    ];
+    for change in beside.into_iter().chain(within) {
+        let mut office = Office::with_pass(GRANT);
+        assert!(!office.owner_while_silent(change).contains("ERROR"));
+        office.world.cluster.block_on(office.clerk.wait(200));
+        assert_eq!(office.clerk_alone(READ), ("secret".into(), beside.contains(&change)), "after {change}");
+    }
+}

@@ -569,3 +569,31 @@ fn a_view_that_is_dropped_before_its_table_is_copied_misses_no_turn_below() {
         a CREATE TABLE sold AS TABLE first; COMMIT  => ERROR 40001",
     );
 }
+
+#[test]
+fn another_gateway_reads_only_the_catalogs_rows_that_have_changed() {
+    let mut world = World::new();
+    let tables = (0..40).map(|table| format!("CREATE TABLE t{table} (id int PRIMARY KEY);"));
+    let (mut author, mut other) = (world.set_up(&String::from_iter(tables)), world.connect());
+    world.ask(&mut other, "SELECT FROM t0 WHERE id = 1");
+    let scans = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counted = scans.clone();
+    world.cluster.world.wiretap = Box::new(move |_, _, message| {
+        let message = format!("{message:?}");
+        counted.update(|count| count + usize::from(message.contains("limit: 4096")));
+    });
+    let columns = "SELECT count(*) FROM pg_attribute WHERE attname = 'note'";
+    let many = String::from_iter((0..40).map(|table| format!("CREATE TABLE u{table} (note text);")));
+    let changes = [
+        ("ALTER TABLE t1 ADD note text; CREATE TABLE fresh (note text)", "2", false),
+        ("BEGIN; SAVEPOINT a; DROP TABLE t1; ROLLBACK TO a; DROP TABLE fresh; COMMIT", "1", false),
+        (&many, "41", true),
+        ("DROP TABLE u0", "40", false),
+    ];
+    for (change, notes, has_too_many_rows) in changes {
+        assert!(!world.ask(&mut author, change).contains("ERROR"));
+        scans.take();
+        assert_eq!(world.ask(&mut other, columns), notes, "after {change}");
+        assert_eq!(scans.get() > 0, has_too_many_rows, "after {change}");
+    }
+}

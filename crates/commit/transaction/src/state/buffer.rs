@@ -166,6 +166,10 @@ impl Writes {
         rows.into_iter().map(drop).chain(undo.into_iter().map(drop))
     }
 
+    pub fn keys_within(&self, keys: &KeyRange) -> impl Iterator<Item = &Key> {
+        self.rows.range(keys.start.clone()..keys.end.clone()).map(|(key, _)| key)
+    }
+
     /// The first key of each bucket that has been written.
     pub fn first_of_each_bucket(&self) -> impl Iterator<Item = &Key> {
         let after = |key: &&Key| {

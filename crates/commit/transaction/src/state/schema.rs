@@ -11,8 +11,9 @@
 //! snapshot to the commit, the checkers answer for the guards.
 
 use crate::state::State;
+use crate::stream::announcement;
 use crate::{Database, Error, Result, Transaction};
-use protocol::{Epoch, Key, TableId};
+use protocol::{Epoch, Key, KeyRange, TableId};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,6 +36,8 @@ pub(crate) struct SchemaUse {
     required_before_statement: Option<u32>,
     /// The transaction has written to the catalog.
     pub has_own_changes: bool,
+    /// See [`Transaction::announce_schema`].
+    pub announces: bool,
     /// It has locked a parent, so its commit validates every guard. A load of children leaves no marks at their parents,
     /// but it changes their table.
     pub guards_all: bool,
@@ -171,14 +174,21 @@ impl Transaction {
         self.state().schema.has_own_changes
     }
 
-    /// Gives every gateway a new schema version, and conflicts with nobody, since the keys that it touches
-    /// are named after this transaction. Must go with any other write to the catalog, after the snapshot.
+    /// Has its commit give every gateway a new schema version, and tell which rows of the catalog differ there. That conflicts
+    /// with nobody. It is for one who writes such rows, and only if no others have been written unannounced that must be seen too.
     pub fn announce_schema(&self) {
-        let name = protocol::codec::encode(&self.id());
-        let name = [&[0; size_of::<TableId>()], &name[..]].concat();
-        let mut state = self.state();
-        state.schema.has_own_changes = true;
-        (0..=u8::MAX).for_each(|bucket| state.writes.touch(&Key::new(bucket, TableId::SCHEMA, &name)));
+        let schema = &mut self.state().schema;
+        (schema.has_own_changes, schema.announces) = (true, true);
+    }
+
+    /// Due at the commit.
+    pub(crate) fn touch_announcement(&self) {
+        let state = &mut *self.state();
+        let catalog = KeyRange::with_prefix(Key::new(0, TableId::CATALOG, &[]));
+        if state.schema.announces && state.writes.keys_within(&catalog).next().is_some() {
+            let name = announcement::name(state.id, state.writes.keys_within(&catalog));
+            (0..=u8::MAX).for_each(|bucket| state.writes.touch(&Key::new(bucket, TableId::SCHEMA, &name)));
+        }
     }
 
     /// Fails with [`Error::Rerun`] if the schema has changed since the caller's catalog. The snapshot has then
@@ -247,6 +257,11 @@ impl Database {
     /// Whether [`Transaction::change_schema`] named `table` between two schema versions. True if that is forgotten.
     pub fn may_have_changed(&self, table: TableId, from: Epoch, to: Epoch) -> bool {
         self.schema_log(|log| log.may_have_changed(table, from, to))
+    }
+
+    /// All rows of the catalog that may differ between two schema versions, if those have been announced.
+    pub fn catalog_rows_changed(&self, from: Epoch, to: Epoch) -> Option<BTreeSet<Key>> {
+        self.schema_log(|log| log.rows_changed(from, to))
     }
 }
 

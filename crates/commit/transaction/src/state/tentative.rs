@@ -17,13 +17,14 @@ use crate::oneshot::Receiver;
 use crate::read::prefetch;
 use crate::state::State;
 use crate::state::snapshot::Grounds;
-use crate::{Error, Result, Transaction};
+use crate::{Database, Error, Isolation, Result, Transaction};
 use futures_util::future::{Either, select};
 use protocol::{Epoch, Key, rarely};
 use smallvec::SmallVec;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::task::Poll;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 /// Present for as long as the transaction's snapshot may be stale.
@@ -213,5 +214,20 @@ impl Transaction {
                 .find(|it| *it != Evidence::Unchanged)
                 .unwrap_or(Evidence::Unchanged)
         })
+    }
+}
+
+impl Database {
+    /// A transaction to take the place of one whose first statement has failed at a tentative snapshot. If the fresh one has
+    /// come, it begins there, since that was requested after the statement had arrived.
+    pub fn begin_in_place_of(&self, failed: &Transaction) -> Rc<Transaction> {
+        let (transaction, old) = (self.begin_shared(Isolation::Snapshot), &mut *failed.state());
+        let fresh = old.tentative.as_ref().map(|it| it.fresh.poll_copy(&Context::from_waker(Waker::noop())));
+        if let Some(Poll::Ready(Ok((fresh, waited)))) = fresh {
+            let state = &mut *transaction.state();
+            (state.permit, state.class) = (old.permit.take(), old.class);
+            transaction.take_first_snapshot(state, fresh, waited);
+        }
+        transaction
     }
 }

@@ -1,18 +1,23 @@
-//! What a thread remembers of the catalog's rows, so that a new version costs it the decoding of only those that changed.
+//! What a thread remembers of the catalog's rows, so that a new version costs it the reading and decoding of only those that changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use std::hash::{BuildHasher, RandomState};
+use std::rc::Rc;
 
 use catalog::{Object, Oid};
-use protocol::HashMap;
+use protocol::{Epoch, HashMap};
 use types::Result;
+
+use super::Rows;
 
 #[derive(Default)]
 pub struct Memory {
     /// Keeps anybody from making two rows with one digest.
     hasher: RandomState,
     rows: HashMap<Oid, Known>,
+    /// All rows of the newest version that has been read, unless they are too many.
+    newest: Option<(Epoch, Rc<Rows>)>,
 }
 
 struct Known {
@@ -36,6 +41,16 @@ pub(super) struct Sorted {
 }
 
 impl Memory {
+    pub(crate) fn newest(&self) -> Option<(Epoch, Rc<Rows>)> {
+        self.newest.clone()
+    }
+
+    pub(crate) fn keep(&mut self, version: Epoch, rows: Option<Rc<Rows>>) {
+        if self.newest.as_ref().is_none_or(|(newest, _)| *newest <= version) {
+            self.newest = rows.map(|rows| (version, rows));
+        }
+    }
+
     /// `decode` gives `None` for a tombstone.
     pub(super) fn sort(
         &mut self,

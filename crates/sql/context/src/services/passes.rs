@@ -148,8 +148,8 @@ impl Passes {
         self.accounts.borrow().get(user).cloned()
     }
 
-    pub(crate) fn has_one_for(&self, user: &User) -> bool {
-        self.accounts.borrow().get(user).is_some_and(|account| account.pass.borrow().is_some())
+    pub(crate) fn of(&self, user: &User) -> Option<Rc<Pass>> {
+        self.accounts.borrow().get(user)?.pass.borrow().clone()
     }
 
     /// The pass by which a statement that `needs` these objects may run without asking.

@@ -422,9 +422,7 @@ impl Difference {
             transaction.guard_schema(TableId(oid));
             transaction.change_schema(self.row_guards[&oid]);
         }
-        if self.redefined.is_empty() && self.amended.is_empty() {
-            transaction.announce_schema();
-        }
+        transaction.announce_schema();
         self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
         self.ended.into_iter().try_for_each(|incarnation| retire_position(transaction, incarnation))?;
         self.outlived.into_iter().try_for_each(|oid| retire_rights(transaction, oid))?;

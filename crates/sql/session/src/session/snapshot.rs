@@ -95,7 +95,7 @@ impl Session {
             | Failure::LiteralsOutdated => false,
         };
         if may_be_stale {
-            open.transaction = self.context.services.database.begin_shared(Isolation::Snapshot);
+            open.transaction = self.context.services.database.begin_in_place_of(&open.transaction);
             open.has_started_afresh = true;
             self.context.has_snapshot.set(false);
         }

@@ -14,12 +14,13 @@ use catalog::pass::{Aim, Changes};
 use catalog::{Catalog, FOUNDER, Oid, denied};
 use futures_util::future::join;
 use planner::plan::Program;
-use protocol::{ClusterVersion, Epoch, rarely};
+use protocol::{ClusterVersion, Epoch, Key, rarely};
 use transaction::Transaction;
 use types::{Error, Result, code};
 
 use super::Rights;
 use crate::Context;
+use crate::catalog_store::oid_in;
 use crate::failure::{Outcome, stoppable};
 use crate::services::passes::{Knowledge, Pass, User};
 use crate::survey::Question;
@@ -130,20 +131,30 @@ impl Context {
         Ok(program)
     }
 
-    /// Whether there is a pass that the next statement may be able to use. It serves only while nothing is known to have
-    /// changed, and while the gateway hears the cluster. No answer rests on the latter.
+    /// Whether there is a pass that the next statement may be able to use. It serves only while nothing that it rests on is
+    /// known to have changed, and while the gateway hears the cluster. No answer rests on the latter.
     #[inline]
     pub fn may_have_pass(&self) -> bool {
-        self.services.passes.has_one_for(&self.user_of_passes()) && self.may_go_by_pass()
+        self.services.passes.of(&self.user_of_passes()).is_some_and(|pass| self.may_go_by(&pass))
     }
 
     #[inline]
-    fn may_go_by_pass(&self) -> bool {
+    fn may_go_by(&self, pass: &Pass) -> bool {
         let database = &self.services.database;
-        !database.knows_change_after(self.rights.known_until.get())
+        (!database.knows_change_after(self.rights.known_until.get()) || self.are_changes_beside(pass))
             && !self.rights.are_reduced()
             && !self.catalog().is_private
             && database.hears_the_cluster()
+    }
+
+    /// Whether the changes that the transaction has yet to look at have all been announced, and none is of what `pass` rests on.
+    #[cold]
+    fn are_changes_beside(&self, pass: &Pass) -> bool {
+        let (database, catalog) = (&self.services.database, self.catalog());
+        let newest = database.newest_schema_version().filter(|&it| !database.knows_change_after(it));
+        let rows = newest.and_then(|it| database.catalog_rows_changed(self.rights.known_until.get(), it));
+        let is_beside = |row: &Key| oid_in(row).is_some_and(|oid| !pass.terms.may_rest_on(oid, &catalog));
+        rows.is_some_and(|rows| rows.iter().all(is_beside))
     }
 
     /// Whether `program` may run without a [review](Self::review_rights), in a transaction that has this snapshot.
@@ -163,7 +174,7 @@ impl Context {
 
     /// Whether the running statement has begun by a pass, which still serves.
     pub fn goes_by_pass(&self) -> bool {
-        self.rights.passage.pass.borrow().as_ref().is_some_and(|it| it.is_held.get()) && self.may_go_by_pass()
+        self.rights.passage.pass.borrow().as_ref().is_some_and(|it| it.is_held.get() && self.may_go_by(it))
     }
 
     /// Due before a routine's statement, which `needs` a pass for these objects if one will do.
@@ -173,8 +184,9 @@ impl Context {
             pass.is_held.get()
                 && needs.iter().all(|&object| pass.terms.cover(object))
                 && pass.terms.cover_role(self.role())
+                && self.may_go_by(pass)
         };
-        if pass.borrow().as_ref().zip(needs).is_some_and(serves) && self.may_go_by_pass() {
+        if pass.borrow().as_ref().zip(needs).is_some_and(serves) {
             return Ok(());
         }
         user.get().zip(needs).inspect(|(user, needs)| self.services.passes.want(user, needs));
