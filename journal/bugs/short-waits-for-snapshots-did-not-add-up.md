@@ -1,7 +1,5 @@
 # Short waits for snapshots did not add up
 
-**This bug is open from a statement's 33rd snapshot on,** and otherwise fixed.
-
 ## Who found it
 
 The fixer of transactions, a model, had left it as the limit of [an earlier fix](each-statement-of-a-function-had-two-seconds.md).
@@ -16,7 +14,7 @@ A wait of under 250 ms for a snapshot was forgotten at the next one.
 
 ## Fix
 
-Such waits now add up for the first 32 snapshots, as those for storage do for the first 32 exchanges (`state/short_read.rs`). Four round trips between the zones are taken off each, so that distance alone fails no routine. That allowance is an estimate, and was not measured between regions.
+Such waits now add up for the first 32 snapshots, as those for storage do for the first 32 exchanges (`state/short_read.rs`). Four round trips between the zones are taken off each, so that distance alone fails no routine. From the 33rd on, waits of 100 ms or more still add up, until the statement has read 1,000 rows or taken as many snapshots. The allowance for distance is an estimate, and was not measured between regions.
 
 ## Tries and cost
 
@@ -26,4 +24,4 @@ To count all 1,000 snapshots that a short read may take was not built: at 2 ms e
 
 ## Test
 
-In `tests/bugs/outcomes`, `short_waits_for_a_functions_snapshots_end_within_two_seconds.py`. `short_waits_after_many_snapshots_end_within_two_seconds.py` is expected to fail.
+In `tests/bugs/outcomes`, `short_waits_for_a_functions_snapshots_end_within_two_seconds.py` and `short_waits_after_many_snapshots_end_within_two_seconds.py`.

@@ -2,7 +2,6 @@
 
 Promises: B6, D203. 0.4.0 has it too. See journal/bugs/short-waits-for-snapshots-did-not-add-up.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from _slow_snapshots import expect_two_seconds
 

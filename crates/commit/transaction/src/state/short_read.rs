@@ -42,17 +42,19 @@ impl ShortRead {
         ShortRead { counted_until: now, ..ShortRead::default() }
     }
 
-    /// Short waits for snapshots add up as those for storage do: until there have been many. What the `distance`
-    /// between zones explains does not, or a routine would fail there with no fault.
+    /// Short waits for snapshots add up as those for storage do: until there have been many. From then on only stalls do.
+    /// What the `distance` between zones explains never does, or a routine would fail there with no fault.
     fn count_snapshot(&mut self, wait: Duration, distance: Duration) {
         self.rows += 1;
         self.snapshots += 1;
         let short_wait = if wait < timing::FAILURE_TIMEOUT { wait } else { Duration::ZERO };
-        if self.snapshots <= MOST_EXCHANGES {
-            self.usual_snapshot_wait = short_wait.min(ROUND_TRIPS_PER_SNAPSHOT * distance);
-            self.early_snapshot_waits += short_wait - self.usual_snapshot_wait;
-        } else {
-            self.usual_snapshot_wait = short_wait + std::mem::take(&mut self.early_snapshot_waits);
+        self.usual_snapshot_wait = short_wait.min(ROUND_TRIPS_PER_SNAPSHOT * distance);
+        let delay = short_wait - self.usual_snapshot_wait;
+        if delay < timing::STALL {
+            self.early_snapshot_waits += delay;
+        }
+        if self.snapshots > MOST_EXCHANGES {
+            self.usual_snapshot_wait += std::mem::take(&mut self.early_snapshot_waits);
         }
     }
 
