@@ -12,6 +12,7 @@
 
 pub(crate) mod background;
 pub(crate) mod backlog;
+pub(crate) mod first_waves;
 pub(crate) mod limiter;
 pub(crate) mod traffic;
 

@@ -804,7 +804,13 @@ impl Transaction {
         reading: Reading,
     ) -> Result<Vec<Page>> {
         let mut pages = Vec::with_capacity(scans.len());
-        for scans in scans.chunks(LOOKUPS_AT_ONCE) {
+        let is_wide = scans.len() >= WIDE_LOOKUPS;
+        let passes_over_rows = |it: &Scan| !it.bulk && (it.reduction.is_some() || !it.filters.is_empty());
+        let may_divide = is_wide && passes_over_rows(&scans[0]) && !self.is_internal();
+        while pages.len() < scans.len() {
+            let rest = &scans[pages.len()..scans.len().min(pages.len() + LOOKUPS_AT_ONCE)];
+            let part = may_divide.then(|| self.database.begin_part_of_wave(rest));
+            let scans = &rest[..part.as_ref().map_or(rest.len(), |part| part.scans)];
             let lookup = |state: &State, scan: &Scan| {
                 let writes = state.writes.visible(past, &scan.range.start);
                 let filters = if writes.adds_within(&scan.range) { Vec::new() } else { scan.filters.clone() };
@@ -815,11 +821,18 @@ impl Transaction {
                 (!scan.range.is_empty()).then_some(Lookup::Scan(scan))
             };
             let earlier = earlier_snapshot(reading);
-            let answers = match scans[0].bulk || scans.len() >= WIDE_LOOKUPS {
+            let answers = match scans[0].bulk || is_wide {
                 true => rarely(|| self.look_up_as_step(scans, lookup, earlier)).await?,
                 false => self.look_up(scans, lookup, earlier).await?,
             };
             let mut state = self.state();
+            if let Some(part) = part {
+                let cost = Cost::of_answers(answers.iter().flatten());
+                self.database.background(|background, _, _| background.first_waves.end(part, cost));
+                if scans.len() < rest.len() {
+                    state.count_rows_passed_over(cost.rows());
+                }
+            }
             for (scan, answer) in scans.iter().zip(answers) {
                 let Some(Answer::Page(mut page)) = answer else {
                     pages.push(Page::default());

@@ -137,3 +137,26 @@ fn the_waits_of_a_sample_count_towards_the_limit_of_its_read() {
         assert!(database.now() - began < 2 * SECOND, "{:?} for {read}", database.now() - began);
     }
 }
+
+#[test]
+fn a_scan_that_passes_over_many_rows_gives_way_within_its_first_wave() {
+    let mut world = World::new();
+    let gateway = world.set_up(
+        "CREATE TABLE orders (id int PRIMARY KEY, fan int); INSERT INTO orders SELECT i, i FROM generate_series(1, 60000) i;
+         CREATE TABLE venues (id int PRIMARY KEY, fan int); INSERT INTO venues SELECT i, i FROM generate_series(1, 600) i",
+    );
+    let mut round_trips = |table: &str, has_clients: bool| {
+        let (mut session, mut plan) = (gateway.neighbour(), String::new());
+        let query = format!("EXPLAIN ANALYZE SELECT id FROM {table} WHERE fan = 7");
+        let ask = async { plan = session.ask(&query).await };
+        if has_clients {
+            time_beside_clients(&mut world, &gateway, ask);
+        } else {
+            world.cluster.block_on(ask);
+        }
+        let count = plan.split("Round Trips: ").nth(1).unwrap_or_else(|| panic!("{plan}"));
+        count.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse::<u32>().unwrap()
+    };
+    let alone = ["orders", "venues"].map(|table| round_trips(table, false));
+    assert_eq!((alone, ["orders", "venues"].map(|table| round_trips(table, true))), ([1, 1], [4, 1]));
+}

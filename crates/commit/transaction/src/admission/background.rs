@@ -9,12 +9,13 @@
 //!
 //! Invariant: the share never falls below [`LEAST_SHARE`], and no step waits while somebody waits for its session.
 
+use crate::admission::first_waves::{FirstWaves, Part};
 use crate::admission::limiter::{Limiter, PERIOD, Permit};
 use crate::admission::traffic::{Answers, Traffic};
 use crate::{Config, Database};
 use flow::TokenBucket;
 use futures_util::future::{Either, select};
-use protocol::message::read::Answer;
+use protocol::message::read::{Answer, Scan};
 use protocol::message::traffic::{Clients, Traffic as Message};
 use protocol::{ClusterVersion, Context, NodeId, Role, Time, Topology, timing};
 use rand::seq::IteratorRandom;
@@ -62,6 +63,14 @@ impl Cost {
         Cost { time: Duration::from_nanos(500_000 + 3_000 * rows as u64 + 15 * bytes as u64), rows }
     }
 
+    pub(crate) fn time(self) -> Duration {
+        self.time
+    }
+
+    pub(crate) fn rows(self) -> usize {
+        self.rows
+    }
+
     /// Counts it towards making the running statement a long one.
     pub(crate) fn count_for_statement(self) {
         governor::count_work_elsewhere(self.time, self.rows);
@@ -107,6 +116,7 @@ pub(crate) struct Background {
     is_unsure_until: Time,
     unanswered: usize,
     charged_micros: u64,
+    pub first_waves: FirstWaves,
 }
 
 impl Background {
@@ -125,6 +135,7 @@ impl Background {
             is_unsure_until: Time::ZERO,
             unanswered: 0,
             charged_micros: 0,
+            first_waves: FirstWaves::default(),
         }
     }
 
@@ -243,6 +254,15 @@ impl Database {
     /// and no later read passes it.
     pub fn is_beside_clients(&self) -> bool {
         self.background(Background::has_clients)
+    }
+
+    /// See [`FirstWaves::begin`]. It asks no other gateway, since the statement may well be short.
+    pub(crate) fn begin_part_of_wave(&self, scans: &[Scan]) -> Part {
+        let may_wait = !governor::is_urgent();
+        self.background(|it, _, now| {
+            let has_clients = it.is_pacing(now) || it.traffic.clients(false, now) != Clients::Absent;
+            it.first_waves.begin(scans, may_wait && has_clients)
+        })
     }
 
     /// Charges for background work, before it is done or after.

@@ -134,6 +134,12 @@ impl State {
         self.end_short_read_if_long();
     }
 
+    /// For a part of a [divided wave](crate::admission::first_waves), whose waits would not have added up had it gone whole.
+    pub(super) fn count_rows_passed_over(&mut self, rows: usize) {
+        self.short_read.iter_mut().for_each(|read| read.rows += rows);
+        self.end_short_read_if_long();
+    }
+
     /// Follows a scan from the first page that is cut short to its end.
     pub(super) fn count_page(&mut self, scan: &Scan, page: &Page) {
         let Some(read) = &mut self.short_read else { return };
