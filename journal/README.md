@@ -42,6 +42,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The pass](the-pass.md): a busy role's privileges cost no round trip, and a `REVOKE` waits for the holder instead
 - [Waits that have not ended](waits-that-have-not-ended.md): how `status` finds the session that stops a sale
 - [Changes that writers cannot notice](changes-that-writers-cannot-notice.md): comments, validations and concurrent builds beside checkouts
+- [Announced rows](announced-rows.md): a change of schema says which rows of the catalog it writes, and others read only those
 - [Checks that were changed for 0.5](checks-changed-for-0.5.md): a second reading, and four that were made strict again
 - [Giving up version 8](giving-up-version-8.md): no gates for 0.4.0, and what lifting a stored version would have got wrong
 - [A crowd at the door](a-crowd-at-the-door.md): logins that stopped a gateway, a stalled log, and a balancer that held on
