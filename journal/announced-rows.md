@@ -1,7 +1,7 @@
 # Announced rows
 
 **The problem.** After any change of schema, every thread of every gateway read the whole catalog from one range of storage, and each open transaction of an ordinary role asked for its rights again.
-With 1,000 tables and 400 threads, one `COMMENT` would have had three stores send some 800 MB.
+So what one `COMMENT` cost three stores grew with the catalog times the cluster's threads.
 **The decision.** A commit says which of the catalog's rows it writes. A thread keeps the rows of its newest version, and reads only those again.
 
 ## How it works
@@ -31,7 +31,30 @@ The rights to a dropped object are deleted with no change of version at all. So 
 
 ## Measured
 
-MEASURED
+In the simulator, `contention --rate 20000 --ordinary-role`, with 3 ms between nodes and one seed. The changes create and drop another table, 20 times a second.
+
+| | commits' p50, p99, ms | the same with no changes |
+|---|--:|--:|
+| With passes, 8 s: before | 23.0, 38.3 | 21.2, 29.3 |
+| All of the above | 22.3, 34.4 | 21.2, 29.3 |
+| Without passes, 12 s: before | 38.1, 55.9 | 35.1, 49.1 |
+| Only the announced rows are read | 38.1, 55.9 | |
+| Also the router's haste, and the kept snapshot | 37.7, 54.9 | |
+
+So **the changes cost the p99 5 ms where they cost 9, and the aim of 3 is missed.** What remains is the first statement on each thread, which has no plan, and so waits for its snapshot, the rows and its locks in turn.
+The simulated catalog is small and its processors are free, so reading fewer rows gains nothing there. We first took it that the pass did not help either, but the simulator then gave its fans none.
+
+On real processes, with 1,000 tables, two gateways and no cache, one gateway made 30 comments, and the other then read a row of another table. These are three alternating runs of unoptimised builds, on three busy cores.
+
+| | the read's median, ms | storage's processor time for each change, ms | the author's median, ms |
+|---|--:|--:|--:|
+| Before | 12.7, 17.0, 10.7 | 4.5, 5.5, 4.5 | 22.9, 32.8, 21.2 |
+| After | 8.1, 14.2, 8.1 | 3.0, 3.3, 2.8 | 25.5, 29.8, 21.1 |
+
+The rest of that read is the thread building a catalog from its rows, which still grows with their number.
+
+`transfers_in_order_are_no_slower_if_the_credit_is_a_delta` failed in two builds with this change, and passed once changes to the locks had been merged. It has nothing to do with schemas, and flips with a shift of timing.
+When it fails, all eight clients stand still for 200 ms, some six times. We take it that a cycle of hints runs through a waiter that holds nothing, and so passes chains on only every 100 ms. That is not mended.
 
 ## Not done
 

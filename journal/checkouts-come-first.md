@@ -48,6 +48,48 @@ Nothing here was meant to help changes of schema, so their row shows how much of
 The first tuning let the share grow by a tenth in each period, up to four cores, and shrink by 30% when the mean was a quarter too high. Scans then took whole threads before the share came down.
 It now grows by a twentieth, up to two cores, and halves at a fifth. A slice of the thread itself is charged three times over.
 
+## Rests in proportion
+
+A record with faults had three joins of eight rows take 2.6 to 6.8 s. The record was not kept, so the cause is by a reproduction. Its join of a partitioned table by a range reads all 1,600 rows, a few of which have 400 KB.
+That passes 10 ms, and each further step then queued behind the debts of the thread's other long work, of up to 2 s each. A fault makes clients late, and so brings the share to its floor.
+
+| | before | after |
+|---|--:|--:|
+| That join beside 20 reports, on real processes | 60 s, when the reports ended | 0.86 s, unoptimised |
+| 200 rows of 32 KB beside two loads, simulated | 10 s | under 0.5 s |
+
+A statement's rests now add up to at most 0.4 ms for each row after 1,000, or a hundred times its work beyond 100 ms. A sale's statement has neither, however starved its thread is, so it never rests.
+The first guess was the sample that such a join's plan takes. It did not reproduce the wait. But each of its lookups had the 2 s to itself, so it now shares the statement's, and is cut short when time runs out.
+
+| other options | why not |
+|---|---|
+| No rests up to 1,000 rows, and all of them beyond | The cliff only moves, and the join has 1,600 |
+| Rests that grow with the square of the work | Twenty queries of 50 ms would get five cores |
+| 0.1 ms for each row | Built first. Twenty scans of 60,000 rows ended in 6.8 s beside a sale, by that bound and not by the share. The sale's p99s were 71 and 24 ms, against 39 and 11 alone, unoptimised |
+
+## At its size
+
+`sale.py --seconds 8 --rows 600000` on eight quiet cores, optimised, at 2,160 commits a second, in one run. The other 24 cores were overloaded, and shared the disk. This is before the two changes below.
+
+| beside | commits' p99, reads' p99, ms | its time idle, and in the sale, s |
+|---|--:|--:|
+| Nothing | 22, 5.4 | |
+| 20 scans | 25, 6.9 | 0.5, over 8 |
+| 20 totals | **62, 84** | 1.2, over 8 |
+| A load | **49, 12** | 7.8, over 8 |
+| A restore | **83, 273** | 2.7, over 8 |
+| An index build | 31, 9.3 | 8.6, over 8 |
+| A backup | 29, 8.1 | 1.4, over 8 |
+| Audits | 31, 9.8 | 4.0, over 8 |
+| A consumer | **55, 15** | 4.6, 8.3 |
+| Changes of schema | 21, 5.0 | |
+| A large `DELETE` | 33, 8.6 | 1.4, over 8 |
+
+No checkout failed, but 39 beside the index build and 65 beside the changes of schema were tried again. The restore gave 46 and 13 ms when it was repeated for 16 s, so its stall was not traced.
+
+**The totals' first waves.** A wave of 256 scans with a condition has storage look at up to 524,000 rows, before the statement counts as long. A thread now remembers what each kind of wave has cost, and beside clients divides one of over 10 ms.
+Unoptimised, at 1,490 commits a second, the totals then gave 45 and 23 ms against 39 and 11 alone. So the reads' p99 rose by 2.1 times where it had risen by 15. To divide every wave would have cost each scan of a small table a round trip.
+
 ## A pause at a payment provider
 
 A transaction kept its permit for up to a second while its client was away. A thread allows 256 permits, and as many more as come back in 100 ms, so pauses of a second held it to about 280 transactions a second.
@@ -57,7 +99,7 @@ With 1,000 such clients on one thread, the median wait to begin fell from 999 ms
 ## Not done
 
 - **One large commit.** Checkers and stores take an epoch whole, so a large `DELETE` still stalls the stream at its commit. Pacing cannot help. It needs to be staged beside the table's writers.
-- **The first 10 ms of a statement are free.** Twenty reports that begin together take 200 ms of their threads before any rests. An order by least work done would end that.
+- **The first 10 ms of a statement are free,** or 100 ms if it reads few rows. Twenty reports that begin together take 200 ms of their threads before any rests. An order by least work done would end that.
 - **Flushes and compactions** that a load causes are held back only by the load's own pace.
 - **`CREATE INDEX CONCURRENTLY` still fails the writers that are in flight at its first commit,** at the default level. For a plain index there is a way with no state in which writers only delete.
   Add the index without touching the guards, wait until every gateway has no older writer and no attempt in doubt, empty the index's storage in one commit, and only then fill it. If a gateway is silent, touch the guards as now.
