@@ -16,8 +16,8 @@ const MICROS_OF_A_SHORT_STATEMENT: u64 = 10_000;
 const ROWS_WITHOUT_RESTS: u64 = 1000;
 /// …unless it has worked for this long. Slices go by the clock, so this leaves room for a starved thread.
 const MICROS_WITHOUT_RESTS: u64 = 100_000;
-/// Beyond those, its rests together may last about a hundred times as long as its work.
-const REST_MICROS_PER_ROW: u64 = 100;
+/// Beyond those, its rests together may last some hundred times as long as its work.
+const REST_MICROS_PER_ROW: u64 = 400;
 const REST_MICROS_PER_MICRO: u64 = 100;
 
 /// What a statement has cost so far, here and in other processes, but for any last part of a slice.

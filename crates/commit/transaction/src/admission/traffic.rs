@@ -19,6 +19,9 @@ const LONGEST_COUNTED: Duration = timing::STALL;
 /// A mean is late if it is above the usual one by this factor, and by this much more.
 const LATE_FACTOR: f32 = 1.2;
 const LATE_MARGIN_MICROS: f32 = 150.0;
+/// Where statements are few, the margin is as much as keeps one more client waiting on average, up to this. Their usual
+/// time is that of idle machines, and any other work at all would make them late by the factor.
+const WIDEST_MARGIN: Duration = timing::ROUND_TRIP;
 /// The part of the way to a window's mean that the usual one goes. It falls faster, so that it is that of calm windows.
 const FALL: f32 = 0.2;
 const RISE: f32 = 0.05;
@@ -97,7 +100,9 @@ impl Windows {
         self.busy = (if is_new_run { self.opened } else { self.busy.0 }, end);
         let mean = self.answers.micros as f32 / self.answers.count as f32;
         let usual = self.usual_micros.get_or_insert(mean);
-        let is_late = mean > LATE_FACTOR * *usual + LATE_MARGIN_MICROS;
+        let between_answers = (end - self.opened).div_f32(self.answers.count as f32).min(WIDEST_MARGIN);
+        let is_late =
+            mean > LATE_FACTOR * *usual + LATE_MARGIN_MICROS.max(between_answers.as_micros() as f32);
         if mean < *usual {
             *usual += FALL * (mean - *usual);
         } else if end >= self.disturbed_until {
@@ -144,6 +149,17 @@ mod tests {
         assert_eq!(gateway.after(30, 100, 4, false), Clients::Prompt);
         assert_eq!(gateway.after(1_000, 100, 7, true), Clients::Late);
         assert_eq!(gateway.after(50, 100, 7, false), Clients::Prompt);
+    }
+
+    #[test]
+    fn a_few_clients_bear_a_delay_that_a_crowd_does_not() {
+        for (answers, millis, verdict) in
+            [(30, 3, Clients::Prompt), (30, 6, Clients::Late), (3000, 3, Clients::Late)]
+        {
+            let mut gateway = Gateway::default();
+            gateway.after(10, answers, 1, false);
+            assert_eq!(gateway.after(10, answers, millis, true), verdict, "{answers} of {millis} ms");
+        }
     }
 
     #[test]
