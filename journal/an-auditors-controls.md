@@ -27,9 +27,10 @@ A gateway's processor time for each of 480 logins with TLS and SCRAM, by eight c
 | After, without rules | 3.7, 2.6, 2.8 |
 | After, with 51 rules of which the last matches | 3.1, 3.9, 3.1 |
 
-## A hole in the first version
+## Two holes in the first version
 
 The first database has two names, `ledgerline` and `postgres`. A rule that rejected a user for the first name let it in under the second, if a later rule allowed `all`. A rule now meets every name of its database.
+And the supervisor took lines only from its own user, so `sudo ledgerline export` printed a warning and left none.
 
 ## The chart
 

@@ -48,7 +48,21 @@ The old binary is optimized, and the new one is not, so the gains are understate
 | A count over a left join | 0.19 | 1.7, 0.54 | 2.1, 1.1 |
 
 The last three were not slow before at this size, so they show no gain, and two are slower in the unoptimized build. Only their reproductions show those rules at work.
-Three queries still take over ten times PostgreSQL's time in both rounds: `max`, the page of a `UNION ALL`, and sales by the hour. Nothing was measured at ten times this size.
+Three queries still take over ten times PostgreSQL's time in both rounds: `max`, the page of a `UNION ALL`, and sales by the hour.
+
+## At ten times the size
+
+All 96 lines ran once on 1,000,000 orders, just after the load, with an optimized build beside PostgreSQL 18 on eight quiet cores. No answer differed. 15 took over ten times PostgreSQL's time, and four of those are among the 16 above:
+
+| query | PostgreSQL 18 | Ledgerline |
+|---|--:|--:|
+| 20,000 ids from a subquery's array | 8.6 | 1,639, which was its first and only run. Four runs on another cluster, on two busy cores, took 83 to 108 |
+| A page of a running total | 0.24 | 2.8 |
+| `max` of partitions | 0.22 | 10 |
+| A page of a `UNION ALL` | 0.24 | 3.8 |
+
+The last three take no longer than at a tenth of the size. Four older lines do grow with their table, and are those that [were left slow](other-spellings.md): the first rows in order of an `IN` list (2,171 ms against 37),
+an anchored regular expression (563 against 0.4), a skip over an index's first column (145 against 0.5), and a skip within the primary key (28 against 0.2).
 
 ## Options that were not taken
 

@@ -39,14 +39,21 @@ pub(crate) fn plain(socket: UnixStream) -> io::Result<Stream> {
 }
 
 fn of_our_own_user(socket: UnixStream) -> io::Result<UnixStream> {
-    match socket.peer_cred()?.uid() == rustix::process::geteuid().as_raw() {
+    of_our_own_user_or(None, socket)
+}
+
+fn of_our_own_user_or(other: Option<u32>, socket: UnixStream) -> io::Result<UnixStream> {
+    match [Some(rustix::process::geteuid().as_raw()), other].contains(&Some(socket.peer_cred()?.uid())) {
         true => Ok(socket),
         false => Err(invalid("the other end of the socket belongs to another user")),
     }
 }
 
 /// Takes calls from processes of this machine and this user.
-pub struct Listener(Socket);
+pub struct Listener {
+    socket: Socket,
+    other_user: Option<u32>,
+}
 
 impl Listener {
     /// Others may dial from now on.
@@ -54,14 +61,19 @@ impl Listener {
         let (socket, name) = socket_for(address)?;
         socket.bind(&name)?;
         socket.listen(i32::MAX)?;
-        Ok(Listener(socket))
+        Ok(Listener { socket, other_user: None })
+    }
+
+    /// For an operator's commands, which may be run by `sudo`.
+    pub fn also_from_root(self) -> Listener {
+        Listener { other_user: Some(rustix::process::Uid::ROOT.as_raw()), ..self }
     }
 
     /// Hands each caller to `take`. It never returns.
     pub async fn serve(self, mut take: impl FnMut(UnixStream)) {
-        let listener = UnixListener::from_std(self.0.into()).expect("it runs in an event loop");
+        let listener = UnixListener::from_std(self.socket.into()).expect("it runs in an event loop");
         loop {
-            match listener.accept().await.map(|(socket, _)| of_our_own_user(socket)) {
+            match listener.accept().await.map(|(socket, _)| of_our_own_user_or(self.other_user, socket)) {
                 Ok(Ok(stream)) => take(stream),
                 // Any user may knock, so a refusal must cost the next caller nothing.
                 Ok(Err(error)) => crate::complain(&error, format_args!("refused a caller on this machine")),

@@ -31,7 +31,7 @@ impl Relay {
             return Ok(None);
         }
         let socket = format!("audit {:032x}", rand::random::<u128>());
-        let listener = machine::Listener::bind(&socket)?;
+        let listener = machine::Listener::bind(&socket)?.also_from_root();
         Ok(Some((Relay { socket, format: Format::chosen() }, listener)))
     }
 
