@@ -54,6 +54,8 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Testing the recheck](testing-the-recheck.md): random histories beside PostgreSQL, and the four wrong answers that were found
 - [The order of deltas](the-order-of-deltas.md): a lock before a draw, and what `SKIP LOCKED` found absent
 - [Waiters that held up their row](waiters-that-held-up-their-row.md): a wrong forecast made a hot row ten times as slow
+- [Groups on a hot row](groups-on-a-hot-row.md): whole transactions share one turn and one commit
+- [Other queues of a checkout](other-queues-of-a-checkout.md): dry sequences, exclusion constraints, partial losers, and why an update is no delta
 - [Deltas in any statement](deltas-in-any-statement.md): a choice for each update, and a "sold out" that takes no lock
 - [Other queues of a checkout](other-queues-of-a-checkout.md): dry sequences, exclusion constraints, partial losers, and why an update is no delta
 - [What logs and traces tell](what-logs-and-traces-tell.md): no hidden row in a trace, and no blank line in the log

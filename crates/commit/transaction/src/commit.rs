@@ -72,6 +72,20 @@ impl Transaction {
         stop: Stop<'_>,
         wait: Wait,
     ) -> Result<Option<Epoch>> {
+        self.review_early_locks();
+        if self.state().membership.has_role() && lock_holder.is_none() {
+            return rarely(|| self.commit_in_group(stop, wait)).await;
+        }
+        self.grouping().leave()?;
+        self.commit_alone(lock_holder, stop, wait).await
+    }
+
+    pub(crate) async fn commit_alone(
+        &self,
+        lock_holder: &mut Option<Transaction>,
+        stop: Stop<'_>,
+        wait: Wait,
+    ) -> Result<Option<Epoch>> {
         let mut voided_by = None;
         let mut result = self.make_attempts(lock_holder, stop, wait, &mut voided_by).await;
         if let (Err(error), Some(epoch)) = (&mut result, voided_by)

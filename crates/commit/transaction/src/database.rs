@@ -101,6 +101,8 @@ pub struct Config {
     pub most_exact_reads: usize,
     /// A load queues for no more parents than this. See [`crate::parents_guard`].
     pub most_loaded_parents: usize,
+    /// A thread's transactions commit in [groups](crate::Grouping) once they have had so many contested turns at a row.
+    pub turns_before_groups: u32,
     /// A longer row is sent to its journal in pieces of this size.
     pub row_piece_bytes: usize,
     /// Must be well under the checkers' lease.
@@ -144,6 +146,7 @@ impl Default for Config {
             huge_commit_bytes: 16 << 20,
             most_exact_reads: 16_384,
             most_loaded_parents: crate::MOST_LOCKS_OF_BULK_WORK,
+            turns_before_groups: 3,
             row_piece_bytes: 128 << 10,
             renew_locks_every: timing::STALL,
             hold_after: timing::IDLE_TIMEOUT,
@@ -180,6 +183,7 @@ struct Parts {
     contested: Contested,
     cycles: Cycles,
     crossings: Crossings,
+    groups: crate::group::Groups,
     attempts: Attempts,
     journals: Journals,
     scout: Scout,
@@ -206,6 +210,7 @@ pub(crate) struct Counters {
     pub head_starts: u64,
     pub tentative_misses: u64,
     pub rereads: u64,
+    pub grouped_commits: u64,
     /// Since they were last taken. Beyond [`MAX_CONTENDED_KEYS`], further keys go uncounted.
     contended: HashMap<Key, u64>,
 }
@@ -273,6 +278,7 @@ impl Database {
             contested: Contested::default(),
             cycles: Cycles::default(),
             crossings: Crossings::default(),
+            groups: Default::default(),
             attempts: Attempts::default(),
             journals: Journals::default(),
             scout: Scout::default(),
@@ -349,6 +355,10 @@ impl Database {
 
     pub(crate) fn cycles<T>(&self, work: impl FnOnce(&mut Cycles) -> T) -> T {
         work(&mut self.parts().cycles)
+    }
+
+    pub(crate) fn groups<T>(&self, work: impl FnOnce(&mut crate::group::Groups) -> T) -> T {
+        work(&mut self.parts().groups)
     }
 
     pub(crate) fn crossings<T>(&self, work: impl FnOnce(&mut Crossings) -> T) -> T {
@@ -851,6 +861,7 @@ impl Node for Database {
             ("gateway_hand_overs_total", parts.checkers.hand_overs),
             ("gateway_sequence_requests_total", parts.owners.requests),
             ("gateway_rereads_total", parts.counters.rereads),
+            ("gateway_grouped_commits_total", parts.counters.grouped_commits),
             ("gateway_checker_window_waits_total", parts.checkers.admission_waits()),
             (
                 "gateway_snapshots_held_before_epoch",

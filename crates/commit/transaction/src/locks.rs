@@ -68,7 +68,7 @@ impl Transaction {
     }
 
     fn send_lock_request(&self, keys: &[Key], mode: LockMode, is_reached: bool) -> bool {
-        if !self.deltas_to_queue_for(keys).is_empty() {
+        if !self.deltas_to_queue_for(keys).is_empty() || self.will_wait_for_leader(keys, mode.queue_mode()) {
             return false;
         }
         self.settle_intention_locks(|key| keys.contains(key));
@@ -202,6 +202,10 @@ impl Transaction {
         if matches!(mode, LockMode::Child | LockMode::ChildAtCommit) {
             return rarely(|| self.queue_for_existence(keys, mode, wait)).await;
         }
+        // Its round trip would keep a whole group waiting.
+        if matches!(mode, LockMode::Write | LockMode::WriteRest) && self.state().membership.is_follower() {
+            return Ok(());
+        }
         self.state().statements.has_lost_part |= mode == LockMode::WriteRest;
         let mode = if mode == LockMode::WriteRest { LockMode::Write } else { mode };
         match self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
@@ -232,6 +236,9 @@ impl Transaction {
         } else {
             self.snapshot().await?
         };
+        if let Some(row) = self.hot_row(keys, mode, wait) {
+            rarely(|| self.gather_at(row)).await?;
+        }
         let generation = self.database.generation();
         self.state().require_whole_rows(keys)?;
         self.settle_intention_locks(|key| keys.contains(key));
@@ -261,6 +268,7 @@ impl Transaction {
             // After a long wait, a new checker could not confirm writes that rest on the statement's snapshot.
             return Err(rarely(|| self.catch_up_with_sharers()).await);
         }
+        self.lead_at(keys, mode);
         Ok(())
     }
 

@@ -356,6 +356,11 @@ impl Predictor {
         }
     }
 
+    /// Its marks no longer mean what they did.
+    pub fn forget_lesson(&mut self) {
+        self.lesson = None;
+    }
+
     /// The early grants have been given back, so a later forecast may ask for others.
     pub fn forget_check(&mut self) {
         (self.has_checked_ahead, self.has_head_start) = (false, false);

@@ -6,6 +6,7 @@
 use crate::oneshot::Sender;
 use crate::{Config, Database, Error, Result, Transaction};
 use flow::Backoff;
+use futures_util::future::Either;
 use protocol::message::check::ToChecker;
 use protocol::message::sequence::{Answer, FromOwner, Request, ToOwner};
 use protocol::{Basis, ClusterVersion, Context, Generation, Key, NodeId, Time, Topology};
@@ -114,6 +115,13 @@ impl Owners {
 impl Transaction {
     /// Asks the owner of the sequence at `key` for up to `count` numbers. The request leaves without being awaited.
     pub fn draw(&self, key: Key, count: u32) -> impl Future<Output = Result<FromOwner>> {
+        match self.state().membership.has_company() {
+            true => Either::Left(Box::pin(self.draw_in_group(key, count))),
+            false => Either::Right(self.ask_owner_to_draw(key, count)),
+        }
+    }
+
+    pub(crate) fn ask_owner_to_draw(&self, key: Key, count: u32) -> impl Future<Output = Result<FromOwner>> {
         let answer = self.database.ask_owner(key, Request::Draw(count));
         async move {
             answer

@@ -179,6 +179,7 @@ pub(crate) struct State {
     pub skipping: Skipping,
     pub staged: Staged,
     pub intentions: Intentions,
+    pub membership: crate::group::Membership,
     pub retry: Option<Box<crate::locks::turn::Retry>>,
     pub public_id: Option<u64>,
     pub statements: Statements,
@@ -254,6 +255,41 @@ impl State {
     /// Whether it has written nothing, and earlier statements have read nothing.
     pub fn is_first_statement(&self) -> bool {
         self.statement_reads == 0 && self.writes.mark() == 0
+    }
+
+    /// Whether to undo the running statement would leave nothing.
+    pub fn is_in_first_statement(&self) -> bool {
+        self.statement_reads + self.statement_writes == 0 && !self.is_between_statements
+    }
+
+    /// Swaps all that the two have read, written and locked, for a [group](crate::group). Each keeps what belongs to its
+    /// session, or to its running statement.
+    pub fn exchange_work(&mut self, other: &mut State) {
+        std::mem::swap(self, other);
+        macro_rules! swap_back {
+            ($($field:ident),*) => { $(std::mem::swap(&mut self.$field, &mut other.$field);)* };
+        }
+        swap_back!(membership, permit, class, trace, predictor, intentions, waited, inflow, exchanges);
+        swap_back!(was_held_back, statement_is_writing, reads_patiently, has_made_savepoint);
+        self.predictor.forget_lesson();
+    }
+
+    /// The rows to which it has added without a lock, in order. Those of a group's earlier members are none of its business.
+    pub fn own_unlocked_deltas(&self) -> Vec<Key> {
+        let Some(start) = self.membership.start() else { return self.writes.unlocked_deltas() };
+        let own = self.writes.since(start.writes).filter(|(_, write)| write.is_unlocked_delta());
+        own.map(|(key, _)| key.clone()).collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// What a rollback to the present would keep.
+    pub fn place(&self) -> Savepoint {
+        Savepoint {
+            writes: self.writes.mark(),
+            reads: self.reads.mark(),
+            locks: self.queue_entries.savepoint(),
+            guards: self.schema.required,
+            catalog_epoch: self.schema.catalog_epoch.or(self.snapshot()),
+        }
     }
 
     /// Nobody has seen what the statement read, so its reads go with its writes.
@@ -557,6 +593,7 @@ impl Transaction {
         let mut state = self.state();
         state.waited = Duration::ZERO;
         (state.short_read, state.has_outgrown_short_read) = (None, false);
+        state.membership.end_statement();
         state.is_between_statements = true;
         self.park_permit(&mut state);
         state.take_retraction_back();
@@ -613,13 +650,17 @@ impl Transaction {
     pub fn savepoint(&self) -> Savepoint {
         let mut state = self.state();
         state.has_made_savepoint = true;
-        Savepoint {
-            writes: state.writes.mark(),
-            reads: state.reads.mark(),
-            locks: state.queue_entries.savepoint(),
-            guards: state.schema.required,
-            catalog_epoch: state.schema.catalog_epoch.or(state.snapshot()),
-        }
+        state.place()
+    }
+
+    /// Undoes all since `start`, of which its client has seen nothing.
+    pub(crate) fn undo_since(&self, start: Savepoint) {
+        let state = &mut *self.state();
+        state.undo_unseen(start);
+        state.folded.end = state.folded.end.min(start.writes);
+        state.is_between_statements = true;
+        self.leave_queues_since(state, start.locks);
+        self.settle_queue_entries(state);
     }
 
     /// Whether a rollback to `savepoint` would undo any write.
@@ -681,17 +722,8 @@ impl Transaction {
         self.get_as_of(None, keys, &[], reading.into())
     }
 
-    /// As [`Self::get`], for a caller that treats a row which fails any of the filters as if it were absent.
-    pub fn get_matching(
-        &self,
-        keys: &[Key],
-        filters: &[Filter],
-        reading: Reading,
-    ) -> impl Future<Output = Result<Vec<Option<Bytes>>>> {
-        self.get_as_of(None, keys, filters, reading)
-    }
-
-    /// As [`Self::get_matching`], but without the transaction's writes since `past`.
+    /// As [`Self::get`], but without the transaction's writes since `past`, and for a caller that treats a row which fails
+    /// any of the `filters` as if it were absent.
     pub async fn get_as_of(
         &self,
         past: Option<&Past>,
@@ -776,14 +808,18 @@ impl Transaction {
             || state.writes.visible(None, &key).overwrites(&key)
             || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot().filter(|_| !is_known) {
-            let answer = self.start_lookup(&state, &key, snapshot);
+            let started = state.membership.take_lookup(snapshot, &key);
+            let answer = started.unwrap_or_else(|| self.start_lookup(&state, &key, snapshot));
             state.nearby.expect(key, answer);
         }
     }
 
     /// Makes room for other rows than this one, which was [read ahead](Self::read_ahead) in vain.
     pub fn forget_read_ahead(&self, key: &Key) {
-        self.state().nearby.take(key);
+        let state = &mut *self.state();
+        if let Some((answer, snapshot)) = state.nearby.take(key).zip(state.snapshot()) {
+            state.membership.leave_lookup(snapshot, key, answer);
+        }
     }
 
     /// The first page of each scan, with this transaction's own writes, which may take a page over
@@ -1093,6 +1129,9 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
+        if self.state().membership.has_role() {
+            self.drop_out();
+        }
         let state = &mut *self.state();
         state.retry.iter().for_each(|retry| retry.end(self.database.now()));
         self.learn(state, false);

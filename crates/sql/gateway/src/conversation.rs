@@ -111,7 +111,10 @@ async fn serve(
         .await
     };
     conversation.set_busy(false);
-    let Conversation { mut socket, session, .. } = conversation;
+    let Conversation { mut socket, mut session, .. } = conversation;
+    if let Some(position) = session.take_unsettled_position() {
+        socket.rewind(position);
+    }
     drop(session);
     worker.unlist(slot.process_id());
     drop(slot);
@@ -227,7 +230,7 @@ impl Conversation<'_> {
             }
             if ends_exchange {
                 self.end_exchange().await?;
-            } else if self.socket.is_full() {
+            } else if self.socket.is_full() && !self.session.holds_answers_back() {
                 self.socket.flush().await?;
                 self.set_busy(true);
             }
@@ -365,6 +368,11 @@ impl Conversation<'_> {
                 if !sync_follows && session.begin_foreseeing() {
                     frontend::show_binds(socket.unread(), session);
                 }
+                if !sync_follows && session.is_between_transactions() {
+                    frontend::last_of_pipeline(socket.unread())
+                        .into_iter()
+                        .for_each(|it| session.note_whole_pipeline(it));
+                }
                 let note = session.note_of_portal(portal);
                 let shape: Option<Rc<Shape>> = note.and_then(|note| note.clone().downcast().ok());
                 let outcome = session.execute(portal, max_rows, sync_follows, socket).await;
@@ -392,6 +400,9 @@ impl Conversation<'_> {
     }
 
     fn fail(&mut self, error: Error) -> Result<()> {
+        if let Some(position) = self.session.take_unsettled_position() {
+            self.socket.rewind(position);
+        }
         let counter = match error.code.as_str() {
             code::CONNECTION_FAILURE => return Err(error),
             _ if self.session.is_in_doubt() => return Err(error),

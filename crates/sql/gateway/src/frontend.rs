@@ -132,6 +132,29 @@ pub fn show_binds(mut input: &[u8], session: &mut session::Session) {
     }
 }
 
+/// The last statement that `input` runs, if it has all of a short pipeline, which does nothing but run statements in the unnamed
+/// portal. That is its name, and its text if the pipeline prepares it.
+pub fn last_of_pipeline(mut input: &[u8]) -> Option<(&str, Option<&str>)> {
+    const MOST_MESSAGES: usize = 256;
+    let (mut parsed, mut bound, mut last) = (None, None, None);
+    for _ in 0..MOST_MESSAGES {
+        let (&[tag, ref length @ ..], rest) = input.split_first_chunk::<5>()?;
+        let (body, rest) = rest.split_at_checked((u32::from_be_bytes(*length) as usize).checked_sub(4)?)?;
+        match Request::read(tag, body).ok()?? {
+            Request::Parse { name: "", text, .. } => parsed = Some(text),
+            Request::Bind(Bind { portal: "", statement, .. }) => {
+                bound = Some((statement, parsed.filter(|_| statement.is_empty())))
+            }
+            Request::Execute { portal: "", max_rows: 0 } => last = Some(bound.take()?),
+            Request::Describe(_) => {}
+            Request::Sync => return last,
+            _ => return None,
+        }
+        input = rest;
+    }
+    None
+}
+
 /// A number that is likely to be the same for two pieces of input if they run the same statement.
 pub fn kind_of(input: &[u8]) -> u32 {
     let telling = match input {

@@ -9,6 +9,7 @@ mod control;
 mod copy;
 mod engine;
 mod exchange;
+mod group;
 mod limits;
 mod listen;
 mod literals;
@@ -125,6 +126,9 @@ pub struct Session {
     /// When the last provisional snapshot was waited for, if no statement has run since.
     preparation: Option<Range<Time>>,
     upcoming: predict::Upcoming,
+    ending: group::Ending,
+    /// Where the first answer begins that rests on a [group](group) which has not committed.
+    unsettled_from: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -279,6 +283,8 @@ impl Session {
             has_reported_seal: false,
             preparation,
             upcoming: Default::default(),
+            ending: Default::default(),
+            unsettled_from: None,
         })
     }
 
@@ -329,6 +335,7 @@ impl Session {
 
     /// The exchange is over, and the session is idle from now on.
     fn await_client(&mut self) {
+        self.ending = Default::default();
         (self.has_committed, self.upcoming) = (false, Default::default());
         if !self.is_listening() {
             self.note_ready();
@@ -417,6 +424,7 @@ impl Session {
             client.empty();
         }
         self.is_in_script = statements.len() > 1;
+        self.ending = statements.last().map(|last| group::Ending::of(&last.syntax)).unwrap_or_default();
         // The statement that began the transaction, if it is in this script, where its output starts, and the session then.
         let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark, HeldCursors)>, 0, 0);
         // The statement that last met a conflict, and the time that it had left.
@@ -472,6 +480,7 @@ impl Session {
                         && client.rewind(position) =>
                 {
                     self.rollback();
+                    self.unsettled_from = None;
                     self.context.go_back_between_transactions(beginning);
                     held.restore(&mut self.portals);
                     renamed.drain(..).rev().for_each(|(name, before)| self.name_statement(&name, before));
@@ -764,7 +773,8 @@ impl Session {
             }
             done?;
         }
-        Ok(())
+        // Its client is about to hear of a transaction that stays open.
+        Ok(self.open.iter().try_for_each(|open| open.transaction.grouping().leave())?)
     }
 
     pub fn close_statement(&mut self, name: &str) {

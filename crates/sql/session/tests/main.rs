@@ -13,6 +13,7 @@ mod delta_order;
 mod delta_statements;
 mod deltas;
 mod exclusions;
+mod groups;
 mod head_starts;
 mod inverted_indexes;
 mod isolation;

@@ -30,7 +30,10 @@ impl Transaction {
     pub(crate) fn ask_ahead(&self, expected: &Expected) {
         let (topology, state) = (self.database.topology(), &mut *self.state());
         let size = state.writes.iter().len() + state.reads.mark() + expected.keys.len();
-        if size.max(state.queue_entries.held()) > MOST_KEYS || !state.can_be_checked(&topology) {
+        if size.max(state.queue_entries.held()) > MOST_KEYS
+            || state.membership.has_company()
+            || !state.can_be_checked(&topology)
+        {
             return;
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);

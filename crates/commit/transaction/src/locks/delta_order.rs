@@ -18,7 +18,8 @@ impl Transaction {
     /// again. If a row has changed, the snapshot follows, and if that cannot be, it fails as the commit would have.
     /// Returns the rows that it has locked.
     pub async fn lock_rows_of_deltas(&self, wait: Wait) -> Result<Vec<Key>> {
-        let rows = self.state().writes.unlocked_deltas();
+        self.note_ordered_draw(None);
+        let rows = self.state().own_unlocked_deltas();
         if !rows.is_empty() {
             rarely(|| self.await_rows_of_deltas(&rows, wait)).await?;
             rows.iter().for_each(|key| self.note_locked(key, LockMode::Update, Standing::Lock));
@@ -38,6 +39,7 @@ impl Transaction {
                 self.note_cycle_after_deltas();
             }
             if let Waited::Changed(news) = waited? {
+                self.note_ordered_draw(Some(keys[0]));
                 self.refresh(keys[0].clone(), news.epoch).await?;
                 if let Some(lease_id) = news.lock_grant {
                     keys.iter().for_each(|key| self.state().hold(key, QueueMode::Exclusive, lease_id));

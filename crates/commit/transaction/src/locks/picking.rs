@@ -192,6 +192,7 @@ impl Transaction {
         while picked.taken.len() < want && !open.is_empty() {
             let picks = self.pick(&keys, &open, want - picked.taken.len(), seem_free, mode).await?;
             self.state().queue_entries.has_news = true;
+            self.state().membership.forget_numbers();
             if picks.values().any(Option::is_none) {
                 self.database.pause_for_move(&mut paused).await?;
             }

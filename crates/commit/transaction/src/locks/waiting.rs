@@ -165,12 +165,18 @@ impl Transaction {
         wait: Wait,
     ) -> Result<Waited> {
         self.settle_intention_locks(|key| keys.binary_search(&key).is_ok());
+        // A follower that would have to wait leaves its group.
+        let wait = if self.state().membership.is_follower() { Wait::No } else { wait };
         self.state().queue_entries.is_only_trying = wait == Wait::No;
         let began = self.database.now();
-        let result = self.await_grant(keys, statement, mode, wait).await;
+        let mut result = self.await_grant(keys, statement, mode, wait).await;
+        if result.is_err() && self.state().membership.is_follower() {
+            result = self.grouping().leave().and(result);
+        }
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         state.queue_entries.has_news = true;
+        state.membership.forget_numbers();
         let waited = self.database.now() - began;
         state.queue_entries.waited += waited;
         state.retry.iter_mut().for_each(|retry| retry.note_wait(waited));
@@ -382,7 +388,7 @@ impl Transaction {
     }
 
     /// Gives back the thread's permit, since most new transactions want nothing that this one waits for.
-    fn stand_aside(&self) {
+    pub(crate) fn stand_aside(&self) {
         self.state().permit = Some(Permit::default());
     }
 

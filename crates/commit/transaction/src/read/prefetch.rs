@@ -25,6 +25,10 @@ impl Nearby {
         self.0.iter().rposition(|(known, _)| known == key)
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.0.iter().map(|(key, _)| key)
+    }
+
     pub fn contains(&self, key: &Key) -> bool {
         self.place_of(key).is_some()
     }

@@ -72,7 +72,7 @@ impl Write {
         }
     }
 
-    fn is_unlocked_delta(&self) -> bool {
+    pub(super) fn is_unlocked_delta(&self) -> bool {
         matches!(self, Write::Add { locked: false, .. })
     }
 

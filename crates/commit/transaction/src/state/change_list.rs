@@ -201,6 +201,17 @@ pub struct Recording {
 const FIRST_STEP_BYTES: usize = 192;
 
 impl Recording {
+    /// Whether it is kept only in case a first slot should come before the commit.
+    pub fn is_unwatched(&self) -> bool {
+        self.unserved.is_empty()
+            && self.tables.iter().all(|it| matches!(it.1, Following::Never | Following::IfCheap))
+    }
+
+    /// Whether as many steps again would still be cheap.
+    pub fn has_room(&self) -> bool {
+        self.steps.len() < MOST_OPTIONAL_STEP_BYTES / 2
+    }
+
     /// What it counts for in the transaction's size.
     pub fn bytes(&self) -> usize {
         if self.is_required { self.bytes_where(|it| it == Following::Always) } else { 0 }

@@ -120,7 +120,7 @@ impl Transaction {
         Some((rows, awaited))
     }
 
-    pub(super) fn start_lookup(&self, state: &State, key: &Key, snapshot: Epoch) -> Receiver<Result<Answer>> {
+    pub(crate) fn start_lookup(&self, state: &State, key: &Key, snapshot: Epoch) -> Receiver<Result<Answer>> {
         let lookup = Lookup::Key(key.clone());
         let epoch = state.staged.epoch_for(&lookup, snapshot);
         if epoch == snapshot

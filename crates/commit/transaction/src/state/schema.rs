@@ -70,6 +70,27 @@ impl SchemaUse {
         self.conditional.iter().filter(is_in_force).flat_map(|it| it.tables.iter().copied())
     }
 
+    pub fn has_conditional_guards(&self) -> bool {
+        !self.conditional.is_empty()
+    }
+
+    /// Adds the guards of another transaction, whose catalog is the same.
+    pub fn absorb(&mut self, other: &SchemaUse) {
+        for &Guard { table, required, .. } in &other.guards {
+            self.add(table, required);
+        }
+    }
+
+    fn add(&mut self, table: TableId, required: bool) {
+        let new = Guard { table, required, rank: self.required };
+        match self.guards.iter_mut().find(|guard| guard.table == table) {
+            Some(guard) if guard.required => return,
+            Some(guard) => *guard = new,
+            None => self.guards.push(new),
+        }
+        self.required += u32::from(required);
+    }
+
     pub fn begin_statement(&mut self) {
         self.idle_catch_ups = 0;
         self.required_before_statement = (!self.is_outdated).then_some(self.required);
@@ -152,13 +173,7 @@ impl Transaction {
         if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {
             schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
         }
-        let new = Guard { table, required, rank: schema.required };
-        match schema.guards.iter_mut().find(|guard| guard.table == table) {
-            Some(guard) if guard.required => return,
-            Some(guard) => *guard = new,
-            None => schema.guards.push(new),
-        }
-        schema.required += u32::from(required);
+        schema.add(table, required);
     }
 
     /// Must go with a change of the definition of `table`. It gives every gateway a new schema version,

@@ -38,6 +38,10 @@ struct Adoption {
 }
 
 impl Staged {
+    pub fn is_empty(&self) -> bool {
+        self.adopted.is_empty()
+    }
+
     #[inline]
     fn epoch_of(&self, key: &Key) -> Option<Epoch> {
         if self.adopted.is_empty() {

@@ -23,6 +23,8 @@ use super::{Visit, newest, owner};
 use crate::context::Context;
 use crate::failure::Outcome;
 
+/// So many members of a group share a round trip for the keys of their numbers.
+const GUESSES_IN_A_GROUP: u32 = 12;
 const LARGEST_BATCH: u32 = 65_536;
 /// A call leaves a reservation to its rivals this often, before it makes one whatever they do.
 const MOST_YIELDS: u32 = 2;
@@ -86,11 +88,14 @@ pub async fn from_batch(
 }
 
 /// The numbers among which a sequence's next is likely to be. `None` if nobody can tell, or it will not be waited for.
-pub fn guess_next(context: &Context, sequence: Oid) -> Option<Numbers> {
+pub fn guess_next(context: &Context, transaction: &Transaction, sequence: Oid) -> Option<Numbers> {
     let catalog = context.catalog();
     let Object::Sequence(sequence) = catalog.get(sequence)? else { return None };
     let is_at_hand = |batch: &Batch| batch.incarnation == sequence.incarnation && batch.unused.count > 0;
-    let guesses = context.services.sequences.stock(sequence.incarnation).recent.get().guesses();
+    let guesses = match transaction.grouping().numbers_at_hand(&key(sequence)) {
+        Some(mut numbers) => numbers.take(GUESSES_IN_A_GROUP),
+        None => context.services.sequences.stock(sequence.incarnation).recent.get().guesses(),
+    };
     (guesses.count > 0 && !context.draws.borrow().batches.iter().any(is_at_hand)).then_some(guesses)
 }
 

@@ -32,7 +32,7 @@ impl Rows for InTransaction<'_> {
         filters: &[Filter],
         reading: Reading,
     ) -> impl Future<Output = Result<Vec<Option<Bytes>>>> {
-        self.transaction.get_matching(keys, filters, reading)
+        self.transaction.get_as_of(None, keys, filters, reading)
     }
 
     fn scan(&self, scans: &[Scan], reading: Reading) -> impl Future<Output = Result<Vec<Page>>> {

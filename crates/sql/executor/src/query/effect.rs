@@ -27,6 +27,9 @@ impl Execution<'_> {
         if !is_only_a_gap {
             self.transaction.confirm_snapshot().await?;
         }
+        if !matches!(effect, Effect::NextValue | Effect::CurrentValue | Effect::LastValue | Effect::RowId) {
+            self.transaction.grouping().leave()?;
+        }
         let tells_nothing_of_others = matches!(
             effect,
             Effect::NextValue

@@ -556,6 +556,9 @@ impl<'a> Activation<'a> {
     /// As [`Self::admit`], for a statement that has no plan.
     pub fn admit_utility(&self, statement: &Syntax) -> Result<()> {
         self.require_volatile("this statement")?;
+        if self.caller.transaction.grouping().leave().is_err() {
+            return Err(Error::new(code::SERIALIZATION_FAILURE, "could not serialize access"));
+        }
         let is_setting = matches!(
             statement,
             Syntax::VariableSetStmt(_)

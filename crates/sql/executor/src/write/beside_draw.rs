@@ -58,7 +58,7 @@ impl Execution<'_> {
     fn guess_key(&self, layout: &Layout, values: &[Expr], input: &Plan) -> Option<Numbers> {
         let (context, program) = (self.context, self.program);
         let (Node::Unit, &[place]) = (&input.node, &layout.key[..]) else { return None };
-        let numbers = sequence::guess_next(context, drawn_from(&values[place])?)?;
+        let numbers = sequence::guess_next(context, self.transaction, drawn_from(&values[place])?)?;
         let mut others = values[..place].iter().chain(&values[place + 1..]).chain(&program.outputs);
         let is_plain = program.ctes.is_empty()
             && layout.table.triggers.is_empty()

@@ -79,6 +79,10 @@ pub(crate) trait Updating: Bounding {
         old: &[Value],
         assigned: Outcome<Option<Vec<Value>>>,
     ) -> Outcome<Delta> {
+        if self.transaction().grouping().locks_first(key) {
+            self.context().services.note_no_delta(key, planner::plan::no_delta::NoDelta::Draw);
+            return Err(Failure::CounterMatters);
+        }
         let new = match assigned {
             Ok(Some(new)) => new,
             // As in PostgreSQL, an UPDATE tests its new row before it waits for anybody. An upsert locks the row first.

@@ -19,6 +19,10 @@ pub struct Open {
     pub transaction: Rc<Transaction>,
     /// It has run no statement yet.
     pub is_fresh: bool,
+    /// All of its statements had arrived when the first began, and so far none has kept it out of [groups](super::group).
+    pub is_whole: bool,
+    /// It has begun a statement that may read or write rows.
+    pub has_opening: bool,
     /// The session has waited for its client since the transaction was opened.
     pub has_paused: bool,
     /// Its first statement has failed at a tentative snapshot, and is being tried again.
@@ -54,6 +58,8 @@ impl Session {
             self.open = Some(Open {
                 transaction,
                 is_fresh: true,
+                is_whole: false,
+                has_opening: false,
                 has_paused: false,
                 has_started_afresh: false,
                 is_snapshot_spent: false,
@@ -134,6 +140,10 @@ impl Session {
 
     async fn commit_and_end(&mut self) -> Outcome<()> {
         let committing = self.context.defer_termination();
+        let has_own_work = self.context.has_work_on_commit() || self.context.has_audited_changes();
+        if let Some(open) = self.open.as_ref().filter(|_| has_own_work || self.spill_due(true).is_some()) {
+            open.transaction.grouping().leave().inspect_err(|_| self.rollback())?;
+        }
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
             rarely(|| self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
         }
@@ -194,6 +204,8 @@ impl Session {
             Ok(())
         };
         let checked = checked.await;
+        let checked = self.mind_group(checked, None);
+        let open = self.open.as_ref().expect("it has not been rolled back");
         // They must not be deleted while the transaction may commit, even if the session ends meanwhile.
         let own_positions = self.context.own_positions.take();
         let has_writes = open.transaction.changes_anything() || self.commits_staged_work();
@@ -235,7 +247,7 @@ impl Session {
             self.concluding = Some(committing);
         }
         let epoch = committed.inspect_err(|_| self.rollback())?;
-        self.losses = None;
+        (self.losses, self.unsettled_from) = (None, None);
         self.context.abandon_positions(Some(&self.context.state.borrow().catalog));
         let seen = epoch.or_else(|| self.is_listening().then_some(began));
         if has_new_catalog {

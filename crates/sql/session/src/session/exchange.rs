@@ -152,6 +152,7 @@ impl Session {
                 {
                     let time = self.context.transaction_time.get();
                     self.rollback();
+                    self.unsettled_from = None;
                     self.context.go_back_between_transactions(beginning);
                     self.begin();
                     self.context.transaction_time.set(time);

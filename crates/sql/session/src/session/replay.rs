@@ -302,6 +302,7 @@ impl Session {
                 |failure: &Failure| matches!(failure, Failure::Sql(it) if it.code == code::QUERY_CANCELED);
             match (repeated, &taken_back) {
                 (Ok(true), _) => {
+                    self.unsettled_from = None;
                     self.come_to(history.steps.len(), history);
                     return Ok(());
                 }
@@ -322,6 +323,7 @@ impl Session {
                             && is_stop(&failure)
                             && client.rewind(history.steps[reached].answer.start) =>
                 {
+                    self.unsettled_from.take_if(|_| taken_back.is_some());
                     return Err(failure);
                 }
                 (Err(failure), _) if is_stop(&failure) => conflict = failure,

@@ -96,9 +96,11 @@ impl Session {
         self.context.has_cursors.set(self.portals.iter().any(Portal::minds_writes));
         self.context.cursors_tables.replace(self.cursors_tables().collect());
         let done = async {
+            self.admit_to_groups(call, is_first, sink)?;
             if let Some(spill) = self.spill_due(false)
                 && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))
             {
+                self.begin().transaction.grouping().leave()?;
                 rarely(|| self.spill(spill)).await?;
             }
             if !may_free_memory(&call.statement.syntax) {
@@ -116,6 +118,7 @@ impl Session {
                     self.end_passage(done).await?
                 }
             };
+            self.mind_group(Ok(()), Some(sink.start))?;
             if call.is_last && self.open.is_some() {
                 self.context.check_discarded_runs()?;
             }
@@ -132,6 +135,7 @@ impl Session {
             Ok(completion)
         };
         let done = done.await;
+        let done = self.mind_group(done, None);
         self.context.settle_numbers().await;
         if !self.context.locks.are_none() {
             rarely(|| self.end_advisory_statement(done.as_ref().err())).await;

@@ -98,6 +98,13 @@ impl<'a> Sink<'a> {
                 self.passed += 1;
             }
         }
+        if self.client.is_full() {
+            // Its rows may be sent from here on.
+            let transaction = context.activity.transaction.borrow().upgrade();
+            if transaction.is_some_and(|it| it.grouping().leave().is_err()) {
+                return Err(Error::new(code::SERIALIZATION_FAILURE, "could not serialize access"));
+            }
+        }
         Ok(())
     }
 

@@ -206,7 +206,7 @@ impl<'a> Audited<'a> {
         reading: Reading,
     ) -> Result<Option<Bytes>> {
         let began = self.client.now();
-        let row = self.inner.get_matching(std::slice::from_ref(key), filters, reading).await;
+        let row = self.inner.get_as_of(None, std::slice::from_ref(key), filters, reading).await;
         self.client.check_timeout(began);
         let (row, range) = (row?.remove(0), KeyRange::only(key.clone()));
         self.follow_tentative_snapshot().await?;

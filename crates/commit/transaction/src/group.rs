@@ -1,0 +1,308 @@
+//! Transactions that are sent whole commit in groups on a hot row.
+//!
+//! A row that is locked until its commit changes hands once in several round trips. So only one of a thread's transactions
+//! queues for such a row, as the *leader*, and the others [wait beside it](gathering). Once it has the row they run one after
+//! another as its *followers*. Each takes over all that those before it have read, written and locked, which is the *baton*,
+//! and the last commits that as one transaction. Checkers and journals cannot tell it from any other.
+//!
+//! Invariant: a member is told that it has committed only once the group has. Any other member has left nothing behind, unless
+//! the outcome is unknown. The caller lets nothing that a follower has seen reach its client before then.
+
+mod gathering;
+mod numbers;
+
+pub(crate) use gathering::Groups;
+
+use crate::commit::Stop;
+use crate::oneshot::{self, Receiver, Sender};
+use crate::state::{Savepoint, State};
+use crate::{Error, Result, Transaction, Wait};
+use futures_util::future::{Either, select};
+use gathering::{Call, Gathering};
+use protocol::message::read::Answer;
+use protocol::message::sequence::Numbers;
+use protocol::{Epoch, Key, Node, Time, timing};
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+
+/// A group that has run for this long takes no further follower, so that other gateways get their turns.
+const LONGEST_RUN: std::time::Duration = timing::HEARTBEAT;
+/// Nor does one that has written this much.
+const MOST_BYTES: usize = 256 << 10;
+
+/// What a transaction's session has said of it, and its part in a group. It does not go with the baton.
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// All of its statements have arrived, and it can be run again unseen.
+    is_whole: bool,
+    /// A counter's row that it has locked [first](Grouping::locks_first), if it has drawn no number since.
+    locked_in_vain: Option<Box<Key>>,
+    has_drawn: bool,
+    role: Option<Box<Role>>,
+}
+
+enum Role {
+    /// It is to lead those who wait for the row, once it has that.
+    Gathering(Gathering),
+    /// It has the baton. A follower's own work begins at this place.
+    Running(Group, Option<Savepoint>),
+}
+
+/// Dropping it tells all of its other members to go on without it.
+struct Group {
+    row: Key,
+    /// That of every member's catalog.
+    schema_version: Epoch,
+    began: Time,
+    waiting: VecDeque<Sender<Call>>,
+    /// Those who have come to their commits.
+    finished: Vec<Sender<Word>>,
+    phase: Rc<Cell<Phase>>,
+    numbers: numbers::Pool,
+    /// Those that a member has started, and left for later ones.
+    rows: Lookups,
+}
+
+/// Some that are under way, and the snapshot of them all.
+type Lookups = (Epoch, Vec<(Key, Receiver<Result<Answer>>)>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Running,
+    /// A member that had finished has been told that it has not committed.
+    Broken,
+    Committing,
+}
+
+/// Dropping it rolls the group back.
+struct Baton(Transaction, Group);
+
+/// What a member that has finished is told.
+enum Word {
+    Verdict(Result<Option<Epoch>>),
+    /// Those after it have left, so it has to go on with the baton.
+    Resume(Box<Baton>),
+}
+
+/// A transaction's dealings with groups.
+pub struct Grouping<'a>(&'a Transaction);
+
+impl Grouping<'_> {
+    /// Says before the first statement that the transaction has been sent whole. The caller must be able to run
+    /// it again unseen after [`Error::Conflict`], and must [leave](Self::leave) before it does what that would not undo.
+    #[inline]
+    pub fn allow(&self) {
+        self.0.state().membership.is_whole = true;
+    }
+
+    /// It takes no further part in any group. A follower fails, and so would its commit.
+    #[inline]
+    pub fn leave(&self) -> Result<()> {
+        let loss = self.loss();
+        let membership = &mut self.0.state().membership;
+        membership.is_whole = false;
+        membership.role.take_if(|_| loss.is_none());
+        loss.map_or(Ok(()), Err)
+    }
+
+    /// Present for a follower, which has seen what may never commit. Any failure of one must be replaced with this.
+    #[inline]
+    pub fn loss(&self) -> Option<Error> {
+        self.0.state().membership.followed_row().map(|row| Error::Conflict(row.clone()))
+    }
+
+    /// Whether others may make it fail, so that its answers must stay where they can be taken back.
+    pub fn is_member(&self) -> bool {
+        let membership = &self.0.state().membership;
+        membership.is_whole && membership.role.is_some()
+    }
+
+    /// The numbers that the next draws from the sequence at `key` will get, if those are at hand.
+    pub fn numbers_at_hand(&self, key: &Key) -> Option<Numbers> {
+        self.0.state().membership.group()?.numbers.left_of(key)
+    }
+}
+
+impl Membership {
+    fn group(&mut self) -> Option<&mut Group> {
+        if let Role::Running(group, _) = self.role.as_deref_mut()? { Some(group) } else { None }
+    }
+
+    #[inline]
+    fn followed_row(&self) -> Option<&Key> {
+        if let Role::Running(group, Some(_)) = self.role.as_deref()? { Some(&group.row) } else { None }
+    }
+
+    #[inline]
+    pub fn is_follower(&self) -> bool {
+        self.followed_row().is_some()
+    }
+
+    /// Where a follower's own work begins.
+    #[inline]
+    pub fn start(&self) -> Option<Savepoint> {
+        if let Role::Running(_, start) = self.role.as_deref()? { *start } else { None }
+    }
+
+    #[inline]
+    pub fn has_role(&self) -> bool {
+        self.role.is_some()
+    }
+
+    /// Whether its commit will have more than the transaction's own keys.
+    #[inline]
+    pub fn has_company(&mut self) -> bool {
+        self.is_follower() || self.group().is_some_and(|group| !group.waiting.is_empty())
+    }
+
+    /// Any lock that it has not got by its statement's end, it does not want.
+    #[inline]
+    pub fn end_statement(&mut self) {
+        self.role.take_if(|role| matches!(**role, Role::Gathering(_)));
+    }
+}
+
+impl Group {
+    /// `holder` has the baton.
+    fn next_follower(&mut self, holder: &Transaction) -> Option<Sender<Call>> {
+        let (database, state) = (&holder.database, holder.state());
+        let has_room = database.now() - self.began < LONGEST_RUN
+            && state.writes.bytes() < MOST_BYTES
+            && state.writes.change_list.has_room();
+        let version = state.snapshot().map(|snapshot| database.schema_log(|log| log.version(snapshot)));
+        let may_go_on =
+            has_room && version == Some(self.schema_version) && self.phase.get() == Phase::Running;
+        std::iter::from_fn(|| self.waiting.pop_front_if(|_| may_go_on)).find(|next| !next.is_abandoned())
+    }
+
+    fn dismiss_waiting(&mut self) {
+        self.waiting.drain(..).for_each(|next| next.send(Call::Regather));
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        self.dismiss_waiting();
+        let is_in_doubt = self.phase.get() == Phase::Committing;
+        let error = if is_in_doubt { Error::OutcomeUnknown } else { Error::Conflict(self.row.clone()) };
+        self.finished.drain(..).for_each(|member| member.send(Word::Verdict(Err(error.clone()))));
+    }
+}
+
+impl State {
+    /// Whether it has done nothing but read, write and lock rows, so that one commit can stand for it and for others.
+    fn is_plain(&self) -> bool {
+        self.can_refresh()
+            && self.check_may_go_on().is_ok()
+            && self.public_id.is_none()
+            && !self.schema.has_own_changes
+            && self.staged.is_empty()
+            && self.loaded.is_empty()
+            && self.loaded_parents.is_empty()
+            && self.writes.change_list.is_unwatched()
+    }
+}
+
+impl Transaction {
+    #[inline]
+    pub fn grouping(&self) -> Grouping<'_> {
+        Grouping(self)
+    }
+
+    /// Gives up all that it has done, and is left as if it had not begun.
+    fn make_baton(&self, group: Group) -> Box<Baton> {
+        let carrier = self.database.begin(self.isolation());
+        // They are good only for what its own head start has covered.
+        self.state().counted.clear();
+        self.state().exchange_work(&mut carrier.state());
+        Box::new(Baton(carrier, group))
+    }
+
+    /// Returns the group, and a transaction with what this one had done.
+    fn take_baton(&self, Baton(carrier, group): Baton) -> (Group, Transaction) {
+        self.state().exchange_work(&mut carrier.state());
+        (group, carrier)
+    }
+
+    /// [`Self::commit_unless`], for a transaction that has a role.
+    pub(crate) async fn commit_in_group(&self, stop: Stop<'_>, wait: Wait) -> Result<Option<Epoch>> {
+        let topology = self.database.topology();
+        let is_fit = {
+            let state = self.state();
+            // A consumer is owed each transaction by itself.
+            state.membership.is_whole && state.is_plain() && topology.slot_scopes().next().is_none()
+        };
+        if let Some(loss) = self.grouping().loss().filter(|_| !is_fit) {
+            return Err(loss);
+        }
+        let role = self.state().membership.role.take().map(|role| *role);
+        let Some(Role::Running(mut group, start)) = role.filter(|_| is_fit) else {
+            return self.commit_alone(&mut None, stop, wait).await;
+        };
+        let now = self.database.now();
+        self.database.groups(|groups| groups.note_turn(&group.row, now));
+        while let Some(next) = group.next_follower(self) {
+            self.learn(&mut self.state(), true);
+            let ((sender, word), phase) = (oneshot::channel(), group.phase.clone());
+            group.finished.push(sender);
+            next.send(Call::Go(self.make_baton(group)));
+            match await_word(word, &phase, stop).await {
+                Word::Verdict(verdict) => return verdict,
+                Word::Resume(baton) => group = self.take_baton(*baton).0,
+            }
+        }
+        group.dismiss_waiting();
+        // Whoever has stopped waiting may have told its client of a failure.
+        if group.phase.get() == Phase::Broken || group.finished.iter().any(Sender::is_abandoned) {
+            return Err(Error::Conflict(group.row.clone()));
+        } else if start.is_none() && group.finished.is_empty() {
+            drop(group);
+            return self.commit_alone(&mut None, stop, wait).await;
+        }
+        group.phase.set(Phase::Committing);
+        // A first slot begins a new generation.
+        self.commit_only_in(topology.generation);
+        let outcome = self.commit_alone(&mut None, stop, wait).await;
+        // Each finds out by itself whether the failure was its own.
+        let verdict = match &outcome {
+            Ok(_) | Err(Error::OutcomeUnknown) => outcome.clone(),
+            Err(_) => Err(Error::Conflict(group.row.clone())),
+        };
+        let spared = if verdict.is_ok() { group.finished.len() as u64 } else { 0 };
+        self.database.count(|counters| counters.grouped_commits += spared);
+        group.finished.drain(..).for_each(|member| member.send(Word::Verdict(verdict.clone())));
+        if outcome == Err(Error::Interrupted) { outcome } else { verdict }
+    }
+
+    /// For a transaction that ends before its commit. If it is a follower, the group goes on without what it has done.
+    #[cold]
+    pub(crate) fn drop_out(&self) {
+        let role = self.state().membership.role.take().map(|role| *role);
+        let Some(Role::Running(mut group, Some(start))) = role else { return };
+        if !self.state().is_plain() {
+            return self.database.groups(|groups| groups.forget(&group.row));
+        }
+        self.undo_since(start);
+        // It may not have found out whether their owner was current.
+        group.numbers.clear();
+        if let Some(next) = group.next_follower(self) {
+            next.send(Call::Go(self.make_baton(group)));
+        } else if let Some(last) = group.finished.pop() {
+            last.send(Word::Resume(self.make_baton(group)));
+        }
+    }
+}
+
+/// A member may give up for as long as no attempt has begun, and the whole group then fails.
+async fn await_word(mut word: Receiver<Word>, phase: &Cell<Phase>, stop: Stop<'_>) -> Word {
+    match select(&mut word, poll_fn(stop)).await {
+        Either::Left((word, _)) => word,
+        Either::Right(_) if phase.get() == Phase::Committing => word.await,
+        Either::Right(_) => {
+            phase.set(Phase::Broken);
+            Word::Verdict(Err(Error::Interrupted))
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Which transactions may [commit in groups](transaction::Grouping), and keeping a follower's answers from its client.
+//!
+//! Invariant: nothing that a follower has seen leaves the gateway before its group has committed. Whatever makes one fail, it
+//! is run again alone. Where that cannot be, its answers are taken back, and the client hears only of the failure.
+
+use context::failure::{Failure, Outcome};
+use parser::{Syntax, ast};
+use types::code;
+
+use super::sink::Sink;
+use super::{Session, Status};
+
+/// What is known of the last of the statements that have arrived.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Ending {
+    /// The client may wait for an answer before it sends the rest.
+    #[default]
+    Unknown,
+    /// It ends the implicit transaction.
+    Implicit,
+    Commit,
+}
+
+impl Ending {
+    pub fn of(last: &Syntax) -> Ending {
+        if is_control(last, &[ast::TransactionStmtKind::TransStmtCommit]) {
+            Ending::Commit
+        } else {
+            Ending::Implicit
+        }
+    }
+}
+
+fn is_control(statement: &Syntax, kinds: &[ast::TransactionStmtKind]) -> bool {
+    matches!(statement, Syntax::TransactionStmt(control) if !control.chain && kinds.contains(&control.kind()))
+}
+
+impl Session {
+    /// Before a transaction's first Execute: says that all messages up to a Sync have arrived, and do nothing but run
+    /// statements in the unnamed portal. The last is prepared under this name, or else is about to be, from this text.
+    pub fn note_whole_pipeline(&mut self, (name, text): (&str, Option<&str>)) {
+        let prepared = self.prepared.get(name).and_then(|it| it.statement.as_ref());
+        self.ending = match text {
+            Some(text) if text.trim_end_matches(';').eq_ignore_ascii_case("commit") => Ending::Commit,
+            Some(_) => Ending::Implicit,
+            None => prepared.map_or(Ending::Implicit, |statement| Ending::of(&statement.syntax)),
+        };
+    }
+
+    /// Whether its answers must not be sent yet, however many they are.
+    pub fn holds_answers_back(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.transaction.grouping().is_member())
+    }
+
+    /// To be called before an error is sent. The output from this position on must be taken back.
+    pub fn take_unsettled_position(&mut self) -> Option<u64> {
+        self.unsettled_from.take()
+    }
+
+    /// Before each statement, of which the transaction's first `is_first`. A follower fails if this one may not be in a group.
+    #[inline]
+    pub(super) fn admit_to_groups(
+        &mut self,
+        call: super::Call<'_>,
+        is_first: bool,
+        sink: &Sink,
+    ) -> Outcome<()> {
+        use ast::TransactionStmtKind::*;
+        let (context, syntax) = (&self.context, &call.statement.syntax);
+        let open = self.open.as_mut().expect("a statement runs in a transaction");
+        let is_plain = sink.wanted.is_none()
+            && matches!(
+                syntax,
+                Syntax::SelectStmt(_)
+                    | Syntax::InsertStmt(_)
+                    | Syntax::UpdateStmt(_)
+                    | Syntax::DeleteStmt(_)
+                    | Syntax::MergeStmt(_)
+            );
+        if is_first {
+            open.is_whole = match is_plain {
+                true => call.is_last || self.ending != Ending::Unknown,
+                false => {
+                    self.ending == Ending::Commit && is_control(syntax, &[TransStmtBegin, TransStmtStart])
+                }
+            } && self.status == Status::Idle;
+        } else if !is_plain && !is_control(syntax, &[TransStmtCommit]) {
+            open.is_whole = false;
+            open.transaction.grouping().leave()?;
+        }
+        if is_plain && !std::mem::replace(&mut open.has_opening, true) {
+            let is_unbound =
+                self.replaying.is_none() && !context.has_cursors.get() && context.locks.are_none();
+            if open.is_whole && is_unbound && !context.locks_keys() {
+                open.transaction.grouping().allow();
+            }
+        }
+        Ok(())
+    }
+
+    /// After a statement whose answer begins at `position`, and again after the checks that precede a commit.
+    #[inline]
+    pub(super) fn mind_group<T>(&mut self, done: Outcome<T>, position: Option<u64>) -> Outcome<T> {
+        let Some(loss) = self.open.as_ref().and_then(|open| open.transaction.grouping().loss()) else {
+            return done;
+        };
+        self.unsettled_from = self.unsettled_from.or(position);
+        done.map_err(|failure| match failure {
+            Failure::Sql(error) if error.code == code::QUERY_CANCELED => {
+                self.context.notices.borrow_mut().clear();
+                Failure::Sql(error)
+            }
+            _ => loss.into(),
+        })
+    }
+}
