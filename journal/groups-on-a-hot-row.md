@@ -32,6 +32,7 @@ A transaction that locks so and then draws nothing makes the thread forget.
 - I took an empty change list to mean that no consumer wants one. It is always recorded while it is cheap, so no transaction qualified.
 - I took "has not read yet" to mean "in its first statement". A template loads the catalog before its statement.
 - `locks_first` first went by a transaction's first statement. The fingerprint of that differs with each script's text, so it learnt nothing.
+- A follower first gave up after a second, and queued alone. Behind a queue of more than a second, all did so, and it never got shorter. Now it waits as long as the thread has turns at the row.
 
 ## What it gains
 

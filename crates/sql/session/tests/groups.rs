@@ -268,3 +268,18 @@ fn a_hot_row_serves_several_times_as_many_in_groups() {
         assert!(alone > 4.0 * grouped, "{text} took {alone} s, and {grouped} s in groups");
     }
 }
+
+#[test]
+fn a_queue_of_seconds_gives_way_to_groups() {
+    let mut world = world(3);
+    let gateway = world.connect();
+    // All come at once to a row that is not hot yet, so each has its first turn alone.
+    world.cluster.block_on(join_all((0..1000).map(async |_| {
+        let mut connection = gateway.neighbour();
+        for _ in 0..2 {
+            connection.run(&TAKE.replace("$tier", "1")).await.unwrap();
+        }
+    })));
+    let shared = grouped(&[gateway]);
+    assert!(shared > 900, "only {shared} commits were shared");
+}

@@ -20,7 +20,8 @@ use std::time::Duration;
 
 /// The rest wait for the next group.
 const MOST_FOLLOWERS: usize = limits::SHORT_LIST;
-/// Behind a holder that takes longer, they queue at the checker, where operators see them.
+/// Behind a holder that takes longer, they queue at the checker, where operators see them. A queue that is only long is
+/// no reason to, or it would never get shorter.
 const LONGEST_WAIT: Duration = timing::STEP_TIMEOUT;
 /// A row is no longer hot once the thread has had no contested turn at it for this long.
 const COOLS_AFTER: Duration = timing::STEP_TIMEOUT;
@@ -169,7 +170,7 @@ impl Transaction {
             let waiter = Waiter { snapshot, schema_version, isolation: self.isolation(), call };
             let is_listed =
                 self.database.groups(|it| it.waiting.get_mut(row).map(|it| it.push(waiter)).is_some());
-            if is_listed && !self.await_call(answer).await? {
+            if is_listed && !self.await_call(row, answer).await? {
                 return self.grouping().leave();
             }
         }
@@ -177,8 +178,9 @@ impl Transaction {
     }
 
     /// Returns whether it is to gather again.
-    async fn await_call(&self, mut answer: Receiver<Call>) -> Result<bool> {
+    async fn await_call(&self, row: &Key, mut answer: Receiver<Call>) -> Result<bool> {
         self.stand_aside();
+        let is_moving = |now| self.database.groups(|groups| groups.is_hot(row, 1, now));
         let (mut timeout, mut rows) =
             (pin!(self.database.sleep(LONGEST_WAIT)), (Epoch::default(), Vec::new()));
         loop {
@@ -195,6 +197,9 @@ impl Transaction {
                     return Err(Error::Rerun);
                 }
                 Either::Left((Call::Regather, _)) => return Ok(true),
+                Either::Right(_) if is_moving(self.database.now()) => {
+                    timeout.set(self.database.sleep(LONGEST_WAIT))
+                }
                 Either::Left((Call::GoAlone, _)) | Either::Right(_) => return Ok(false),
             }
         }
