@@ -33,6 +33,7 @@ A transaction that locks so and then draws nothing makes the thread forget.
 - I took "has not read yet" to mean "in its first statement". A template loads the catalog before its statement.
 - `locks_first` first went by a transaction's first statement. The fingerprint of that differs with each script's text, so it learnt nothing.
 - A follower first gave up after a second, and queued alone. Behind a queue of more than a second, all did so, and it never got shorter. Now it waits as long as the thread has turns at the row.
+- A delta meets a lock only at the commit, which is the whole group's by then. So all members waited for one member's wallet, past their timeouts. The commit now gives up soon, and each runs again alone.
 
 ## What it gains
 

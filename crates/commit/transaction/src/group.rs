@@ -264,7 +264,8 @@ impl Transaction {
         group.phase.set(Phase::Committing);
         // A first slot begins a new generation.
         self.commit_only_in(topology.generation);
-        let outcome = self.commit_alone(&mut None, stop, wait).await;
+        // One member's delta may meet a lock. The others must not wait long for that, since they can no longer give up.
+        let outcome = self.commit_alone(&mut None, stop, Wait::For(LONGEST_RUN)).await;
         // Each finds out by itself whether the failure was its own.
         let verdict = match &outcome {
             Ok(_) | Err(Error::OutcomeUnknown) => outcome.clone(),
