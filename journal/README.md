@@ -57,7 +57,6 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Groups on a hot row](groups-on-a-hot-row.md): whole transactions share one turn and one commit
 - [Other queues of a checkout](other-queues-of-a-checkout.md): dry sequences, exclusion constraints, partial losers, and why an update is no delta
 - [Deltas in any statement](deltas-in-any-statement.md): a choice for each update, and a "sold out" that takes no lock
-- [Other queues of a checkout](other-queues-of-a-checkout.md): dry sequences, exclusion constraints, partial losers, and why an update is no delta
 - [What logs and traces tell](what-logs-and-traces-tell.md): no hidden row in a trace, and no blank line in the log
 - [Fencing an old primary](fencing-an-old-primary.md): `promote` waits for proof that it has stopped, and there is no lease
 - [Marks under locks](marks-under-locks.md): how the next holder sees what was done under `FOR SHARE`, or with a new child

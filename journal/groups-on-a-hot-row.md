@@ -39,6 +39,15 @@ A transaction that locks so and then draws nothing makes the thread forget.
 
 In the simulator, 640 lone `UPDATE … RETURNING` by 32 clients of one thread took 1.310 s alone and 0.155 s in groups. That is one run, and processors cost nothing there.
 
+**Real processes have not shown that gain.** These are single runs of 5 s by `benchmarks/spellings`, on a quick build, across 3 ms, on eight cores of an overloaded machine. They include the start, when all clients queue alone.
+
+| spelling | clients | PostgreSQL, orders/s | in groups, orders/s |
+|---|--:|--:|--:|
+| `pipeline` | 48 | 674 | 421 |
+| `pipeline` | 480 | 358 | 502 |
+| `ordered` | 48 | 648 | 295 |
+| `ordered` | 480 | 401 | 132 |
+
 ## What is left
 
 - Transactions that are sent step by step gain nothing. Nor do `CALL`, `DO`, and databases with PostgreSQL's READ COMMITTED or a logical slot.
