@@ -64,6 +64,9 @@ impl Buyer {
                         session.foresee((steps[later].0, None), &values[later], &formats);
                     }
                 }
+                if !is_last && session.is_between_transactions() {
+                    session.note_whole_pipeline((steps[steps.len() - 1].0, None));
+                }
                 session.execute("", 0, is_last, client).await?;
             }
             session.sync(client).await
@@ -224,7 +227,11 @@ fn waiters_whose_forecasts_name_dropped_tables_do_not_hold_up_their_row() {
 #[ignore = "a measurement"]
 fn measure() {
     use Spelling::*;
-    let mut shop = Shop::new(|_| {});
+    let mut shop = Shop::new(|it| {
+        if std::env::var("ALONE").is_ok() {
+            it.turns_before_groups = u32::MAX
+        }
+    });
     for job in std::env::var("JOBS").unwrap().split(',') {
         let parts = Vec::from_iter(job.split(':'));
         let all = [Serial, Pipeline, Together, Locked, Ordered, OrderedSteps];
