@@ -21,7 +21,7 @@ use futures_util::future::{Either, select};
 use gathering::{Call, Gathering};
 use protocol::message::read::Answer;
 use protocol::message::sequence::Numbers;
-use protocol::{Epoch, Key, Node, Time, timing};
+use protocol::{Epoch, Generation, Key, Node, Time, timing};
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -31,6 +31,8 @@ use std::rc::Rc;
 const LONGEST_RUN: std::time::Duration = timing::HEARTBEAT;
 /// Nor does one that has written this much.
 const MOST_BYTES: usize = 256 << 10;
+/// A follower that takes longer is stopped and run again alone, since those before it wait for their commit.
+const LONGEST_TURN: std::time::Duration = timing::FAILURE_TIMEOUT;
 
 /// What a transaction's session has said of it, and its part in a group. It does not go with the baton.
 #[derive(Default)]
@@ -40,12 +42,18 @@ pub(crate) struct Membership {
     /// A counter's row that it has locked [first](Grouping::locks_first), if it has drawn no number since.
     locked_in_vain: Option<Box<Key>>,
     has_drawn: bool,
+    /// Its statement is about to wait for a leader, and will then read at another snapshot.
+    pub expects_to_follow: bool,
     role: Option<Box<Role>>,
 }
 
 enum Role {
     /// It is to lead those who wait for the row, once it has that.
     Gathering(Gathering),
+    /// It waits for the leader at this row.
+    Waiting(Key),
+    /// Its group at this row has not committed. What it has in its hands is not its own work.
+    Spent(Key),
     /// It has the baton. A follower's own work begins at this place.
     Running(Group, Option<Savepoint>),
 }
@@ -56,6 +64,8 @@ struct Group {
     /// That of every member's catalog.
     schema_version: Epoch,
     began: Time,
+    /// When the present member got the baton.
+    turn_began: Time,
     waiting: VecDeque<Sender<Call>>,
     /// Those who have come to their commits.
     finished: Vec<Sender<Word>>,
@@ -113,6 +123,14 @@ impl Grouping<'_> {
         self.0.state().membership.followed_row().map(|row| Error::Conflict(row.clone()))
     }
 
+    /// Whether it is a follower whose time is up. It can no longer commit. This may be asked at any checkpoint.
+    #[inline]
+    pub fn is_overdue(&self) -> bool {
+        let Some(state) = self.0.try_state() else { return false };
+        let Some(Role::Running(group, Some(_))) = state.membership.role.as_deref() else { return false };
+        self.0.database.now() - group.turn_began > LONGEST_TURN
+    }
+
     /// Whether others may make it fail, so that its answers must stay where they can be taken back.
     pub fn is_member(&self) -> bool {
         let membership = &self.0.state().membership;
@@ -132,7 +150,14 @@ impl Membership {
 
     #[inline]
     fn followed_row(&self) -> Option<&Key> {
-        if let Role::Running(group, Some(_)) = self.role.as_deref()? { Some(&group.row) } else { None }
+        match self.role.as_deref()? {
+            Role::Running(Group { row, .. }, Some(_)) | Role::Spent(row) => Some(row),
+            _ => None,
+        }
+    }
+
+    pub fn awaited_row(&self) -> Option<&Key> {
+        if let Role::Waiting(row) = self.role.as_deref()? { Some(row) } else { None }
     }
 
     #[inline]
@@ -160,7 +185,8 @@ impl Membership {
     /// Any lock that it has not got by its statement's end, it does not want.
     #[inline]
     pub fn end_statement(&mut self) {
-        self.role.take_if(|role| matches!(**role, Role::Gathering(_)));
+        self.expects_to_follow = false;
+        self.role.take_if(|role| matches!(**role, Role::Gathering(_) | Role::Waiting(_)));
     }
 }
 
@@ -229,20 +255,44 @@ impl Transaction {
     /// [`Self::commit_unless`], for a transaction that has a role.
     pub(crate) async fn commit_in_group(&self, stop: Stop<'_>, wait: Wait) -> Result<Option<Epoch>> {
         let topology = self.database.topology();
-        let is_fit = {
+        let is_fit = !self.grouping().is_overdue() && {
             let state = self.state();
+            let is_spent = matches!(state.membership.role.as_deref(), Some(Role::Spent(_)));
             // A consumer is owed each transaction by itself.
-            state.membership.is_whole && state.is_plain() && topology.slot_scopes().next().is_none()
+            state.membership.is_whole
+                && !is_spent
+                && state.is_plain()
+                && topology.slot_scopes().next().is_none()
         };
         if let Some(loss) = self.grouping().loss().filter(|_| !is_fit) {
             return Err(loss);
         }
         let role = self.state().membership.role.take().map(|role| *role);
-        let Some(Role::Running(mut group, start)) = role.filter(|_| is_fit) else {
+        let Some(Role::Running(group, start)) = role.filter(|_| is_fit) else {
             return self.commit_alone(&mut None, stop, wait).await;
         };
         let now = self.database.now();
         self.database.groups(|groups| groups.note_turn(&group.row, now));
+        let spent = Box::new(Role::Spent(group.row.clone()));
+        if start.is_none() && group.waiting.is_empty() {
+            drop(group);
+            return self.commit_alone(&mut None, stop, wait).await;
+        }
+        let verdict = self.commit_with_others(group, start.is_none(), topology.generation, stop, wait).await;
+        if verdict.as_ref().is_err_and(|error| *error != Error::OutcomeUnknown) {
+            self.state().membership.role = Some(spent);
+        }
+        verdict
+    }
+
+    async fn commit_with_others(
+        &self,
+        mut group: Group,
+        is_leader: bool,
+        generation: Generation,
+        stop: Stop<'_>,
+        wait: Wait,
+    ) -> Result<Option<Epoch>> {
         while let Some(next) = group.next_follower(self) {
             self.learn(&mut self.state(), true);
             let ((sender, word), phase) = (oneshot::channel(), group.phase.clone());
@@ -257,13 +307,13 @@ impl Transaction {
         // Whoever has stopped waiting may have told its client of a failure.
         if group.phase.get() == Phase::Broken || group.finished.iter().any(Sender::is_abandoned) {
             return Err(Error::Conflict(group.row.clone()));
-        } else if start.is_none() && group.finished.is_empty() {
+        } else if is_leader && group.finished.is_empty() {
             drop(group);
             return self.commit_alone(&mut None, stop, wait).await;
         }
         group.phase.set(Phase::Committing);
         // A first slot begins a new generation.
-        self.commit_only_in(topology.generation);
+        self.commit_only_in(generation);
         // One member's delta may meet a lock. The others must not wait long for that, since they can no longer give up.
         let outcome = self.commit_alone(&mut None, stop, Wait::For(LONGEST_RUN)).await;
         // Each finds out by itself whether the failure was its own.

@@ -80,6 +80,8 @@ pub(crate) struct Predictor {
     due_reads: Vec<Key>,
     due_check: Option<Expected>,
     due_lock: Option<Lock>,
+    /// The last that has been acted on, for a [group](crate::group) to ask for again.
+    pub last_check: Option<Expected>,
     has_checked_ahead: bool,
     /// The early grants are those of a head start, and cover more than its first lock.
     has_head_start: bool,
@@ -227,8 +229,13 @@ impl Transaction {
     /// Does nothing while the snapshot is tentative, and is called again once it is not. Nor does it in a row's queue.
     pub(crate) fn act_on_predictions(&self) {
         let (reads, expected) = {
-            let State { predictor, tentative: None, queue_entries, .. } = &mut *self.state() else { return };
-            if queue_entries.ahead.as_ref().is_some_and(Ahead::is_behind_others) {
+            let State { predictor, tentative: None, queue_entries, membership, .. } = &mut *self.state()
+            else {
+                return;
+            };
+            if membership.expects_to_follow
+                || queue_entries.ahead.as_ref().is_some_and(Ahead::is_behind_others)
+            {
                 // The snapshot will move again before it has its row.
                 return;
             }
@@ -237,7 +244,10 @@ impl Transaction {
             (std::mem::take(&mut predictor.due_reads), predictor.due_check.take())
         };
         reads.into_iter().for_each(|key| self.read_ahead(key));
-        expected.iter().for_each(|expected| self.check_ahead(expected));
+        if let Some(expected) = expected {
+            self.check_ahead(&expected);
+            self.state().predictor.last_check = Some(expected);
+        }
     }
 
     /// To be called as the transaction ends, or begins to commit.
@@ -343,6 +353,11 @@ impl Predictor {
             .iter()
             .flat_map(|(_, shape)| shape)
             .flat_map(|shape| shape.at_start.likely_reads(&self.values))
+    }
+
+    /// All that the transaction is expected to do from its first lock on.
+    pub fn foreseen_rest(&self) -> Option<Expected> {
+        self.due_check.as_ref().or(self.last_check.as_ref()).cloned()
     }
 
     pub fn due_reads(&self) -> &[Key] {

@@ -365,6 +365,12 @@ impl Transaction {
         state.move_snapshot(epoch, Grounds::First(&self.database));
     }
 
+    /// `None` if it has been preempted in the middle of a change.
+    #[inline]
+    pub(crate) fn try_state(&self) -> Option<std::cell::Ref<'_, State>> {
+        self.state.try_borrow().ok()
+    }
+
     /// Never held across an await.
     #[inline]
     pub(crate) fn state(&self) -> RefMut<'_, State> {

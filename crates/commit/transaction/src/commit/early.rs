@@ -28,12 +28,16 @@ impl Transaction {
     }
 
     pub(crate) fn ask_ahead(&self, expected: &Expected) {
+        if !self.state().membership.has_company() {
+            self.ask_for_all(expected);
+        }
+    }
+
+    /// In a [group](crate::group), `expected` is of all its members.
+    pub(crate) fn ask_for_all(&self, expected: &Expected) {
         let (topology, state) = (self.database.topology(), &mut *self.state());
         let size = state.writes.iter().len() + state.reads.mark() + expected.keys.len();
-        if size.max(state.queue_entries.held()) > MOST_KEYS
-            || state.membership.has_company()
-            || !state.can_be_checked(&topology)
-        {
+        if size.max(state.queue_entries.held()) > MOST_KEYS || !state.can_be_checked(&topology) {
             return;
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);

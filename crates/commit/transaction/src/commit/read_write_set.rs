@@ -27,6 +27,27 @@ pub struct Expected {
     pub guarded: Vec<TableId>,
 }
 
+impl Expected {
+    /// For one commit that does both.
+    pub(crate) fn and(mut self, other: Expected) -> Expected {
+        self.keys.extend(other.keys);
+        self.keys = merged(self.keys);
+        for (key, more) in other.allowances {
+            let is_alike = |(known, it): &&mut (Key, Allowance)| {
+                *known == key && it.column == more.column && (it.amount < 0) == (more.amount < 0)
+            };
+            match self.allowances.iter_mut().find(is_alike) {
+                Some((_, known)) => known.amount = known.amount.saturating_add(more.amount),
+                None => self.allowances.push((key, more)),
+            }
+        }
+        self.guarded.extend(other.guarded);
+        self.guarded.sort_unstable();
+        self.guarded.dedup();
+        self
+    }
+}
+
 /// Gathers accesses, and then files each under its checker.
 struct Divider<'a> {
     topology: &'a Topology,

@@ -1,35 +1,31 @@
 //! Finding the transactions that will share a turn at a hot row.
 //!
-//! Only a first statement waits for a leader, and only if it holds nothing. So it is in no cycle of waits, and all that it
+//! Only a first statement waits for a leader, and only if it holds nothing, not even a place in the row's queue. So it is in no cycle of waits, and all that it
 //! has done can be undone when the baton comes.
 //!
 //! Invariant: a follower reads at a snapshot that is no older than its own, and that has the same schema.
 
 use super::{Baton, Group, Grouping, Lookups, Phase, Role};
+use crate::locks::queue_entries::Ahead;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::state::State;
-use crate::{Database, Error, Isolation, Result, Transaction, Wait};
-use futures_util::future::{Either, select};
+use crate::{Database, Error, Expected, Isolation, Result, Transaction, Wait};
 use protocol::message::check::QueueMode;
 use protocol::{Epoch, HashMap, Key, TableId, Time, limits, timing};
 use std::cell::Cell;
-use std::collections::VecDeque;
-use std::pin::pin;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 /// The rest wait for the next group.
 const MOST_FOLLOWERS: usize = limits::SHORT_LIST;
-/// Behind a holder that takes longer, they queue at the checker, where operators see them. A queue that is only long is
-/// no reason to, or it would never get shorter.
-const LONGEST_WAIT: Duration = timing::STEP_TIMEOUT;
 /// A row is no longer hot once the thread has had no contested turn at it for this long.
 const COOLS_AFTER: Duration = timing::STEP_TIMEOUT;
 
 /// What a thread knows of its hot rows. A map that is full starts afresh.
 #[derive(Default)]
 pub(crate) struct Groups {
-    /// How many contested turns its whole transactions have had at each, and when the last was.
+    /// How often its whole transactions have had a contested turn at each, or have gone on waiting for one, and when the last was.
     turns: HashMap<Key, (u32, Time)>,
     /// Who waits for each row's leader. Each has a session, which bounds them.
     waiting: HashMap<Key, Vec<Waiter>>,
@@ -41,6 +37,8 @@ struct Waiter {
     snapshot: Epoch,
     schema_version: Epoch,
     isolation: Isolation,
+    /// All that it is likely to do in its turn.
+    expected: Option<Expected>,
     call: Sender<Call>,
 }
 
@@ -51,7 +49,7 @@ pub(super) enum Call {
     Go(Box<Baton>),
     /// It has to wait for another group, or lead one.
     Regather,
-    /// The leader has not wanted the row after all, so it probably will not either.
+    /// The leader has not wanted the row after all, so it probably will not either. It asks the checker itself.
     GoAlone,
 }
 
@@ -139,11 +137,14 @@ impl Transaction {
         (is_possible && row.table() >= Some(TableId::FIRST_FOR_USERS)).then_some(row)
     }
 
-    /// Whether it would only have to take a request for these `keys` back.
+    /// Whether it would only have to take a request for these `keys` back. It then acts on no forecast either.
     #[inline]
     pub(crate) fn will_wait_for_leader(&self, keys: &[Key], mode: QueueMode) -> bool {
         let has_leader = |row: &Key| self.database.groups(|groups| groups.waiting.contains_key(row));
-        self.row_for_group(keys, mode).is_some_and(has_leader) && !self.state().membership.has_role()
+        let will_wait =
+            self.row_for_group(keys, mode).is_some_and(|row| has_leader(row) && self.state().may_follow());
+        self.state().membership.expects_to_follow = will_wait;
+        will_wait
     }
 
     /// The row, if it has to [gather](Self::gather_at) there before it queues for these `keys`.
@@ -151,63 +152,75 @@ impl Transaction {
     pub(crate) fn hot_row<'k>(&self, keys: &'k [Key], mode: QueueMode, wait: Wait) -> Option<&'k Key> {
         let (least_turns, now) = (self.database.config().turns_before_groups, self.database.now());
         let row = self.row_for_group(keys, mode).filter(|_| wait == Wait::Forever)?;
-        self.database.groups(|groups| groups.is_hot(row, least_turns, now)).then_some(row)
+        // A crowd that comes to an idle row is all in its queue before any has had a turn.
+        let still_wants_it = self.state().queue_entries.changes_seen(row) == 1;
+        let is_hot = self.database.groups(|groups| {
+            if still_wants_it {
+                groups.note_turn(row, now);
+            }
+            groups.waiting.contains_key(row) || groups.is_hot(row, least_turns, now)
+        });
+        is_hot.then_some(row)
     }
 
     /// Returns if it is to queue for `row` itself, as a leader or alone. Fails with [`Error::Rerun`] once it has the baton.
     pub(crate) async fn gather_at(&self, row: &Key) -> Result<()> {
-        while self.state().may_follow(row) {
+        while self.state().may_follow() {
             if !self.database.groups(|groups| groups.waiting.contains_key(row)) {
                 self.database.groups(|groups| groups.waiting.insert(row.clone(), Vec::new()));
                 let gathering = Gathering { database: self.database.clone(), row: row.clone() };
                 self.state().membership.role = Some(Box::new(Role::Gathering(gathering)));
                 break;
             }
+            self.state().membership.expects_to_follow = true;
+            let (snapshot, schema_version) = (self.snapshot().await?, self.schema_version().await?);
             self.leave_unwanted_queues(&mut self.state());
             self.abandon_early_checks(&mut self.state());
-            let (snapshot, schema_version) = (self.snapshot().await?, self.schema_version().await?);
-            let (call, answer) = oneshot::channel();
-            let waiter = Waiter { snapshot, schema_version, isolation: self.isolation(), call };
+            let ((call, answer), expected) = (oneshot::channel(), self.state().predictor.foreseen_rest());
+            let waiter = Waiter { snapshot, schema_version, isolation: self.isolation(), expected, call };
             let is_listed =
                 self.database.groups(|it| it.waiting.get_mut(row).map(|it| it.push(waiter)).is_some());
-            if is_listed && !self.await_call(row, answer).await? {
-                return self.grouping().leave();
+            if is_listed {
+                self.state().membership.role = Some(Box::new(Role::Waiting(row.clone())));
+                let gathers_again = self.await_call(answer).await?;
+                self.state().membership.role = None;
+                if !gathers_again {
+                    break;
+                }
             }
         }
+        self.state().membership.expects_to_follow = false;
         Ok(())
     }
 
     /// Returns whether it is to gather again.
-    async fn await_call(&self, row: &Key, mut answer: Receiver<Call>) -> Result<bool> {
+    async fn await_call(&self, mut answer: Receiver<Call>) -> Result<bool> {
         self.stand_aside();
-        let is_moving = |now| self.database.groups(|groups| groups.is_hot(row, 1, now));
-        let (mut timeout, mut rows) =
-            (pin!(self.database.sleep(LONGEST_WAIT)), (Epoch::default(), Vec::new()));
+        let mut rows = (Epoch::default(), Vec::new());
         loop {
-            match select(&mut answer, timeout.as_mut()).await {
-                Either::Left((Call::Prepare(snapshot, next), _)) => {
+            match answer.await {
+                Call::Prepare(snapshot, next) => {
                     // All the followers wait for their rows at once, and then need no round trip in their turns.
                     let state = self.state();
                     let start = |key: &Key| (key.clone(), self.start_lookup(&state, key, snapshot));
-                    let wanted = state.nearby.keys().filter(|key| !self.is_cached(key));
+                    let wanted = BTreeSet::from_iter(state.nearby.keys().chain(state.predictor.due_reads()));
+                    let wanted = wanted.into_iter().filter(|key| !self.is_cached(key));
                     (rows, answer) = ((snapshot, wanted.map(start).collect()), next);
                 }
-                Either::Left((Call::Go(baton), _)) => {
+                Call::Go(baton) => {
                     self.follow(*baton, rows);
                     return Err(Error::Rerun);
                 }
-                Either::Left((Call::Regather, _)) => return Ok(true),
-                Either::Right(_) if is_moving(self.database.now()) => {
-                    timeout.set(self.database.sleep(LONGEST_WAIT))
-                }
-                Either::Left((Call::GoAlone, _)) | Either::Right(_) => return Ok(false),
+                Call::Regather => return Ok(true),
+                Call::GoAlone => return Ok(false),
             }
         }
     }
 
     fn follow(&self, baton: Baton, (snapshot, rows): Lookups) {
         self.state().undo_statement();
-        let (group, undone) = self.take_baton(baton);
+        let (mut group, undone) = self.take_baton(baton);
+        group.turn_began = self.database.now();
         self.begin_statement();
         let state = &mut *self.state();
         let start = state.place();
@@ -219,6 +232,7 @@ impl Transaction {
         // Numbers that it has drawn before must not be used, and the first draw under the lock has to prove its owner.
         state.queue_entries.has_news = state.membership.has_drawn || group.numbers.is_empty();
         state.trace.note(format_args!("it follows {} others in a group", group.finished.len()));
+        state.membership.expects_to_follow = false;
         state.membership.role = Some(Box::new(Role::Running(group, Some(start))));
     }
 
@@ -230,44 +244,52 @@ impl Transaction {
             state.queue_entries.holds_contested_row || state.membership.has_role()
         };
         if let Some(row) = self.row_for_group(keys, mode).filter(|_| is_due) {
-            self.lead(row);
+            // The check of the whole group travels beside its members' lookups.
+            self.lead(row).inspect(|expected| self.ask_for_all(expected));
         }
     }
 
-    fn lead(&self, row: &Key) {
+    /// Returns all that the members are likely to do, if there are several and each can tell.
+    fn lead(&self, row: &Key) -> Option<Expected> {
         let state = &mut *self.state();
         let waiters = match state.membership.role.as_deref() {
             None if state.is_in_first_statement() && state.queue_entries.held() == 1 => Vec::new(),
             Some(Role::Gathering(gathering)) if gathering.row == *row => gathering.take_waiters(),
-            _ => return,
+            _ => return None,
         };
         state.membership.role = None;
         let snapshot = state.snapshot().expect("it holds a row");
         let version_at = |epoch| self.database.schema_log(|log| log.version(epoch));
         let (schema_version, mut waiting) =
             (version_at(state.schema.catalog_epoch.unwrap_or(snapshot)), VecDeque::new());
-        for Waiter { snapshot: least, schema_version: version, isolation, call } in waiters {
+        let mut of_all = state.predictor.foreseen_rest();
+        for Waiter { snapshot: least, schema_version: version, isolation, expected, call } in waiters {
+            if call.is_abandoned() {
+                continue;
+            }
             let fits = least <= snapshot && (version, isolation) == (schema_version, state.isolation);
             if fits && waiting.len() < MOST_FOLLOWERS {
                 let (sender, next) = oneshot::channel();
                 call.send(Call::Prepare(snapshot, next));
                 waiting.push_back(sender);
+                of_all = of_all.zip(expected).map(|(of_all, expected)| of_all.and(expected));
             } else {
                 call.send(Call::Regather);
             }
         }
         let (began, phase) = (self.database.now(), Rc::new(Cell::new(Phase::Running)));
         let (finished, numbers, rows) = Default::default();
-        let group =
-            Group { row: row.clone(), schema_version, began, waiting, finished, phase, numbers, rows };
+        let (row, turn_began, has_company) = (row.clone(), began, !waiting.is_empty());
+        let group = Group { row, schema_version, began, turn_began, waiting, finished, phase, numbers, rows };
         state.membership.role = Some(Box::new(Role::Running(group, None)));
+        of_all.filter(|_| has_company)
     }
 }
 
 impl State {
-    fn may_follow(&self, row: &Key) -> bool {
+    fn may_follow(&self) -> bool {
         !self.membership.has_role()
-            && self.queue_entries.changes_seen(row) == 0
+            && !self.queue_entries.ahead.as_ref().is_some_and(Ahead::is_granted)
             && self.is_in_first_statement()
             && self.queue_entries.held() == 0
             && !self.schema.has_conditional_guards()

@@ -128,6 +128,11 @@ impl Ahead {
         !self.pending.is_open()
     }
 
+    /// Whether it has been told that the rows are its own, be they changed or not.
+    pub fn is_granted(&self) -> bool {
+        self.pending.has_grant()
+    }
+
     /// Given that it covers them.
     pub fn is_only_for(&self, keys: &[&Key]) -> bool {
         self.keys.len() == keys.len()
@@ -526,7 +531,10 @@ impl Transaction {
     /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
     /// It may have very many, so the caller can ask about `only` some keys.
     pub fn row_locks(&self, only: Option<&[Key]>) -> Vec<RowLock> {
-        let (queue_entries, mut locks) = (&self.observed_state().queue_entries, Vec::new());
+        let State { queue_entries, membership, .. } = &*self.observed_state();
+        let in_group = membership.awaited_row().filter(|row| only.is_none_or(|keys| keys.contains(row)));
+        let awaited = |row: &Key| RowLock { key: row.clone(), mode: QueueMode::Exclusive, is_granted: false };
+        let mut locks = Vec::from_iter(in_group.map(awaited));
         let named = only.into_iter().flatten().filter_map(|key| queue_entries.by_key.get_key_value(key));
         for (key, entry) in queue_entries.by_key.iter().take_while(|_| only.is_none()).chain(named) {
             locks.extend(entry.hold.map(|hold| RowLock {

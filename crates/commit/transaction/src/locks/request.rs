@@ -58,6 +58,14 @@ impl PendingRequest {
         self.replies.last()?.peek(|reply| if let Reply::Granted(id) = reply { Some(*id) } else { None })?
     }
 
+    /// The same, also if the grant has come with news.
+    pub fn has_grant(&self) -> bool {
+        let grants = |reply: &Reply| {
+            matches!(reply, Reply::Granted(_) | Reply::Changed(News { lock_grant: Some(_), .. }))
+        };
+        self.replies.last().is_some_and(|reply| reply.holds(grants))
+    }
+
     /// Prefers the reply to the latest asking.
     pub async fn reply(&mut self) -> Reply {
         let reply = poll_fn(|task| {

@@ -59,6 +59,7 @@ impl Transaction {
             None if has_sent_lock => {}
             None => return None,
         }
+        self.state().predictor.last_check = check;
         let state = &*self.state();
         let (snapshot, attempt) = (state.snapshot()?, state.early_attempt?);
         let is_asked_about = |key: &&Key| {

@@ -52,6 +52,12 @@ impl Session {
         self.open.as_ref().is_some_and(|open| open.transaction.grouping().is_member())
     }
 
+    /// Its statement is then stopped as if it had been cancelled, and run again alone.
+    #[inline]
+    pub(super) fn is_overdue_in_group(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.transaction.grouping().is_overdue())
+    }
+
     /// To be called before an error is sent. The output from this position on must be taken back.
     pub fn take_unsettled_position(&mut self) -> Option<u64> {
         self.unsettled_from.take()
@@ -105,8 +111,9 @@ impl Session {
             return done;
         };
         self.unsettled_from = self.unsettled_from.or(position);
+        let is_clients_own_stop = self.canceller.0.is_raised() || !self.is_overdue_in_group();
         done.map_err(|failure| match failure {
-            Failure::Sql(error) if error.code == code::QUERY_CANCELED => {
+            Failure::Sql(error) if error.code == code::QUERY_CANCELED && is_clients_own_stop => {
                 self.context.notices.borrow_mut().clear();
                 Failure::Sql(error)
             }

@@ -53,7 +53,8 @@ impl governor::Host for Thread {
     }
 
     fn is_cancelled(&self) -> bool {
-        self.canceller.0.is_raised()
+        let transaction = || self.transaction.try_borrow().ok()?.upgrade();
+        self.canceller.0.is_raised() || transaction().is_some_and(|it| it.grouping().is_overdue())
     }
 }
 
@@ -257,6 +258,7 @@ impl Session {
             let stop = match governor::stoppable(|| work.as_mut().poll(task)) {
                 Err(stop) => stop,
                 Ok(Poll::Pending) if self.canceller.0.poll(task).is_ready() => Stop::Cancelled,
+                Ok(Poll::Pending) if self.is_overdue_in_group() => Stop::Cancelled,
                 Ok(Poll::Pending)
                     if deadline
                         .is_some_and(|at| self.alarm.poll(at, &self.context.services, task).is_ready()) =>
