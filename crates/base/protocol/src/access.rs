@@ -20,6 +20,9 @@ pub enum LockMode {
     Child,
     /// The same for a child of which its client hears only with the commit, so that the lock may date from then.
     ChildAtCommit,
+    /// What stands in for a lock at a parent that is being removed: the commit fails if it has had a new child since the
+    /// snapshot, even one that is gone again. Nobody waits. It must go with each [`Reading::RequiredMatches`] of its children.
+    Removal,
     /// The commit fails if the key changes first.
     Share,
     /// `FOR SHARE`: as `Share`, and whoever locks the row exclusively either sees the commit or fails.
@@ -33,9 +36,11 @@ impl LockMode {
     /// What to ask the row's checker for.
     pub fn queue_mode(self) -> QueueMode {
         match self {
-            LockMode::Write | LockMode::WriteRest | LockMode::Update | LockMode::UpdateParent => {
-                QueueMode::Exclusive
-            }
+            LockMode::Write
+            | LockMode::WriteRest
+            | LockMode::Update
+            | LockMode::UpdateParent
+            | LockMode::Removal => QueueMode::Exclusive,
             LockMode::Share | LockMode::ShareAndMark | LockMode::SharedWrite => QueueMode::Share,
             LockMode::SharedUpdate | LockMode::Child | LockMode::ChildAtCommit => QueueMode::Add,
         }

@@ -354,6 +354,10 @@ impl Transaction {
             // Somebody has a turn at the table, which is no lock, and soon lapses.
             return self.queue_for_key(&key, QueueMode::Share, Wait::Forever).await.map(drop);
         }
+        if key.is_parent_lock() && self.state().reads.widen_searches_for_children(&key) {
+            // A parent's removal waits for no open child.
+            return Ok(());
+        }
         if key.is_parent_lock() && self.state().writes.get(&key).is_none() {
             // The next attempt finds out whether the holder has committed anything.
             return self.queue_for_key(&key, QueueMode::Add, wait).await.map(drop);

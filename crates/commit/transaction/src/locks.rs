@@ -111,6 +111,9 @@ impl Transaction {
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         if matches!(mode, LockMode::Child | LockMode::ChildAtCommit) {
             return self.share_parents(keys, mode, wait).await;
+        } else if mode == LockMode::Removal {
+            self.note_removals(keys);
+            return Ok(());
         }
         let earlier = self.deltas_to_queue_for(keys);
         if !earlier.is_empty() && !keys.is_empty() && wait != Wait::No {
@@ -409,7 +412,7 @@ impl Transaction {
                 state.writes.touch(key);
                 state.schema.guards_all = true;
             }
-            LockMode::Child | LockMode::ChildAtCommit => {
+            LockMode::Child | LockMode::ChildAtCommit | LockMode::Removal => {
                 unreachable!("{key:?} is a row, and a child shares only its parent lock")
             }
             LockMode::Share => self.require_while_locked(key.clone(), None),

@@ -376,3 +376,40 @@ fn checkouts_that_each_delete_their_own_cart_both_commit() {
         );
     }
 }
+
+#[test]
+fn checkouts_that_each_delete_their_own_cart_both_commit_at_any_level() {
+    tell(
+        &carts("int", ["1", "2"]),
+        "
+        a BEGIN; DELETE FROM carts WHERE id = 1
+        b INSERT INTO lines VALUES (3, 2)
+        b BEGIN; INSERT INTO lines VALUES (4, 2); DELETE FROM carts WHERE id = 2
+        b COMMIT                        => COMMIT
+        a COMMIT                        => COMMIT
+        a SELECT count(*) FROM lines    => 0",
+    );
+}
+
+#[test]
+fn a_carts_removal_misses_no_line_that_has_come_and_gone() {
+    for visit in [
+        "b INSERT INTO lines VALUES (3, 1)",
+        "b INSERT INTO lines VALUES (3, 1); INSERT INTO notes VALUES (1)\nb DELETE FROM lines WHERE id = 3",
+        "b UPDATE lines SET cart = 1 WHERE id = 2\nb UPDATE lines SET cart = 2 WHERE id = 2",
+    ] {
+        let story = format!("a BEGIN; DELETE FROM carts WHERE id = 1\n{visit}\na COMMIT => ERROR 40001");
+        tell(&carts("int", ["1", "2"]), &story);
+    }
+}
+
+#[test]
+fn a_carts_removal_waits_for_no_open_line() {
+    tell(
+        &carts("int", ["1", "2"]),
+        "
+        b BEGIN; INSERT INTO lines VALUES (3, 1)
+        a DELETE FROM carts WHERE id = 1    => DELETE 1
+        b COMMIT                            => ERROR 40001",
+    );
+}

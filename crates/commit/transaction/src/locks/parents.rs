@@ -133,6 +133,14 @@ impl Transaction {
         Ok(())
     }
 
+    /// See [`LockMode::Removal`].
+    pub(super) fn note_removals(&self, rows: &[Key]) {
+        for row in rows {
+            let read = Read::new(Target::Key(row.parent_lock()), Columns::ALL, true);
+            self.state().reads.push(Read { is_of_removal: true, ..read });
+        }
+    }
+
     /// To be called when a commit fails after it has been refused at `key`.
     pub(crate) fn note_loss_to_parents_holder(&self, key: &Key) {
         if key.is_parent_lock() {

@@ -431,6 +431,8 @@ pub struct Read {
     pub sharing: Option<Sharing>,
     /// See [`super::gaps`].
     pub is_gap: bool,
+    /// The key is the parent lock of a row that is being [removed](crate::LockMode::Removal), so its sharers' marks count.
+    pub is_of_removal: bool,
     pub selection: Option<Rc<Selection>>,
 }
 
@@ -448,7 +450,11 @@ pub enum Sharing {
 impl Read {
     /// What the checkers are told of it.
     pub fn access(&self) -> Access {
-        if self.is_of_parent_lock() { SHARED } else { Access::reading(self.columns) }
+        match (self.is_of_removal, self.is_of_parent_lock()) {
+            (true, _) => Access::EXCLUSIVE,
+            (_, true) => SHARED,
+            _ => Access::reading(self.columns),
+        }
     }
 
     pub fn is_of_parent_lock(&self) -> bool {
@@ -470,6 +476,7 @@ impl Read {
             is_of_lock: false,
             sharing: None,
             is_gap: false,
+            is_of_removal: false,
             selection: None,
         }
     }
@@ -504,6 +511,19 @@ impl ReadSet {
         for read in self.reads.iter_mut().filter(|read| is_meant(read)) {
             (read.required, read.selection) = (true, None);
         }
+    }
+
+    /// Does without the parent lock `key`, and every other of a removal, by having the searches for children count whole.
+    /// False if `key` is no such lock.
+    pub fn widen_searches_for_children(&mut self, key: &Key) -> bool {
+        let is_so = self.reads.iter().any(|read| read.is_of_removal && read.target.contains(key));
+        for read in self.reads.iter_mut().filter(|read| is_so && read.required) {
+            read.selection = None;
+            if read.is_of_removal {
+                *read = Read::void();
+            }
+        }
+        is_so
     }
 
     /// Splits some reads of ranges, so that they leave `keys` out.

@@ -881,9 +881,16 @@ async fn children(
     let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };
     let columns = key.columns.iter().map(|&place| place as u16).collect();
     scan.reading = Reading::Required(columns);
-    // Elsewhere this read is all that tells of a child which has come and gone, whose transaction the statement must see.
-    if context.locks_keys() && scan.access.index == 0 && scan.rivals.is_none() {
-        scan.pushed.extend(bounds_of(child, key, keys));
+    // A child may have come and gone, whose transaction the statement must see. Only a lock or the whole read tells of that.
+    let bounds = if scan.access.index == 0 && scan.rivals.is_none() {
+        bounds_of(child, key, keys)
+    } else {
+        Vec::new()
+    };
+    if !bounds.is_empty()
+        && (context.locks_keys() || sharing::watch_marks(context, transaction, key, keys).await?)
+    {
+        scan.pushed.extend(bounds);
         scan.reading = Reading::RequiredMatches(columns);
     }
     let mut rows = Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?;

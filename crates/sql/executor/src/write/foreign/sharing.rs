@@ -4,10 +4,11 @@ use catalog::ForeignKey;
 use context::Context;
 use context::failure::Outcome;
 use planner::plan::Layout;
-use protocol::Key;
+use protocol::{ClusterVersion, Key};
 use transaction::{LockMode, Transaction, Wait};
+use types::Value;
 
-use super::{new_parents, row_test};
+use super::{Keys, new_parents, parent_keys, row_test};
 use crate::write::apply::{Changes, MOST_PREFETCHED};
 
 /// Whether the parents of `key` are found by the keys of their rows, and not in another unique index.
@@ -65,4 +66,23 @@ pub(super) async fn lock(
     }
     request(context, transaction, &rows);
     Ok(transaction.lock(&rows, mode, wait).await?)
+}
+
+/// Has the commit fail if any of the parents with these `keys` has had a new child since the snapshot. False if it cannot.
+pub(super) async fn watch_marks(
+    context: &Context,
+    transaction: &Transaction,
+    key: &ForeignKey,
+    keys: &Keys,
+) -> Outcome<bool> {
+    let leave_marks = context.services.database.cluster_version() >= ClusterVersion::V10;
+    if !leave_marks || keys.len() > MOST_PREFETCHED || keys.iter().flatten().any(Value::is_null) {
+        return Ok(false);
+    }
+    let rows = parent_keys(context, key, keys)?;
+    if !rows.iter().all(row_test(&context.catalog(), key)) {
+        return Ok(false);
+    }
+    transaction.lock(&rows, LockMode::Removal, Wait::No).await?;
+    Ok(true)
 }
