@@ -42,6 +42,8 @@ pub(crate) struct Membership {
     /// A counter's row that it has locked [first](Grouping::locks_first), if it has drawn no number since.
     locked_in_vain: Option<Box<Key>>,
     has_drawn: bool,
+    /// A later statement that has arrived will draw an ordered number.
+    expects_draw: bool,
     /// Its statement is about to wait for a leader, and will then read at another snapshot.
     pub expects_to_follow: bool,
     role: Option<Box<Role>>,
@@ -185,7 +187,7 @@ impl Membership {
     /// Any lock that it has not got by its statement's end, it does not want.
     #[inline]
     pub fn end_statement(&mut self) {
-        self.expects_to_follow = false;
+        (self.expects_to_follow, self.expects_draw) = (false, false);
         self.role.take_if(|role| matches!(**role, Role::Gathering(_) | Role::Waiting(_)));
     }
 }

@@ -9,6 +9,7 @@
 mod blocks;
 mod draws;
 mod owner;
+mod pipelines;
 mod position;
 mod recall;
 mod succession;
@@ -26,6 +27,7 @@ use types::{Error, Field, Type, Value, code};
 
 pub use self::blocks::foresee_keys;
 pub use self::draws::{Drawer, Draws, guess_next};
+pub use self::pipelines::{Habits, drawn_from};
 use self::position::Position;
 pub use self::position::position_key;
 pub use self::succession::{hand_over, overruled};

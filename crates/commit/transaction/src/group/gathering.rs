@@ -90,7 +90,13 @@ impl Groups {
 }
 
 impl Grouping<'_> {
-    /// Whether to lock `row` at once, and not add to it. The thread's transactions have just had to queue for it
+    /// Says that the rows of the next statement's deltas would be locked by a draw that is known to follow.
+    pub fn expect_draw(&self) {
+        let state = &mut *self.0.state();
+        state.membership.expects_draw = state.membership.is_whole && state.writes.mark() == 0;
+    }
+
+    /// Whether to lock `row` at once, and not add to it. It expects a draw, or the thread's transactions have just had to queue for it
     /// [before a draw](Transaction::lock_rows_of_deltas). A lock changes hands sooner, and can be shared by a group.
     #[inline]
     pub fn locks_first(&self, row: &Key) -> bool {
@@ -100,7 +106,7 @@ impl Grouping<'_> {
         if is_so {
             self.0.state().membership.locked_in_vain = Some(Box::new(row.clone()));
         }
-        is_so
+        is_so || self.0.state().membership.expects_draw
     }
 }
 

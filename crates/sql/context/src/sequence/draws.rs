@@ -5,9 +5,11 @@
 //! the owner had not been replaced by then. The two travel side by side, and as a rule the statement has such a snapshot anyway.
 //!
 //! A statement that draws many numbers takes a batch, and uses it until it has news. It gives back what is left, which
-//! becomes a gap only if somebody else has drawn meanwhile.
+//! becomes a gap only if somebody else has drawn meanwhile. A [pipeline's inserts](super::pipelines) share their batches.
 
+use std::collections::VecDeque;
 use std::pin::pin;
+use std::rc::Rc;
 
 use catalog::{Object, Oid, Sequence};
 use futures_util::FutureExt;
@@ -18,6 +20,7 @@ use protocol::message::sequence::{Answer, FromOwner, Numbers, Request};
 use protocol::{Epoch, TableId, timing};
 use transaction::Transaction;
 
+use super::pipelines::{Later, inserted_rows};
 use super::position::{key, position_key};
 use super::{Visit, newest, owner};
 use crate::context::Context;
@@ -33,26 +36,33 @@ const MOST_YIELDS: u32 = 2;
 #[derive(Default)]
 pub struct Draws {
     /// One for each sequence.
-    batches: Vec<Batch>,
+    pub(super) batches: Vec<Batch>,
+    /// The statements that had arrived behind the running one when its transaction began.
+    pub(super) later: VecDeque<Later>,
     /// The owners' answers about numbers that have been given back.
     returns: Vec<LocalBoxFuture<'static, ()>>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Batch {
-    incarnation: u64,
+pub(super) struct Batch {
+    pub incarnation: u64,
+    pub wanted: u32,
+    /// It was taken for a later statement.
+    pub is_ahead: bool,
+    /// It was taken in a pipeline, for the rows of a query.
+    pub is_of_query: bool,
     /// The id of the request that brought it.
-    draw: u64,
-    unused: Numbers,
+    pub draw: u64,
+    pub unused: Numbers,
     /// The numbers may be used while the session knows no more than this. `None` until their owner is proven current.
-    knowledge: Option<Knowledge>,
+    pub knowledge: Option<Knowledge>,
     /// How many numbers have been used with that knowledge, earlier batches included.
-    used: u32,
+    pub used: u32,
 }
 
 /// Changes whenever a session may have learned of another session's number.
 #[derive(Clone, Copy, PartialEq)]
-struct Knowledge {
+pub(super) struct Knowledge {
     news: u64,
     snapshot: Epoch,
 }
@@ -105,7 +115,6 @@ pub async fn next(
     sequence: &Sequence,
     drawer: Drawer<'_>,
 ) -> Outcome<Visit<i64>> {
-    let (services, stock) = (&*context.services, context.services.sequences.stock(sequence.incarnation));
     if transaction.is_tentative() && !drawer.may_precede_snapshot(context) {
         transaction.confirm_snapshot().await?;
     }
@@ -117,47 +126,62 @@ pub async fn next(
         // Batches double while there is no news. After news, as many are taken as were used before it.
         let old = context.give_back_batch(sequence.incarnation);
         let goes_on = old.knowledge == Some(knowledge(context, transaction).await?);
-        let wanted = old.used.saturating_add(goes_on.into()).max(drawer.rows()).min(LARGEST_BATCH);
-        let (supplies, seen) = (stock.supplies.get(), stock.recent.get());
-        let drawn = transaction.draw(key(sequence), wanted);
-        let (drawn, fenced) = join(drawn, learn_of_later_owners(context, transaction)).await;
-        let FromOwner { id, generation, answer: Answer::Drawn(numbers, shortage) } = drawn? else {
-            return Err(transaction::Error::Unavailable("a checker").into());
+        let mut batch = context.batch_for(sequence, drawer.rows());
+        batch.wanted = old.used.saturating_add(goes_on.into()).max(batch.wanted).min(LARGEST_BATCH);
+        batch.used = if goes_on { old.used } else { 0 };
+        let own = fill(context, transaction, sequence, batch, &mut reservations);
+        // A failure is left for the statement that wants those numbers to meet.
+        let later = context.take_later_draws(sequence);
+        let fill_ahead = async |(sequence, batch): &(Rc<Sequence>, Batch)| {
+            _ = Box::pin(fill(context, transaction, sequence, *batch, &mut 0)).await;
         };
-        stock.recent.update(|recent| recent.with(numbers, seen));
-        let is_proven = fenced.is_ok() && services.database.is_current(generation);
-        let batch = Batch {
-            incarnation: sequence.incarnation,
-            draw: id,
-            unused: numbers,
-            knowledge: Some(knowledge(context, transaction).await?).filter(|_| is_proven),
-            used: if goes_on { old.used } else { 0 },
-        };
-        if is_dropped(context, transaction, sequence).await? {
-            return Ok(Visit::Dropped);
-        }
-        context.draws.borrow_mut().batches.push(batch);
-        fenced?;
-        let Some(shortage) = shortage.filter(|_| is_proven).map(|it| (generation, it)) else { continue };
-        if numbers.count > 0 {
-            if stock.shortage.replace(Some(shortage)).is_none() {
-                services.sequences.note_low(sequence, &stock);
-            }
-            continue;
-        }
-        transaction.withdraw_lock_requests();
-        let _reserving = stock.replacing.lock().await;
-        if stock.supplies.get() == supplies {
-            reservations += 1;
-            match Box::pin(owner::reserve(context, sequence, &stock, shortage, reservations <= MOST_YIELDS))
-                .await?
-            {
-                Visit::Done(()) => {}
-                Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
-                Visit::Dropped => return Ok(Visit::Dropped),
-            }
+        match join(own, join_all(later.iter().map(fill_ahead))).await.0? {
+            Visit::Done(()) => {}
+            Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
+            Visit::Dropped => return Ok(Visit::Dropped),
         }
     }
+}
+
+/// Asks the owner once for the numbers of `batch`, and reserves more if it has none.
+async fn fill(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: &Sequence,
+    batch: Batch,
+    reservations: &mut u32,
+) -> Outcome<Visit<()>> {
+    let (services, stock) = (&*context.services, context.services.sequences.stock(sequence.incarnation));
+    let (supplies, seen) = (stock.supplies.get(), stock.recent.get());
+    let drawn = transaction.draw(key(sequence), batch.wanted);
+    let (drawn, fenced) = join(drawn, learn_of_later_owners(context, transaction)).await;
+    let FromOwner { id, generation, answer: Answer::Drawn(numbers, shortage) } = drawn? else {
+        return Err(transaction::Error::Unavailable("a checker").into());
+    };
+    stock.recent.update(|recent| recent.with(numbers, seen));
+    let is_proven = fenced.is_ok() && services.database.is_current(generation);
+    let knowledge = Some(knowledge(context, transaction).await?).filter(|_| is_proven);
+    if is_dropped(context, transaction, sequence).await? {
+        return Ok(Visit::Dropped);
+    }
+    context.draws.borrow_mut().batches.push(Batch { draw: id, unused: numbers, knowledge, ..batch });
+    fenced?;
+    let Some(shortage) = shortage.filter(|_| is_proven).map(|it| (generation, it)) else {
+        return Ok(Visit::Done(()));
+    };
+    if numbers.count > 0 {
+        if stock.shortage.replace(Some(shortage)).is_none() {
+            services.sequences.note_low(sequence, &stock);
+        }
+        return Ok(Visit::Done(()));
+    }
+    transaction.withdraw_lock_requests();
+    let _reserving = stock.replacing.lock().await;
+    if stock.supplies.get() != supplies {
+        return Ok(Visit::Done(()));
+    }
+    *reservations += 1;
+    Box::pin(owner::reserve(context, sequence, &stock, shortage, *reservations <= MOST_YIELDS)).await
 }
 
 /// Returns once the gateway has had a snapshot that was asked for after the session last had news.
@@ -185,13 +209,9 @@ async fn is_dropped(context: &Context, transaction: &Transaction, sequence: &Seq
 }
 
 impl Drawer<'_> {
-    /// How many rows it inserts, if its text says so. Otherwise one.
-    fn rows(self) -> u32 {
-        let plan = &self.program.plan;
-        match (&plan.node, plan.inputs.first().map(|input| &input.node)) {
-            (Node::Write(_), Some(Node::Values { rows, .. })) => rows.len().max(1) as u32,
-            _ => 1,
-        }
+    /// How many numbers it is likely to want. `None` if it inserts the rows of a query.
+    fn rows(self) -> Option<u32> {
+        inserted_rows(self.program).unwrap_or(Some(1))
     }
 
     /// Whether it may draw in a run that could yet be thrown away. How many numbers such a run draws could tell of
@@ -228,9 +248,12 @@ impl Drawer<'_> {
 impl Context {
     /// Removes the statement's batch of a sequence, and sends its unused numbers back.
     fn give_back_batch(&self, incarnation: u64) -> Batch {
-        let Draws { batches, returns } = &mut *self.draws.borrow_mut();
+        let Draws { batches, returns, .. } = &mut *self.draws.borrow_mut();
         let batch =
             batches.extract_if(.., |batch| batch.incarnation == incarnation).next().unwrap_or_default();
+        if batch.is_ahead || batch.is_of_query {
+            self.services.sequences.stock(incarnation).habits.update(|habits| habits.with(&batch));
+        }
         if batch.unused.count > 0 {
             returns.retain_mut(|answer| answer.now_or_never().is_none());
             let request = Request::GiveBack { draw: batch.draw, unused: batch.unused };

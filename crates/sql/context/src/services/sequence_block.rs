@@ -62,6 +62,7 @@ pub struct Stock {
     pub shortage: Cell<Option<(Generation, Shortage)>>,
     /// What that owner has lately given this thread.
     pub recent: Cell<RecentDraws>,
+    pub habits: Cell<crate::sequence::Habits>,
     /// Blocks of this turn or an earlier one are void, even if they have yet to arrive.
     recalled_turn: Cell<u64>,
     /// Once this incarnation has been replaced, the newest that is known.

@@ -8,7 +8,7 @@
 
 use context::failure::Outcome;
 use context::{sequence, table_locks};
-use planner::expression::{Effect, Expr, Op};
+use planner::expression::Expr;
 use planner::plan::{Layout, Node, Plan, Write};
 use protocol::Key;
 use protocol::message::sequence::Numbers;
@@ -58,7 +58,7 @@ impl Execution<'_> {
     fn guess_key(&self, layout: &Layout, values: &[Expr], input: &Plan) -> Option<Numbers> {
         let (context, program) = (self.context, self.program);
         let (Node::Unit, &[place]) = (&input.node, &layout.key[..]) else { return None };
-        let numbers = sequence::guess_next(context, self.transaction, drawn_from(&values[place])?)?;
+        let numbers = sequence::guess_next(context, self.transaction, sequence::drawn_from(&values[place])?)?;
         let mut others = values[..place].iter().chain(&values[place + 1..]).chain(&program.outputs);
         let is_plain = program.ctes.is_empty()
             && layout.table.triggers.is_empty()
@@ -99,14 +99,5 @@ impl Execution<'_> {
             Changes { layout: layout.clone(), rows: vec![Change::Row { old: None, new: Some(row) }] };
         foreign::request_parent_locks(self.context, self.transaction, &changes).ok()?;
         Some((unique, foreign::new_parents(self.context, &changes, |_| true).ok()?))
-    }
-}
-
-/// The sequence, if `value` is its next number.
-fn drawn_from(value: &Expr) -> Option<catalog::Oid> {
-    match (&value.op, value.arguments.first()?) {
-        (Op::Cast(_), argument) => drawn_from(argument),
-        (Op::Effect(Effect::NextValue), Expr { op: Op::Constant(Value::Int(oid)), .. }) => Some(*oid as u32),
-        _ => None,
     }
 }

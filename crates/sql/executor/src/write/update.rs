@@ -79,7 +79,7 @@ pub(crate) trait Updating: Bounding {
         old: &[Value],
         assigned: Outcome<Option<Vec<Value>>>,
     ) -> Outcome<Delta> {
-        if self.transaction().grouping().locks_first(key) {
+        if matches!(assigned, Ok(Some(_))) && self.transaction().grouping().locks_first(key) {
             self.context().services.note_no_delta(key, planner::plan::no_delta::NoDelta::Draw);
             return Err(Failure::CounterMatters);
         }

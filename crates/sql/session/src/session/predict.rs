@@ -38,6 +38,9 @@ impl Session {
         // The same text names other tables in another database, and is followed by COMMIT if it runs alone.
         let statement =
             hash((call.statement.fingerprint, self.context.database, is_alone, upcoming.fingerprint));
+        if program.without_deltas.is_some() && self.context.has_later_ordered_draw() {
+            transaction.grouping().expect_draw();
+        }
         let sender = if program.writes { Sender::Writer } else { Sender::Reader };
         transaction.predict_from_statement(statement, sender, |values| {
             upcoming.parameters.chunks(1).for_each(|value| encode(value, values));
@@ -48,7 +51,11 @@ impl Session {
     /// Forgets what it has been [shown](Self::foresee), and returns whether the next Execute could use more of that.
     pub fn begin_foreseeing(&mut self) -> bool {
         self.upcoming = Upcoming::default();
-        !self.context.has_snapshot.get()
+        let is_first = !self.context.has_snapshot.get();
+        if is_first {
+            self.context.forget_later_draws();
+        }
+        is_first
     }
 
     /// A Bind is waiting behind the next Execute. If so is its Parse, that has the `text`. False if it has seen enough.
@@ -60,6 +67,8 @@ impl Session {
     ) -> bool {
         let prepared = self.prepared.get(name).filter(|_| text.is_none());
         let known = prepared.and_then(|it| it.statement.as_ref()).map(|it| it.fingerprint);
+        let plan = prepared.and_then(|it| it.statement.as_ref()?.current_plan(&it.parameters, &self.context));
+        self.context.foresee_draws(plan.as_deref());
         let Upcoming { fingerprint, parameters: values } = &mut self.upcoming;
         *fingerprint = hash((*fingerprint, known, text));
         for (place, bytes) in parameters.iter().enumerate().take(MOST_VALUES_AHEAD - values.len()) {

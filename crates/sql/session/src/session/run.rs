@@ -95,6 +95,7 @@ impl Session {
         }
         self.context.has_cursors.set(self.portals.iter().any(Portal::minds_writes));
         self.context.cursors_tables.replace(self.cursors_tables().collect());
+        let mut is_followed = false;
         let done = async {
             self.admit_to_groups(call, is_first, sink)?;
             if let Some(spill) = self.spill_due(false)
@@ -123,7 +124,10 @@ impl Session {
                 self.context.check_discarded_runs()?;
             }
             // Unused numbers of sequences travel back beside the commit.
-            self.context.give_back_numbers();
+            is_followed = !call.is_last && self.context.pass_numbers_on();
+            if !is_followed {
+                self.context.forget_later_draws();
+            }
             if call.is_last && self.status == Status::Idle {
                 let is_last_part = self.open.as_ref().is_some_and(|open| open.last_part.is_some());
                 match self.commit().await {
@@ -136,7 +140,10 @@ impl Session {
         };
         let done = done.await;
         let done = self.mind_group(done, None);
-        self.context.settle_numbers().await;
+        if !is_followed || done.is_err() {
+            self.context.forget_later_draws();
+            self.context.settle_numbers().await;
+        }
         if !self.context.locks.are_none() {
             rarely(|| self.end_advisory_statement(done.as_ref().err())).await;
         }

@@ -32,6 +32,7 @@ impl Session {
     /// Must be called whenever the client's next message has yet to arrive, before waiting for it.
     pub fn pause(&mut self) {
         self.pause_transaction();
+        self.context.forget_later_draws();
         let is_at_rest =
             self.open.is_none() && self.portals.iter().all(|it| it.committed) && self.history.is_none();
         self.context.activity.is_at_rest.set(is_at_rest);
