@@ -270,16 +270,68 @@ fn a_hot_row_serves_several_times_as_many_in_groups() {
 }
 
 #[test]
-fn a_queue_of_seconds_gives_way_to_groups() {
+fn a_crowd_that_comes_to_an_idle_row_commits_in_groups_at_once() {
     let mut world = world(3);
     let gateway = world.connect();
-    // All come at once to a row that is not hot yet, so each has its first turn alone.
-    world.cluster.block_on(join_all((0..1000).map(async |_| {
+    // All come at once to a row that is not hot yet, so all are in its queue before any has had a turn.
+    world.cluster.block_on(join_all((0..300).map(async |_| {
         let mut connection = gateway.neighbour();
         for _ in 0..2 {
             connection.run(&TAKE.replace("$tier", "1")).await.unwrap();
         }
     })));
     let shared = grouped(&[gateway]);
-    assert!(shared > 900, "only {shared} commits were shared");
+    assert!(shared > 550, "only {shared} commits were shared");
+}
+
+#[test]
+fn a_follower_that_runs_long_does_not_keep_the_others_from_committing() {
+    let mut world = world(1);
+    world.set_up(
+        "CREATE FUNCTION dawdle() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+           FOR n IN 1..4000 LOOP PERFORM FROM tickets WHERE buyer = n; END LOOP; END $$",
+    );
+    let (mut holder, gateway, clock) = (world.connect(), world.connect(), world.cluster.clock());
+    let take = TAKE.replace("$tier", "1");
+    let buy = async |delay, text: &str| {
+        gateway.wait(delay).await;
+        gateway.neighbour().run(text).await.unwrap();
+        clock.now()
+    };
+    world.cluster.block_on(join_all((0..4).map(|_| buy(0, &take))));
+    world.ask(&mut holder, &format!("BEGIN; {take}"));
+    let (began, slow) = (clock.now(), format!("{take}; SELECT dawdle()"));
+    let release = async {
+        gateway.wait(30).await;
+        holder.ask("COMMIT").await
+    };
+    let (ends, _) = world.cluster.block_on(join(join_all([buy(0, &take), buy(10, &slow)]), release));
+    let [quick, slow] = [0, 1].map(|place| ends[place] - began);
+    assert!(quick > Duration::from_millis(200), "it has not been in a group: {quick:?}");
+    assert!(quick < Duration::from_millis(400) && slow > 2 * quick, "{quick:?} beside {slow:?}");
+    assert_eq!(world.ask(&mut holder, "SELECT sold FROM tiers WHERE id = 1"), "7");
+}
+
+#[test]
+fn a_transaction_that_waits_for_its_leader_is_seen_to_wait_for_the_holder() {
+    let mut world = world(1);
+    let (mut holder, gateway) = (world.connect(), world.connect());
+    let take = TAKE.replace("$tier", "1");
+    let crowd = || join_all((0..4).map(async |_| gateway.neighbour().ask(&take).await));
+    world.cluster.block_on(crowd());
+    world.ask(&mut holder, &format!("BEGIN; {take}"));
+    let mut last = world.connect();
+    last.session =
+        session::Session::new(gateway.engine.clone(), 77, &[("user".into(), "ledgerline".into())]).unwrap();
+    let follow = async {
+        gateway.wait(20).await;
+        last.ask(&take).await
+    };
+    let watch = async {
+        gateway.wait(50).await;
+        let is_blocked = holder.ask("SELECT pg_blocking_pids(77) = ARRAY[pg_backend_pid()]").await;
+        holder.ask("COMMIT").await;
+        is_blocked
+    };
+    assert_eq!(world.cluster.block_on(join(join(crowd(), follow), watch)).1, "t");
 }

@@ -222,6 +222,15 @@ fn waiters_whose_forecasts_name_dropped_tables_do_not_hold_up_their_row() {
     assert!(second > first / 3.0, "{second} a second, after {first} with fewer clients");
 }
 
+#[test]
+fn whole_transactions_on_hot_rows_gain_from_their_crowd() {
+    for spelling in [Spelling::Pipeline, Spelling::Ordered] {
+        // One after another, four rows would serve 300 a second.
+        let rate = Shop::new(|_| {}).rate(spelling, 144, 600);
+        assert!(rate > 600.0, "{spelling:?}: {rate} a second");
+    }
+}
+
 /// Prints the rates of the `JOBS`, such as `pipeline:48:1000`: a spelling, its clients, and the milliseconds.
 #[test]
 #[ignore = "a measurement"]

@@ -70,6 +70,8 @@ pub enum Scenario {
     Calls,
     /// That on-sale, on hot and cold machines, among transactions whose rows are fetched early through relays
     Tiers,
+    /// That on-sale, among parties whose calls and pipelines commit in groups on a hot row
+    Groups,
     /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
     Zones,
     /// Three zones: spares, maintenance, slow disks, crash loops and restarts, after which all must be whole and spread
@@ -135,6 +137,7 @@ pub fn simulate_like(
                 | Scenario::Deposits
                 | Scenario::Calls
                 | Scenario::Tiers
+                | Scenario::Groups
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Upkeep => run.go_through_upkeep(),
@@ -224,6 +227,7 @@ impl Run {
             | Scenario::Deposits
             | Scenario::Calls
             | Scenario::Tiers
+            | Scenario::Groups
             | Scenario::Rights => {
                 if scenario == Scenario::Tiers {
                     plan.add_cold_machines();
@@ -291,6 +295,7 @@ impl Run {
                 Scenario::Tenants => Some(Rc::new(Sale::among_tenants())),
                 Scenario::Calls => Some(Rc::new(Sale::among_calls())),
                 Scenario::Tiers => Some(Rc::new(Sale::among_vouchers())),
+                Scenario::Groups => Some(Rc::new(Sale::among_parties())),
                 Scenario::Deposits => Some(Rc::new(Sale::among_deposits())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),

@@ -145,6 +145,32 @@ impl Connection {
         self.sync(result).await
     }
 
+    /// The same for statements that are prepared the first time, and have all arrived when the first runs.
+    async fn whole_pipeline(&mut self, statements: &[(&str, &[i64])]) -> Result<Rows> {
+        for (text, _) in statements {
+            if !self.prepared.contains(*text) {
+                self.prepare(text).await?;
+            }
+        }
+        let Connection { session, inbox, .. } = self;
+        session.pause();
+        session.begin_foreseeing();
+        for (text, parameters) in &statements[1..] {
+            let texts = Vec::from_iter(parameters.iter().map(i64::to_string));
+            let values = Vec::from_iter(texts.iter().map(|text| Some(text.as_bytes())));
+            session.foresee((text, None), &values, &Default::default());
+        }
+        session.note_whole_pipeline((statements[statements.len() - 1].0, None));
+        let run = async {
+            for (place, (text, parameters)) in statements.iter().enumerate() {
+                execute(session, inbox, text, parameters, place + 1 == statements.len()).await?;
+            }
+            Ok(())
+        };
+        let result: Result<()> = run.await;
+        self.sync(result).await
+    }
+
     /// Parse and Sync, for [`Self::execute_prepared`].
     async fn prepare(&mut self, text: &str) -> Result<Rows> {
         let result = self.session.prepare(text, text, &[]).await;

@@ -115,6 +115,16 @@ fn rows_that_are_fetched_early_from_cold_machines_are_never_stale() {
 }
 
 #[test]
+fn transactions_that_commit_in_groups_keep_their_books() {
+    let shared = |seed| {
+        let run = simulate(Scenario::Groups, seed, Verbosity::Silent).unwrap_or_else(|it| panic!("{it}"));
+        run.counters.get("gateway_grouped_commits_total").copied().unwrap_or(0)
+    };
+    let shared: u64 = (0..4).map(shared).sum();
+    assert!(shared > 50, "only {shared} commits were shared");
+}
+
+#[test]
 fn serial_ids_rise_in_real_time() {
     check(Scenario::Serials, 0..12);
 }

@@ -7,6 +7,7 @@ mod builds;
 mod calls;
 mod deposits;
 mod gates;
+mod groups;
 mod loads;
 mod migrations;
 mod rewrites;
@@ -89,6 +90,7 @@ enum Errand {
     Deposit,
     CallForService,
     RedeemVouchers,
+    ArriveInAParty,
 }
 
 const ERRANDS: &[Errand] = {
@@ -183,6 +185,10 @@ impl Sale {
 
     pub fn among_vouchers() -> Sale {
         Sale { speciality: Some(Errand::RedeemVouchers), ..Sale::default() }
+    }
+
+    pub fn among_parties() -> Sale {
+        Sale { speciality: Some(Errand::ArriveInAParty), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -283,6 +289,7 @@ impl Buyer {
             Some(Errand::Gates) => gates::SCHEMA,
             Some(Errand::CallForService) => calls::SCHEMA,
             Some(Errand::RedeemVouchers) => vouchers::SCHEMA,
+            Some(Errand::ArriveInAParty) => groups::SCHEMA,
             Some(Errand::FollowTheMatch) => scores::SCHEMA,
             Some(Errand::Venues) => venues::SCHEMA,
             Some(Errand::PromoteShows) => tenants::SCHEMA,
@@ -315,6 +322,7 @@ impl Buyer {
             Errand::Deposit => self.make_deposits().await,
             Errand::CallForService => self.call_for_service().await,
             Errand::RedeemVouchers => self.redeem_vouchers().await,
+            Errand::ArriveInAParty => self.arrive_in_a_party().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,
