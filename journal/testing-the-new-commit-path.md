@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read passes, recovery, deltas, head starts, groups, sorted files, warm standbys and relays, as they were written. It tried the likeliest failures on real processes.
 **No acknowledged commit was lost, doubled or half applied.** It found one wrong answer, one hang and one small hole, and their authors have mended each.
-Groups are not merged. They, their fix and its test are [a patch](patches/groups-on-a-hot-row.patch).
+[Groups](groups-on-a-hot-row.md), their fix and its test were merged later.
 
 ## What was found
 
