@@ -457,7 +457,7 @@ impl<'a> Audited<'a> {
         match mode {
             LockMode::Write | LockMode::WriteRest | LockMode::SharedWrite => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
-            LockMode::UpdateParent | LockMode::Child | LockMode::ChildAtCommit => {
+            LockMode::UpdateParent | LockMode::Child | LockMode::ChildAtCommit | LockMode::Removal => {
                 unreachable!("only SQL has foreign keys")
             }
             LockMode::Share | LockMode::ShareAndMark => {
