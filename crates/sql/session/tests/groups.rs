@@ -321,8 +321,9 @@ fn a_transaction_that_waits_for_its_leader_is_seen_to_wait_for_the_holder() {
     world.cluster.block_on(crowd());
     world.ask(&mut holder, &format!("BEGIN; {take}"));
     let mut last = world.connect();
-    last.session =
-        session::Session::new(gateway.engine.clone(), 77, &[("user".into(), "ledgerline".into())]).unwrap();
+    let startup = [("user".into(), "ledgerline".into()), ("database".into(), "ledgerline".into())];
+    last.session = session::Session::new(gateway.engine.clone(), 77, &startup).unwrap();
+    world.cluster.block_on(last.session.enter_database(&startup, None)).unwrap();
     let follow = async {
         gateway.wait(20).await;
         last.ask(&take).await

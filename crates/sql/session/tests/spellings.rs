@@ -226,9 +226,25 @@ fn waiters_whose_forecasts_name_dropped_tables_do_not_hold_up_their_row() {
 fn whole_transactions_on_hot_rows_gain_from_their_crowd() {
     for spelling in [Spelling::Pipeline, Spelling::Ordered] {
         // One after another, four rows would serve 300 a second.
-        let rate = Shop::new(|_| {}).rate(spelling, 144, 600);
+        let rate = Shop::new(|_| {}).rate(spelling, 144, 1500);
         assert!(rate > 600.0, "{spelling:?}: {rate} a second");
     }
+}
+
+#[test]
+fn a_pipelines_inserts_draw_their_ids_in_one_round_trip() {
+    let mut shop = Shop::new(|_| {});
+    shop.rate(Spelling::Serial, 1, 1500);
+    let (connection, dice) = (shop.threads[0].neighbour(), Dice::new(2));
+    let mut buyer = Buyer { connection, dice, transcript: Transcript::default() };
+    shop.world.ask(&mut buyer.connection, "SET ledgerline.trace = on");
+    for _ in 0..10 {
+        shop.world.cluster.block_on(buyer.check_out(Spelling::Serial)).unwrap();
+        let traces = std::mem::take(&mut buyer.transcript).lines;
+        assert_eq!(traces.iter().filter(|it| it.contains("the sequence's owner")).count(), 1, "{traces:?}");
+    }
+    let gaps = "SELECT (SELECT max(id) - count(*) FROM tickets), (SELECT max(id) - count(*) FROM receipts)";
+    assert_eq!(shop.world.ask(&mut shop.owner, gaps), "0 | 0", "a lone client has left gaps");
 }
 
 /// Prints the rates of the `JOBS`, such as `pipeline:48:1000`: a spelling, its clients, and the milliseconds.

@@ -39,6 +39,8 @@ pub struct Draws {
     pub(super) batches: Vec<Batch>,
     /// The statements that had arrived behind the running one when its transaction began.
     pub(super) later: VecDeque<Later>,
+    /// One of those has come to follow the last that ended.
+    pub(super) is_followed: bool,
     /// The owners' answers about numbers that have been given back.
     returns: Vec<LocalBoxFuture<'static, ()>>,
 }
@@ -104,7 +106,13 @@ pub fn guess_next(context: &Context, transaction: &Transaction, sequence: Oid) -
     let is_at_hand = |batch: &Batch| batch.incarnation == sequence.incarnation && batch.unused.count > 0;
     let guesses = match transaction.grouping().numbers_at_hand(&key(sequence)) {
         Some(mut numbers) => numbers.take(GUESSES_IN_A_GROUP),
-        None => context.services.sequences.stock(sequence.incarnation).recent.get().guesses(),
+        None => context
+            .services
+            .sequences
+            .stock(sequence.incarnation)
+            .recent
+            .get()
+            .guesses(transaction.has_locks()),
     };
     (guesses.count > 0 && !context.draws.borrow().batches.iter().any(is_at_hand)).then_some(guesses)
 }

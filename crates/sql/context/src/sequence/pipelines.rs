@@ -89,6 +89,7 @@ impl Context {
     #[inline]
     pub fn forget_later_draws(&self) {
         self.draws.borrow_mut().later.clear();
+        self.draws.borrow_mut().is_followed = false;
         self.give_back_numbers();
     }
 
@@ -101,14 +102,22 @@ impl Context {
         self.draws.borrow().later.iter().any(is_ordered)
     }
 
-    /// After a statement that has succeeded. Returns whether another follows at once, so that nothing need be settled yet.
+    /// After a statement that has succeeded: gives back its numbers, unless an insert follows at once.
     #[inline]
-    pub fn pass_numbers_on(&self) -> bool {
+    pub fn pass_numbers_on(&self) {
         let next = self.draws.borrow_mut().later.pop_front();
+        self.draws.borrow_mut().is_followed = next.is_some();
         if !matches!(next, Some(Later::Insert(_))) {
             self.give_back_numbers();
         }
-        next.is_some()
+    }
+
+    /// Due before a statement is answered. One that has succeeded leaves that wait to the last of its pipeline.
+    pub async fn settle_numbers_unless_followed(&self, has_succeeded: bool) {
+        if !has_succeeded || !self.draws.borrow().is_followed {
+            self.forget_later_draws();
+            self.settle_numbers().await;
+        }
     }
 
     fn ordered_sequence(&self, oid: Oid) -> Option<Rc<Sequence>> {

@@ -371,7 +371,7 @@ impl Session {
             Ok(Progress::Fetching(rest, completion))
         };
         let done = done.await;
-        self.context.settle_numbers().await;
+        self.context.settle_numbers_unless_followed(done.is_ok()).await;
         self.put_back(name, done)
     }
 

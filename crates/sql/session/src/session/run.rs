@@ -95,7 +95,6 @@ impl Session {
         }
         self.context.has_cursors.set(self.portals.iter().any(Portal::minds_writes));
         self.context.cursors_tables.replace(self.cursors_tables().collect());
-        let mut is_followed = false;
         let done = async {
             self.admit_to_groups(call, is_first, sink)?;
             if let Some(spill) = self.spill_due(false)
@@ -124,9 +123,9 @@ impl Session {
                 self.context.check_discarded_runs()?;
             }
             // Unused numbers of sequences travel back beside the commit.
-            is_followed = !call.is_last && self.context.pass_numbers_on();
-            if !is_followed {
-                self.context.forget_later_draws();
+            match call.is_last {
+                true => self.context.forget_later_draws(),
+                false => self.context.pass_numbers_on(),
             }
             if call.is_last && self.status == Status::Idle {
                 let is_last_part = self.open.as_ref().is_some_and(|open| open.last_part.is_some());
@@ -140,10 +139,7 @@ impl Session {
         };
         let done = done.await;
         let done = self.mind_group(done, None);
-        if !is_followed || done.is_err() {
-            self.context.forget_later_draws();
-            self.context.settle_numbers().await;
-        }
+        self.context.settle_numbers_unless_followed(done.is_ok()).await;
         if !self.context.locks.are_none() {
             rarely(|| self.end_advisory_statement(done.as_ref().err())).await;
         }
