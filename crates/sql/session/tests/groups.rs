@@ -185,6 +185,27 @@ fn a_follower_sees_every_commit_that_was_acknowledged_before_it_began() {
     assert!(shared > 40, "only {shared} commits were shared");
 }
 
+#[test]
+fn a_follower_sees_every_commit_although_its_leader_is_granted_the_row_unchanged() {
+    let mut world = world(1);
+    let (mut holder, mut other, gateway) = (world.connect(), world.connect(), world.connect());
+    let take = TAKE.replace("$tier", "1");
+    world.cluster.block_on(join_all((0..4).map(async |_| gateway.neighbour().ask(&take).await)));
+    world.ask(&mut holder, &format!("BEGIN; {take}"));
+    let lead = async { gateway.neighbour().ask(&take).await };
+    let follow = async {
+        gateway.wait(20).await;
+        other.ask("UPDATE wallets SET spent = 7 WHERE id = 3").await;
+        gateway.neighbour().run(&format!("{take}; SELECT spent FROM wallets WHERE id = 3")).await.unwrap()
+    };
+    let release = async {
+        gateway.wait(60).await;
+        holder.ask("ROLLBACK").await
+    };
+    let (seen, _) = world.cluster.block_on(join(follow, join(lead, release)));
+    assert_eq!(seen.last().unwrap(), "7");
+}
+
 /// How many tickets of tier 1 have been committed by now.
 async fn sold(observer: &mut Connection) -> u32 {
     observer.ask("SELECT sold FROM tiers WHERE id = 1").await.parse().unwrap()

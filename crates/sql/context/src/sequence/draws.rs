@@ -106,13 +106,7 @@ pub fn guess_next(context: &Context, transaction: &Transaction, sequence: Oid) -
     let is_at_hand = |batch: &Batch| batch.incarnation == sequence.incarnation && batch.unused.count > 0;
     let guesses = match transaction.grouping().numbers_at_hand(&key(sequence)) {
         Some(mut numbers) => numbers.take(GUESSES_IN_A_GROUP),
-        None => context
-            .services
-            .sequences
-            .stock(sequence.incarnation)
-            .recent
-            .get()
-            .guesses(transaction.has_locks()),
+        None => context.services.sequences.stock(sequence.incarnation).recent.get().guesses(),
     };
     (guesses.count > 0 && !context.draws.borrow().batches.iter().any(is_at_hand)).then_some(guesses)
 }

@@ -6,8 +6,6 @@ use protocol::message::sequence::Numbers;
 
 /// A round trip is not worth more lookups than this.
 const MOST_GUESSES: u8 = 8;
-/// It is worth more if others may be waiting for the transaction's locks.
-const MOST_GUESSES_UNDER_LOCKS: u8 = 14;
 const DRAWS_REMEMBERED: usize = 8;
 
 /// What a thread has seen of one sequence.
@@ -23,10 +21,10 @@ impl RecentDraws {
     /// Adds a draw that was asked for when the thread had seen only `before`.
     pub fn with(mut self, drawn: Numbers, before: RecentDraws) -> RecentDraws {
         if drawn.count > 0 {
-            let following = before.following(MOST_GUESSES_UNDER_LOCKS);
+            let following = before.following(MOST_GUESSES);
             self.distances.rotate_right(1);
             self.distances[0] =
-                (1..=MOST_GUESSES_UNDER_LOCKS).find(|&it| following.nth(i64::from(it) - 1) == drawn.first);
+                (1..=MOST_GUESSES).find(|&it| following.nth(i64::from(it) - 1) == drawn.first);
             self.latest = drawn;
         }
         self
@@ -34,13 +32,10 @@ impl RecentDraws {
 
     /// The numbers among which the next is likely to be. There are none while other threads draw so many in between that
     /// most guesses would fail.
-    pub fn guesses(self, has_locks: bool) -> Numbers {
-        let most = if has_locks { MOST_GUESSES_UNDER_LOCKS } else { MOST_GUESSES };
-        let near = self.distances.into_iter().flatten().filter(|distance| *distance <= most);
+    pub fn guesses(self) -> Numbers {
+        let near = self.distances.into_iter().flatten();
         let is_worthwhile = near.clone().count() > DRAWS_REMEMBERED / 2;
-        // Where others draw in between, the next distance may well be the longest yet.
-        let widened = |longest| if has_locks && longest > 2 { most } else { longest };
-        self.following(near.max().filter(|_| is_worthwhile).map_or(0, widened))
+        self.following(near.max().filter(|_| is_worthwhile).unwrap_or(0))
     }
 
     fn following(self, count: u8) -> Numbers {
