@@ -59,7 +59,15 @@ Orders a second on four rows, in the simulator: six threads, a round trip of 3.2
 
 A group holds its row for 4.2 round trips there: one for its lookups and its check, and 3.2 for the commit. With a serial id it is 6.2, since the draw and the lookup of its key come first.
 
-REAL
+On real processes, across 3 ms, these are single runs of 5 s on eight cores of an overloaded machine, with the logs in memory. The build with groups had little optimization, and the other had all.
+
+| orders a second, and p99 | 48 clients | 480 clients |
+|---|--:|--:|
+| `pipeline` on 4b4d3a08, in two runs | 110 and 273 | 22 and 43, with p99s of 29 and 16 s |
+| `pipeline` in groups | 375, 223 ms | 2,225, 934 ms |
+| `ordered` in groups | 277, 308 ms | 1,689, 865 ms |
+
+PostgreSQL 18 makes 600 to 820 of `pipeline` across the same network, on an idle machine.
 
 ## A follower that runs long
 
