@@ -14,7 +14,7 @@ That is one run of a lost store on three hosts of one shared machine, followed b
 
 ## What still goes by pages
 
-A file that sticks out of the range, long rows, keys beneath the deletion of a range, and keys of which over half are in higher levels. So do keys where the borrower still has anything, even a deletion.
+A file that sticks out of the range, long rows, files that deletions of ranges have mostly emptied, and keys of which over half are in higher levels. So do keys where the borrower still has anything, even a deletion.
 
 ## A mistake
 

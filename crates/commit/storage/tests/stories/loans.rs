@@ -184,15 +184,29 @@ mod on_rocksdb {
     }
 
     #[test]
-    fn a_table_that_sticks_out_or_has_a_deleted_range_or_a_long_row_above_it_is_not_lent() {
+    fn a_table_that_sticks_out_or_is_mostly_deleted_or_has_a_long_row_above_it_is_not_lent() {
         let (mut lender, _folder) = lender();
         let lent = lend(&mut lender, KeyRange { start: key(1, 100), ..buckets(1, 9) });
         assert!(lent.tables.is_empty() && lent.keys.end == key(1, 2 * (ROWS - 1)).successor());
-        write(&mut lender, &[KeyRange { start: key(2, 10), end: key(2, 20) }, buckets(7, 8)], &[]);
+        write(&mut lender, &[KeyRange { start: key(2, 10), end: key(2, 5_000) }, buckets(7, 8)], &[]);
         assert!(lend(&mut lender, buckets(2, 3)).tables.is_empty());
         assert!(!lend(&mut lender, buckets(3, 4)).tables.is_empty());
         write(&mut lender, &[], &[(key(3, 7), Some(vec![0; 1 << 20]))]);
         assert!(lend(&mut lender, buckets(3, 4)).tables.is_empty());
+    }
+
+    #[test]
+    fn the_overlay_deletes_the_ranges_that_the_lenders_snapshot_lacks() {
+        let ((mut lender, _folder), (mut borrower, _other)) = (lender(), empty_store());
+        let earlier = Arc::new(lender.commit().unwrap());
+        let wiped = [(1, 5_990, 2, 20), (2, 100, 2, 200)]
+            .map(|(first, from, last, to)| KeyRange { start: key(first, from), end: key(last, to) });
+        write(&mut lender, &wiped, &[(key(2, 150), Some(vec![9]))]);
+        assert!(lender.lend(earlier, buckets(2, 3), 1 << 20)().unwrap().tables.is_empty());
+        write(&mut borrower, &[], &[(key(1, 5_995), Some(vec![1]))]);
+        assert!(borrow(&mut borrower, &lend(&mut lender, buckets(2, 3)), |_| {}).unwrap());
+        assert!(rows(&mut borrower, &buckets(2, 3)) == rows(&mut lender, &buckets(2, 3)));
+        assert_eq!(rows(&mut borrower, &buckets(1, 2)).len(), 1);
     }
 
     /// A store that is given back the keys which it has dropped may still be read at a snapshot from before.

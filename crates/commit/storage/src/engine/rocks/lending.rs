@@ -1,19 +1,20 @@
 //! Lends the last level's table files to a peer, and takes in those of a peer.
 //!
 //! The files of the higher levels span far more keys than a peer wants. So each key that they have among the lent ones
-//! is looked up, and goes into one more table, the *overlay*.
+//! is looked up, and goes into one more table, the *overlay*. So do their deletions of ranges.
 //!
 //! Invariant: the lent tables and the overlay give each key a value that it has had since the snapshot.
 
 use super::file::{RocksFile, Table};
 use super::scratch::ScratchFile;
 use super::{DB, LAST_LEVEL, RocksSnapshot, extensions, families, long};
-use crate::engine::{Effort, Error, Lent, Result, Scratch, Snapshot};
+use crate::engine::{Effort, Error, Lent, Result, Scratch, Snapshot, Walk};
 use protocol::codec::{Malformed, take_varint};
-use protocol::{Key, KeyRange, limits};
+use protocol::{Key, KeyRange, KeySet, limits};
 use rocksdb::{DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, LiveFile, Options, properties};
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::ops::ControlFlow::{Break, Continue};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -73,11 +74,20 @@ pub fn lend(rows: &RocksSnapshot, keys: KeyRange, most_bytes: u64, options: Opti
     }
     let higher = among(&keys, &|file| is_short(file) && (file.level as usize) < LAST_LEVEL);
     // Any of them may just have been compacted away, or be damaged. Pages do without the first, and find the second.
-    let Some((mut tables, newer)) = open(&lent, &higher, &keys) else { return nothing(&keys.end) };
+    let Some((mut tables, newer, deleted)) = open(&lent, &higher, &keys) else { return nothing(&keys.end) };
+    let ranges = Vec::from_iter(deleted.ranges().iter().map(|it| rocksdb::Range::new(&it.start, &it.end)));
+    let is_mostly_deleted = 2 * database.get_approximate_sizes(&ranges).iter().sum::<u64>() > bytes;
+    if is_mostly_deleted || !has_only(rows, &deleted, &newer)? {
+        return nothing(&keys.end);
+    }
     let directory = database.path().with_extension("incoming");
     std::fs::create_dir_all(&directory)?;
     let directory = tempfile::tempdir_in(directory)?;
     let mut overlay = Table::new(directory.path().join("overlay.sst"), options);
+    // A file's range deletions leave its own rows alone.
+    for KeyRange { start, end } in deleted.ranges() {
+        overlay.add(|table| table.delete_range(&start[..], &end[..]))?;
+    }
     for key in newer {
         match rows.get_with(&key, Effort::Disk) {
             Ok(Some(row)) if !long::is_long(&row) => overlay.add(|table| table.put(&key[..], &row))?,
@@ -91,6 +101,18 @@ pub fn lend(rows: &RocksSnapshot, keys: KeyRange, most_bytes: u64, options: Opti
         tables.push(Arc::new(ScratchFile::open(&overlay.path)?));
     }
     Ok(Lent { keys, tables, has_overlay: overlay.is_open })
+}
+
+/// Whether the snapshot has no other rows among `keys`. If it has, their deletion is newer, and may be of no commit.
+fn has_only(rows: &RocksSnapshot, keys: &KeySet, known: &BTreeSet<Key>) -> Result<bool> {
+    let (walk, mut are_known) = (Walk { keys_only: true, ..Walk::BULK }, true);
+    for keys in keys.ranges() {
+        rows.scan(keys, walk, |key, _| {
+            are_known &= known.contains(key);
+            if are_known { Continue(()) } else { Break(()) }
+        })?;
+    }
+    Ok(are_known)
 }
 
 impl Listed {
@@ -114,10 +136,10 @@ fn are_write_buffers_empty(database: &DB) -> Result<bool> {
         .try_fold(true, |are_empty, count| Ok(are_empty && count? == Some(0)))
 }
 
-/// The `lent` files, and the keys that the `higher` ones have among `keys`. `None` if those are too many, or a deletion
-/// of a range touches them.
-fn open(lent: &[Listed], higher: &[Listed], keys: &KeyRange) -> Option<(Tables, BTreeSet<Key>)> {
-    let (mut tables, mut newer) = (Tables::new(), BTreeSet::new());
+/// The `lent` files, the keys that the `higher` ones have among `keys`, and the ranges of those that they delete.
+/// `None` if the keys are too many.
+fn open(lent: &[Listed], higher: &[Listed], keys: &KeyRange) -> Option<(Tables, BTreeSet<Key>, KeySet)> {
+    let (mut tables, mut newer, mut wiped) = (Tables::new(), BTreeSet::new(), Vec::new());
     let most_keys = (lent.iter().map(|file| file.rows).sum::<u64>() / ROWS_PER_NEWER_KEY) as usize;
     for file in lent {
         tables.push(Arc::new(ScratchFile::open(&file.path).ok()?));
@@ -129,11 +151,12 @@ fn open(lent: &[Listed], higher: &[Listed], keys: &KeyRange) -> Option<(Tables, 
             newer.len() <= most_keys
         })?;
         let deleted = deleted_ranges(&file.path).filter(|ranges| ranges.len() as u64 == count)?;
-        if newer.len() > most_keys || deleted.iter().any(|range| range.intersection(keys).is_some()) {
+        wiped.extend(deleted.iter().filter_map(|range| range.intersection(keys)));
+        if newer.len() > most_keys {
             return None;
         }
     }
-    Some((tables, newer))
+    Some((tables, newer, wiped.into_iter().collect()))
 }
 
 /// RocksDB has no call that lists a table's deletions of ranges. They are in a block of their own, which is never
