@@ -99,12 +99,17 @@ fn a_file_replaces_its_keys_at_its_epoch_and_before_that_epochs_writes() {
 fn earlier_epochs_do_not_see_the_table_that_is_borrowed_for_a_file_which_has_not_come() {
     let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
     disks.iter().for_each(|disk| disk.lend_tables());
-    let (earlier, before) = (world.epoch, model(&world));
+    // The copier has its turn between this flush, which lacks the earlier epoch, and the next.
+    disks[0].hold_flushes(true);
+    world.run_millis(1_500);
+    let (earlier, before) = (world.commit([(1, Put(7))]), model(&world));
     file.send(&mut world, &[1, 2]);
     world.starved.push(0);
     file.attach(&mut world, &[]);
     world.run_millis(300);
     world.starved.clear();
+    world.run_millis(500);
+    disks[0].hold_flushes(false);
     world.run_millis(500);
     assert!(world.metric(0, "storage_borrowed_bytes_total") > 0);
     assert_eq!(scan_now(&mut world, 0), model(&world));
