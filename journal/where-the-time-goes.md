@@ -93,3 +93,7 @@ To change the later steps we killed the running script on all hosts. Those that 
 | About 20 handshakes a second there | Every console read its password every few seconds, through new connections | It reads only after a change of schema | Not measured alone |
 
 Stolen time wanders. Between one minute and a later one, the hosts' shares correlate by 0.5 to 0.9, and by 0.35 between the load and the sale's start. So roles cannot be given to calm hosts in advance.
+
+## The questions for a second run
+
+Does the target hold once work keeps off starved hosts, with a quarter more machines to make room for that? If not, what rate does, and what do the faults and the rush cost there? The first run's 99 machines had no such room.
