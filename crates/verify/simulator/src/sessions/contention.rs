@@ -130,6 +130,9 @@ pub struct Contention {
     beat_micros: Vec<u64>,
     #[command(flatten)]
     checkers_hosts: checkers_hosts::Options,
+    /// Kill the sequencer's leader after a second
+    #[arg(long)]
+    kill_leader: bool,
     /// Changes of schema each second, to tables that the sale does not use
     #[arg(long, default_value_t = 0)]
     schema_changes: u32,
@@ -446,7 +449,13 @@ impl Contention {
             self.bad_weather.then(|| Weather::new(dice.fork(), self.steered, self.stall_millis, only));
         let mut hosts = checkers_hosts::Hosts::new(&self.checkers_hosts, cluster, dice);
         let busiest = || *tally.borrow().busiest_checker().expect("the sale has begun").0;
+        let mut kill_at = self.kill_leader.then(|| cluster.world.now() + Duration::from_secs(1));
         while cluster.world.now() < end || !thaws.is_empty() {
+            if kill_at.take_if(|at| cluster.world.now() >= *at).is_some() {
+                let leads = |id: &NodeId| cluster.world.report(*id).is_some_and(|report| report.leader);
+                let leader = topology.nodes_in(Role::Sequencer).find(leads);
+                leader.into_iter().for_each(|leader| cluster.world.kill(leader, false));
+            }
             hosts.iter_mut().for_each(|hosts| hosts.act(cluster, busiest));
             weather
                 .iter_mut()
