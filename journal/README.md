@@ -63,7 +63,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Testing the locks of parents and deltas](testing-parents-and-deltas.md): what held under stress, and the cycles of waits that did not
 - [The hold of a seat](the-hold-of-a-seat.md): hop by hop and timer by timer, beside its floor
 - [The collapse at the checkers](the-collapse-at-the-checkers.md): a flight to a worse machine, queues that fed themselves, and relays that left the routers
-- [Half the tick](half-the-tick.md): most of its gain was an error of the model, and the tick is 3.6 ms, for as many packets as at 5
+- [Half the tick](half-the-tick.md): most of its gain was an error of the model, and a tick of 3.6 ms gains 3% for about as many packets as one of 5
 - [The least busy journal](the-least-busy-journal.md): journals report their delay, and a thread keeps one alternative in view
 - [Recovering uncovered entries](recovering-uncovered-entries.md): why a commit needs no second sync, with the rule, its argument and a planted bug for each condition
 - [Every witness of a second history is heard](every-witness-is-heard.md): four rules, what they cost an operator, and what three replicas cannot tell apart

@@ -2,7 +2,7 @@
 
 **The problem.** In the target's layout a cut came every 5 ms, because `Topology::tick` allowed a router 100 µs for each of its 50 stores. A verdict and a snapshot each wait for part of a tick.
 **The decision.** The tick there is 3.6 ms, and answers to requests for snapshots share the cuts' packets.
-**The number.** In the simulator a tick of 3.2 ms takes a commit's p99 from 46.6 ms to 42.9, for a tenth more packets at a follower. Half the tick alone gave 41.4, for four fifths more.
+**The number.** In the simulator that takes a commit's p99 from 46.6 ms to 45.3, **which is only 3%,** for 2% more packets at a follower and 6% at the leader. Half the tick alone gave 41.4, for four fifths more at a follower. None of it has been compared on real machines.
 
 ## The first figure was wrong
 
@@ -23,6 +23,7 @@ From `contention --ordinary-role --gateways 23 --buyers 23 --threads 1 --stores 
 | The oldest fresh cut is the snapshot | 23.8 / 42.0 | 39.3 | 25,700 | 22,200 | 13,200 |
 | Routers report once for each cut, not twice | 24.1 / 42.6 | 39.7 | 25,800 | 18,600 | 12,600 |
 | In place of the last row, a tick of 3.2 ms | 24.8 / 42.9 | 40.8 | 20,700 | 19,200 | 11,800 |
+| As built: 3.6 ms, reports once for each cut, and the changes for a stalled follower. It alone has `--stores 300`, from which its tick follows | 25.8 / 45.3 | 42.6 | 19,300 | 16,800 | 11,800 |
 
 - **An answer that travels alone costs two packets,** since the cut that follows it draws an acknowledgement. With the answer in the cut's packet, and the next request sent as that arrives, a gateway costs a follower two packets for each cut.
   So each listener adds 125 µs to the least tick, and as many are answered at once as the tick then has room for. With 40 buying gateways, as on [the bad day](where-the-time-goes.md), that holds them to 16,000 a second, where a follower had 32,000 in all.
@@ -37,6 +38,17 @@ With `--bad-day --starved-roles sequencer --seed 3` and no placement, that took 
 
 The same run showed the leader with 35,000 packets a second, with the change or without, since all gateways had chosen it in place of a starved follower. A gateway that leans on the leader now asks half as often.
 That and a tick of 2.9 ms gave 25,500 packets, and 28.0 / 51.7 ms. The simulator has no knee, so it shows only the price.
+
+## Losing the leader, or a checkers' machine
+
+With `--placement --seconds 6`, once each. The simulator's processors cost nothing, so it cannot show how long a real cluster takes to work off the backlog.
+
+| fault | the requests that took over 100 ms arrived within | errors |
+|---|--:|---|
+| `--kill-leader` | 0.20 s | None |
+| `--checker-fault cut` | 0.24 s | Five transactions lost their locks, and were repeated |
+
+Without its third replica, the new leader had 25,900 packets a second over that run. A leader that is starved still holds up every verdict until it moves, which it does only from a quarter of its time withheld.
 
 ## Not built
 

@@ -26,7 +26,7 @@ A refund that is refused holds its seat for a round trip to the checker, and eac
 | Those far back in a queue are looked at only when the row has changed | Step 4. Every lock that was given back had them all reconsidered |
 | A request that has to wait counts four times for placement | Room. The contested seats' checkers took 0.45 of a core where the mean was 0.33 |
 
-Only the second was measured by itself. The others have tests, or follow from the profile.
+Only the second was measured by itself. The first has a test, and the last three follow from the profile and the samples. **Nobody has shown that a cluster now recovers from that state.**
 
 ## How eager to move
 
@@ -47,5 +47,7 @@ The last two rules would delay the relief of a machine that has suddenly gone ba
 
 The routers had 30,000 packets a second on that day, 21,000 of them with gateways, and their threads were three quarters full. Three spares of the sequencer were idle.
 A spare now relays the snapshots of gateways that only read, by the routers' own code. Gateways reach it directly, so a request also skips its switch's round for reads, which held it for 2.8 ms. Routers still relay where there is no spare, or none is prompt.
+
+On sixteen hosts over loopback, with nine gateways and one spare, the routers' rounds of snapshots fell from 355 in 5 s to 43. That trial also showed that `upgrade` failed in any cluster with a spare, which never heard of a new topology. A spare now asks for it.
 
 The buyers' gateways could have relayed without any further request to the sequencer, but they are near their own limit of packets.

@@ -6,7 +6,7 @@
 
 ## Step by step
 
-From `contention --ordinary-role --gateways 23 --buyers 23 --threads 1 --stores 36 --scale 20 --clients 40000 --seconds 3 --steps`, with a tick of 2.5 ms. They are the means of the commonest paths.
+From `contention --ordinary-role --gateways 23 --buyers 23 --threads 1 --stores 36 --scale 20 --clients 40000 --seconds 3 --steps`, with a tick of 2.5 ms. They are the means of the commonest paths. The trace does not divide the way from the append to the verdict, so those parts are reckoned, as are the floors.
 A hop takes 1.5 ms, a sync about 1, and a statement's way to its client and back 0.3. The last column is a median commit on [99 machines on a bad day](where-the-time-goes.md), whose echo took 4.7 ms.
 
 | step | hops | timers | simulated | floor | real |
@@ -44,4 +44,5 @@ Only shorter round trips help then, and they come from calmer hosts and fewer pa
 |---|---|---|
 | A waiting refund takes its second seat and its order with the first seat | One round trip of the slowest refunds, or a tenth of the p99 | Those would be locks that no client has asked for, held between statements. `NOWAIT`, `SKIP LOCKED` and the search for deadlocks would each have to recall them |
 | A checkout that will find its seats sold takes no lock | A sixth of a pair's time on a bad day | Its lock request travels beside its read, and the grant is what proves that read |
+| A preview has the holder's other rows too | The lookups of a waiting refund's second seat and order, which on real machines take longer than the lock beside them | The simulator's lookups and locks take equally long, so it could not have judged it |
 | A waiting checkout is never next in line | The hand-over's 0.8 ms | Refunds would pass it even when the seats are free |
