@@ -108,7 +108,12 @@ fn summary(status: &Status) -> Vec<String> {
     if status.problems.len() > MAX_PROBLEMS_SHOWN {
         lines.push(format!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN));
     }
-    lines.extend(status.starved.iter().chain(&status.warnings).map(|line| format!("  ~ {line}")));
+    lines.extend(status.starved.iter().take(MAX_PROBLEMS_SHOWN).map(|line| format!("  ~ {line}")));
+    if status.starved.len() > MAX_PROBLEMS_SHOWN {
+        lines
+            .push(format!("  ~ and {} more are starved or stall", status.starved.len() - MAX_PROBLEMS_SHOWN));
+    }
+    lines.extend(status.warnings.iter().map(|line| format!("  ~ {line}")));
     lines.extend(status.single_points.iter().take(MAX_SINGLE_POINTS_SHOWN).map(|line| format!("  ~ {line}")));
     if status.single_points.len() > MAX_SINGLE_POINTS_SHOWN {
         lines.push(format!("  ~ nor that of {} more", status.single_points.len() - MAX_SINGLE_POINTS_SHOWN));
