@@ -47,3 +47,18 @@ It cost 25 processor-seconds for a GB of orders, where one pass over them costs 
 | Pages queued for so long that gateways asked other replicas too. A connection has a page of each of 256 buckets under way, which is two seconds of one core | 10 with one connection, 17 with two | One connection beside each gateway. At full size that queues for a quarter of a second |
 
 The second cause remains for any crowd of reports: once the stores' queues pass two thirds of a second, a third of the pages are read again elsewhere.
+
+## The whole trial, in small
+
+`benchmarks/fleet/history.steps` ran on the ten hosts with 4 million orders, at 300 commits a second.
+
+| step | result |
+|---|---|
+| Generating 4.3 GB | 34 s, for 3.6 GB on disk |
+| Healing | 44 s from the kill, of which 30 are the wait. About three quarters of the bytes on disk went as files. The sale ended before the copying began |
+| The audit and `verify` together | 52 s. Both passed, and all 25,511 acknowledged commits were found |
+
+Another run had 300 parts for 1.6 GB. Four were killed, part 0 among them, and so was a storage machine. The cluster opened after 38 s with every row, and `verify` waited for the repair and passed. A part took 55 MB of memory.
+Other commands begin by asking every node how it is. For 768 parts that would be nearly a million connections, so `generate` does not.
+
+**None of this has run on real machines.** The times for full size are estimates.

@@ -29,3 +29,12 @@ Now only the keys of the epoch that is being attached are withheld. The simulato
 At 3 TB a lost machine's ranges go to dozens of stores, and all borrow from the four stores that mirrored it. Each borrower had its own limit, so together they could fill those two machines' links. A store now lends at `--copy-rate` at most. At the default, four lenders give 17 GB in 45 s.
 
 A borrower may first ask the replica that it replaces. One late answer used to send the whole range by pages, which on a silent machine would be a third of them. It now takes two.
+
+## A dropped index kept everything from being lent
+
+The deletion of a range in a higher level made the lender decline, and a dropped table or index leaves one in every bucket. Healing then cost 14 s/GB. Those deletions now go into the overlay, if the lender's snapshot agrees with them, and it costs 2.2 (one run each, on 3 GB and on 1 GB).
+
+## A wrong answer that it uncovered
+
+The simulator saw a store show a row at an epoch before its attachment. The store had lacked the attached file, whose keys were empty, so it neither deleted nor flushed anything. It then borrowed those rows, and the engine's snapshot that served the earlier epochs had them too.
+A copy by gathered pages could have done the same, but only from 4 MB on, which the simulator does not reach there. Such a store now flushes first, as one that has the file does. The rows were of hidden storage, so no SQL could have seen them.

@@ -95,3 +95,27 @@ Once, on real processes, a load of 100 MB ran beside two continuous backups, of 
 3. Each load leaves up to 256 files in a store, and an idle store never merges them. Thousands of loads could use up its descriptors.
 4. A restore attaches each file by itself, at one or two flushes each, which is most of the cost at 0.3 GB. A load attaches sixteen at once.
 5. The sale beside a load has not been measured on an optimized build, nor with stores of gigabytes. Such a store may compact for longer than the 3 s that an attachment waits, and the files then miss the last level.
+
+## On an optimized build
+
+Each figure is one run on 3 GB, in processor-seconds for a GB, with the stores on a file system in memory. The quiet runs had eight cores to themselves. The busy ones shared four, on a host with a load of about 100.
+
+| job | aim | quiet | of which compaction | busy | of which compaction |
+|---|--:|--:|--:|--:|--:|
+| `bench load` | 50 | 39 | 7.0 | 82, on 1 GB | 39 |
+| `COPY` | 50 | 26 | 0.9 | 30 | 1.2 |
+| `import` | 50 | 46 | 5.2 | 80 | 21 |
+| `CREATE INDEX` | 15 | 14.7 | 0 | 14.1, on 1 GB | 0 |
+| `DELETE` of an eighth | 20 | **30** | 24 | | |
+| `restore` | 20 | 11 | 1.4 | | |
+| Healing, after an index was dropped | 6 | 14, by pages | | 2.2, on 1 GB, by [lent tables](lent-tables.md) | |
+
+Compaction is what varies. It is niced, so on busy cores it probably outlasts an attachment's wait, and the files then miss the last level. The `DELETE` misses its aim by the one rewrite of the store that is described above.
+
+## A load still stalls commits
+
+All three replicas stop at an attachment. Beside other writers, a `COPY` of 46 MB held up commits of other tables for 3.7 s, and stores lagged in steps of 3 s, which is the wait for compaction.
+A store now waits only 0.1 s if a later epoch writes a user's row. Reads then waited 0.4 s at most, in place of 2.5. **But commits still stopped, for 6 s,** in one run of eight loads.
+
+The guess, which was not checked, is that files which do not wait land in level 0, sixteen at a time. At 36 the engine counts as congested, no flush begins, and the next attachment waits for one.
+The builder should then ask its replicas whether they are congested before each commit, so that the load waits and not the stream. [A patch](patches/small-loads-as-rows.patch) would spare small loads the files altogether.
