@@ -40,6 +40,11 @@ The model found two mistakes:
 - **The index of orders was made hot in the restore's first second,** and left no room for the seats. Its growth had been measured over ten rounds, in nine of which it did not exist. A table must now have had rows for all ten.
 - **No decision was made during a restore at all.** Placement waited until every range had a known size, and one had always just been split. It now remembers each bucket's last complete measurement.
 
+Real processes found two more. Nine machines on loopback, three of them hot, were loaded with 300,000 past orders, with `--range-size 4`. The small tables were hot 19 s after the start.
+
+- **The edge crept on by one id in every round of a sale,** and each step cut and moved 256 empty ranges. A gateway probes a range at its first key, which at an edge names the next id. That looked like an empty table with reads. Probes no longer count.
+- **A table that was outgrowing the hot tier pushed out the seats,** a second before it left itself. Tables of over a quarter of the tier now come after all smaller ones.
+
 ## The new key
 
 | option | |
@@ -59,3 +64,22 @@ A refund learns its order from the seat, and holds a lock by then. So it goes st
 
 A fan's list of orders is a cold read. The cycle of 8 ms already batches those, and 7,900 packets a second leave a reading gateway far from its knee, so the cycle stays as it is.
 Readers use all three replicas of a cold range, and not only the third. A cold machine has one store, and 3,500 lists a second would nearly fill its thread.
+
+## Faults, on real processes
+
+Three gateways sold 100 a second for 24 s on those nine machines, on three cores of a host with a load of over 200. The relays of one machine were frozen for 2 s, one was killed, and then a cold store was.
+No request failed, all 2,600 acknowledged commits were found, and the audit and `verify` passed. 2,287 early rows were used, and 284 were looked up again. That is one run, whose load had been cut short before its index was built, so its latencies say nothing.
+
+## Starved stores
+
+On 99 real machines, a host that withheld 59% of its time still had a third of a calm one's traffic. A thread shuns such a machine for 3 s, and then needs 64 lookups there to find out again.
+A machine's own lateness followed its stolen time well: about 100 µs when calm, 700 at 30% and 2,500 at 60%. So placement now grades storage machines by that, in the topology, and gateways choose their homes by the grades.
+
+A starved machine of a trio then gets no reads, and one of the other two has all the writers. That may take it past its own knee, which only real machines can show. Ranges do not move off a starved machine, since its spells last from seconds to minutes.
+
+## What is left
+
+- **Routers still send every cut to every cold machine.** That is 6,100 packets a second in the model, and about twice that with acknowledgements. Early lookups could do with an older epoch, so cold stores could take longer strides. Only a refund needs the newest.
+- **A subscriber's idle cost is unchanged.**
+- **A whole table is hot or cold.** A hot event in a table of seats that is too large for the tier is spread over cold machines, as before.
+- **With fewer than three gateways there are no homes, and so no relays.**

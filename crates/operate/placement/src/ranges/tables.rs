@@ -80,7 +80,9 @@ impl Census {
 
     fn count_reads(&mut self, draft: &Draft) {
         let mut reads = BTreeMap::<TableId, f64>::new();
-        for (asked, weight) in draft.pieces.iter().flat_map(|piece| &piece.samples) {
+        // A probe reads the first key of a range. At an edge, that names a table which need not exist.
+        let samples = draft.pieces.iter().flat_map(|piece| &piece.samples);
+        for (asked, weight) in samples.filter(|(asked, _)| !asked.start.columns().is_empty()) {
             *reads.entry(asked.start.first_table()).or_default() += weight;
         }
         let busy = (BUSY_SHARE * reads.values().sum::<f64>()).max(draft.config.least_excess_reads as f64);
@@ -146,9 +148,13 @@ impl Census {
         // One that is there keeps its place against a rival of about its merit.
         let bonus = |table| if edges.tier_of(table) == Tier::Hot { 4.0 } else { 1.0 };
         let cost = |table| size(now, table) / (heat(table).reads + 1.0) / bonus(table);
-        order.sort_by(|one, other| cost(*one).total_cmp(&cost(*other)));
-
         let (capacity, stores) = hot_capacity(draft, now.values().sum());
+        // Or a table that is outgrowing the tier would push out the small ones just before it leaves.
+        let is_large = |table| size(now, table) > IDLE_SHARE * capacity;
+        order.sort_by(|&one, &other| {
+            is_large(one).cmp(&is_large(other)).then(cost(one).total_cmp(&cost(other)))
+        });
+
         let earned_each_round = draft.range_bytes * stores / f64::from(draft.config.rounds_until_cool);
         let (mut all_bytes, mut idle_bytes) = (0.0, 0.0);
         for table in order {

@@ -472,6 +472,10 @@ impl Fleet {
         let tables = Vec::from_iter(&self.tables);
         for _ in 0..samples {
             let key = match random.random::<f64>() / self.hot_share {
+                // A gateway's probe.
+                _ if !tables.is_empty() && random.random_ratio(1, 50) => {
+                    topology.ranges.pieces().choose(random).unwrap().0.start.clone()
+                }
                 _ if !tables.is_empty() => {
                     let (table, _) = tables.choose_weighted(random, |(_, table)| table.weight).unwrap();
                     row_at(random.random(), **table, random.random())

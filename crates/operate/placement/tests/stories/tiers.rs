@@ -91,6 +91,19 @@ fn a_table_that_outgrows_the_hot_machines_leaves_and_a_busy_one_earns_its_place(
 }
 
 #[test]
+fn the_edges_stand_while_gateways_probe_and_a_busy_table_fills_the_hot_machines() {
+    let mut fleet = small_fleet(&[(0.5, 0.0), (30.0, 1.0), (0.1, 10.0)]);
+    fleet.reads_per_second = 10_000.0;
+    fleet.run(40);
+    let edges = fleet.topology().tier_edges.clone();
+    fleet.run(10);
+    assert_eq!((&*tiers(&fleet), &fleet.topology().tier_edges), ("hch", &edges));
+    fleet.tables.get_mut(&id(2)).unwrap().bytes = 9.8 * GB;
+    fleet.run(20);
+    assert!(tiers(&fleet).starts_with('h'));
+}
+
+#[test]
 fn a_lost_machine_is_rebuilt_in_its_own_tier_if_that_has_another() {
     let mut fleet = Fleet::tiered(6, 2, 12);
     fill(&mut fleet, &shop(0.05));
