@@ -49,3 +49,17 @@ Slices and batches are of the second kind. And BBR, which these machines use, at
 - **A buyer's lookups go to about twelve storage machines,** where its homes are six. It leaves those that are starved.
 - **A journal's leader sends each follower two packets for a batch,** the entries and then word of its own sync. The second draws a bare acknowledgement, so the two are 45% of Raft's packets.
 - **Appends from gateways without a journal** land on the calmest buyers, at a packet each. One such machine had 6,100 packets a second to and from other gateways.
+
+## Processor time: nothing changed
+
+On 36 real machines, 76b9a580 had these single seconds, with the load generator and the tunnel on the same eight cores:
+
+| | busy | the gateway | the generator | journals | the switch | outside processes |
+|---|--:|--:|--:|--:|--:|--:|
+| 9,400 commits a second | 70% | 2.76 cores | 0.82 | 0.50 | 0.22 | 1.26 |
+| 66,000 reads a second | 40% | 2.04 | 0.77 | 0.05 | 0.18 | 0.19 |
+
+The aim is 9,400 commits or 92,000 reads under 65%. So commits just miss it. Reads would take 56% in proportion, but no gateway has been offered so many.
+
+A profile of 4b4d3a08 on one machine is flat. A buying gateway spends 66% in its own code, where no function but a future's `poll` passes 3%, and about 22% on going to sleep and waking others. A reading one spends 54% and 23%.
+That buyer's threads woke 24,000 times a second on the real machines, and each time waited 77 µs for their core. [Gathering](gathering-on-calm-gateways.md) makes fewer and busier gateways, which [are cheaper](fewer-and-fuller-threads.md). That was not measured.
