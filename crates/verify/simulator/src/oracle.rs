@@ -111,14 +111,20 @@ impl Oracle {
         self.order.journal_of.iter().filter(|(_, of)| **of == journal).map(|(node, _)| *node).collect()
     }
 
+    /// Applies what has been made public. The newest such cut, if it is new, has to be on the disks at `position`.
+    fn follow_order(&mut self, position: Option<Position>) {
+        self.to_find.extend(position.map(|position| (None, position)));
+        while let Some((epoch, entries)) = self.order.next_epoch(&self.trace) {
+            self.apply(epoch, &entries);
+        }
+    }
+
     pub fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
             Message::Replication(replication) => self.order.hear_replica(from, replication),
             Message::FromSequencer(message) => {
-                self.to_find.extend(self.order.hear_sequencer(message).map(|position| (None, position)));
-                while let Some((epoch, entries)) = self.order.next_epoch(&self.trace) {
-                    self.apply(epoch, &entries);
-                }
+                let position = self.order.hear_sequencer(message);
+                self.follow_order(position);
             }
             Message::ToChecker(ToChecker::Check(check)) => self.hear_check(to, check),
             Message::ToChecker(ToChecker::Ask {
@@ -133,6 +139,10 @@ impl Oracle {
             Message::BasedAppend(BasedAppend {
                 append: Append { entry: Some(entry), .. }, basis, ..
             }) => {
+                if basis.era == self.topology().era() {
+                    let position = self.order.publish_if_told(basis.epoch);
+                    self.follow_order(position);
+                }
                 assert!(
                     basis.era < self.topology().era() || basis.epoch <= self.newest_epoch(),
                     "false basis: {from} names {basis:?}, which has not been cut"

@@ -4,7 +4,7 @@
 use crate::trace::Trace;
 use bytes::Bytes;
 use protocol::message::append::Entry;
-use protocol::message::cut::{Cut, DigestedCut, FromSequencer};
+use protocol::message::cut::{Cut, DigestedCut, FromSequencer, Snapshot};
 use protocol::message::replication::{Body, Content, Raft, Replication, Transfer};
 use protocol::{Changes, Epoch, HashMap, JournalId, NodeId, Position, Topology};
 use sequencer::Stored;
@@ -32,6 +32,8 @@ pub struct Order {
     proposed: HashMap<Epoch, Vec<(Position, Arc<Cut>)>>,
     /// Every cut that has been made public, and those before them, by the epoch before.
     cuts: BTreeMap<Epoch, Arc<Cut>>,
+    /// Those that a replica has called committed in an answer about snapshots, before any had sent them to anybody.
+    told: BTreeMap<Epoch, Snapshot>,
     newest: Epoch,
     covered: BTreeMap<JournalId, Position>,
     /// The last position in each journal that a cut covers and that holds a transaction.
@@ -47,6 +49,7 @@ impl Order {
             logs: HashMap::default(),
             proposed: HashMap::default(),
             cuts: BTreeMap::new(),
+            told: BTreeMap::new(),
             newest: Epoch(0),
             covered: BTreeMap::new(),
             last_transactions: BTreeMap::new(),
@@ -108,8 +111,21 @@ impl Order {
             FromSequencer::CutsWithDigests { cuts, .. } => {
                 cuts.iter().filter_map(|it| self.publish(&it.cut)).max()
             }
+            FromSequencer::ReadIndex { reply, .. } if reply.committed.epoch > self.newest => {
+                self.told.retain(|epoch, _| *epoch > self.newest);
+                self.told.insert(reply.committed.epoch, reply.committed);
+                None
+            }
             _ => None,
         }
+    }
+
+    /// A replica that has just restarted has nobody to push cuts to, and may yet be the first to know of one. If its answer
+    /// has told of `epoch`, this makes that cut public, and returns where it is in the sequencer's log.
+    pub fn publish_if_told(&mut self, epoch: Epoch) -> Option<Position> {
+        let told = self.told.remove(&epoch).filter(|_| epoch > self.newest)?;
+        let (_, cut) = self.proposed.get(&epoch)?.iter().rfind(|(_, cut)| cut.snapshot() == told)?;
+        self.publish(&cut.clone())
     }
 
     /// A cut that is told to a router is committed, and so is all that leads up to it in the log.
