@@ -60,6 +60,8 @@ A refund learns its order from the seat, and holds a lock by then. So it goes st
 
 **At first only three keys in four went through the relay.** A forecast is trusted if it is right four times in five, and a sixth of all checkouts end after their first statement. So trust came and went. An early lookup costs the gateway no packet, so it is now made if it is of use more often than not.
 
+The scenario `tiers` checks this under faults. A row that is used without its checker's word, or with that word for the wrong epochs, fails two of its first six seeds.
+
 ## Readers
 
 A fan's list of orders is a cold read. The cycle of 8 ms already batches those, and 7,900 packets a second leave a reading gateway far from its knee, so the cycle stays as it is.
@@ -75,7 +77,7 @@ No request failed, all 2,600 acknowledged commits were found, and the audit and 
 On 99 real machines, a host that withheld 59% of its time still had a third of a calm one's traffic. A thread shuns such a machine for 3 s, and then needs 64 lookups there to find out again.
 A machine's own lateness followed its stolen time well: about 100 µs when calm, 700 at 30% and 2,500 at 60%. So placement now grades storage machines by that, in the topology, and gateways choose their homes by the grades.
 
-A starved machine of a trio then gets no reads, and one of the other two has all the writers. That may take it past its own knee, which only real machines can show. Ranges do not move off a starved machine, since its spells last from seconds to minutes.
+A starved machine of a trio then gets no reads, and one of the other two has all the writers. That may take it past its own knee, which only real machines can show. **Its gain has not been measured.** Ranges do not move off a starved machine, since its spells last from seconds to minutes.
 
 ## What is left
 

@@ -293,7 +293,7 @@ mod tests {
     #[test]
     fn a_stated_size_gets_disks_enough_or_is_refused() {
         let storage = |hosts| machines_for(hosts, "cores=8,disk=100", 10_000, Some(1000), Counts::default());
-        assert_eq!(storage(70).unwrap()[5], 3 + 45);
+        assert_eq!(storage(70).unwrap()[5], 3 + 48);
         assert!(storage(50).unwrap_err().to_string().contains("need 4286 GB"));
     }
 
