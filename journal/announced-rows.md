@@ -53,11 +53,12 @@ On real processes, with 1,000 tables, two gateways and no cache, one gateway mad
 
 The rest of that read is the thread building a catalog from its rows, which still grows with their number.
 
-`transfers_in_order_are_no_slower_if_the_credit_is_a_delta` failed in two builds with this change, and passed once changes to the locks had been merged. It has nothing to do with schemas, and flips with a shift of timing.
-When it fails, all eight clients stand still for 200 ms, some six times. We take it that a cycle of hints runs through a waiter that holds nothing, and so passes chains on only every 100 ms. That is not mended.
+`transfers_in_order_are_no_slower_if_the_credit_is_a_delta` failed in two builds with this change, passed after one merge, and failed after the next. It has nothing to do with schemas, and flips with a shift of timing.
+When it fails, all eight clients stand still for 200 ms, some six times. We take it that a cycle of hints runs through a waiter that holds nothing, and so passes chains on only every 100 ms.
 
 ## Not done
 
 - **The author's own work still grows with the catalog.** In a profile of 1,720 statements like those of a dump, a gateway spent 16% in building each new catalog from its rows, and 26% in `publish`.
   The rest is flat: a dozen passes over all objects, of 2 to 7% each. A change also touches 256 keys for each table, which costs the other roles 7 to 25 ms together.
+  Beside another database's 2,000 tables, `CREATE TABLE` still takes 4 to 6 times the gateways' processor time, so that known issue stays.
 - **`CREATE INDEX CONCURRENTLY` still fails the writers in flight,** at the default level. [Checkouts come first](checkouts-come-first.md#not-done) has a design.

@@ -69,7 +69,7 @@ The first guess was the sample that such a join's plan takes. It did not reprodu
 
 ## At its size
 
-`sale.py --seconds 8 --rows 600000` on eight quiet cores, optimised, at 2,160 commits a second, in one run. The other 24 cores were overloaded, and shared the disk. This is before the two changes below.
+`sale.py --seconds 8 --rows 600000` on eight quiet cores, optimised, at 2,160 commits a second, in one run. The other 24 cores were overloaded, and shared the disk. This is before the rests were bounded, and before the change below.
 
 | beside | commits' p99, reads' p99, ms | its time idle, and in the sale, s |
 |---|--:|--:|
@@ -89,6 +89,25 @@ No checkout failed, but 39 beside the index build and 65 beside the changes of s
 
 **The totals' first waves.** A wave of 256 scans with a condition has storage look at up to 524,000 rows, before the statement counts as long. A thread now remembers what each kind of wave has cost, and beside clients divides one of over 10 ms.
 Unoptimised, at 1,490 commits a second, the totals then gave 45 and 23 ms against 39 and 11 alone. So the reads' p99 rose by 2.1 times where it had risen by 15. To divide every wave would have cost each scan of a small table a round trip.
+
+With both changes, optimised, at 2,210 commits a second, in one run:
+
+| beside | commits' p99, reads' p99, ms |
+|---|--:|
+| Nothing | 29, 8.3 |
+| 20 totals | 31, 8.6 |
+| 20 scans | 34, 8.8 |
+| A load | 44, 6.6 |
+| A consumer | 41, 17.3 |
+
+## A load beside a few clients, which is not mended
+
+On eight idle cores, a `COPY` of 46 MB took 32 to 66 s beside about 300 statements a second, where 0.4.1 took a second. That is what the least share gives.
+We took it that the usual time of an idle cluster is so short that any work makes it late. So the margin is now the time between two answers, up to 5 ms.
+**That did not help:** 45 s against 55 unoptimised, and 66 s optimised on three busy cores. The margin stays, but has shown no gain.
+
+The next guess is untested. Two of those clients call `pg_sleep(0.1)`, so a window's mean swings by several times with no long work at all. The usual mean follows the calm windows, and one late window in 15 undoes the growth of the others.
+Lateness would then have to allow for the usual spread too. In the last of those runs, a commit of one row of 300 KB also waited 1.3 s, since a large commit's wait has no bound.
 
 ## A pause at a payment provider
 

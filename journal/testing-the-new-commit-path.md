@@ -53,7 +53,7 @@ The first build has no head starts, loads through files or warm standbys, and it
 
 **The third record** is of all that was merged, but for the later fix of `SKIP LOCKED`. No commit was lost, and no answer was wrong. Three reads gave the right rows after 6.8, 5.9 and 2.6 s.
 The first two were in a rolling restart, with the cores 97% busy, and the third was at a machine that was losing packets. All three, and the slow read of the second record, were joins of eight rows by key. No other single read took 2 s.
-**The cause was not found.** One guess is that they were taken for long work, whose wait for a step has no deadline. The first record had that pacing too, with the cores 69% busy, and held.
+They were most likely taken for long work, whose wait for a step had no deadline. That has since been [reproduced and mended](checkouts-come-first.md#rests-in-proportion). The first record had that pacing too, with the cores 69% busy, and held.
 
 On that build the tests of a repeated migration and of a forgotten cut hold too.
 
