@@ -42,7 +42,7 @@ const MOST_REQUESTS: usize = 8;
 /// A range is large once this share of a file's bytes have been copied of it.
 const LARGE_RANGE_SHARE: usize = 32;
 /// Small rows cost more processor than disk. So the throttle takes each to be at least this large, unless it goes to a file.
-const LEAST_ROW_BYTES: u64 = 64;
+pub const LEAST_ROW_BYTES: u64 = 64;
 /// A peer takes this many times as long to make a loan as to read a page.
 const LOAN_TIMEOUT_FACTOR: u32 = 4;
 /// How long borrowed tables wait for a compaction to end, which would keep them from the last level.

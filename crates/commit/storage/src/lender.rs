@@ -6,6 +6,7 @@
 //! Invariant: a row of a [`Loan`] is right, unless the change log names its key after `after` and by `through`.
 
 use crate::Config;
+use crate::copier::LEAST_ROW_BYTES;
 use crate::engine::{Effort, Engine, Lent, Result, Scratch};
 use crate::reader::Asker;
 use crate::record::Record;
@@ -56,7 +57,9 @@ pub struct Lender {
 impl Lender {
     pub fn new(config: &Config) -> Lender {
         Lender {
-            loan_bytes: config.copy_file_bytes as u64 / 2,
+            // A loan takes more round trips than a page does, so it must not bring less.
+            loan_bytes: (config.copy_file_bytes as u64 / 2)
+                .max((config.page_rows as u64 * LEAST_ROW_BYTES).min(config.page_bytes as u64)),
             piece_bytes: (2 * config.page_bytes).min(limits::BYTES_PER_TURN),
             throttle: TokenBucket::new(config.copy_bytes_per_second),
             wanted: VecDeque::new(),

@@ -11,6 +11,8 @@ use storage::memory::Disk;
 fn borrowing(bytes_per_second: u64) -> (World, [Disk; 4]) {
     let (mut world, disks) = stocked();
     (world.config.copy_file_bytes, world.config.copy_bytes_per_second) = (200, bytes_per_second);
+    // No loan is smaller than a page.
+    world.config.page_rows = 1;
     for (number, disk) in (0..).zip(&disks) {
         disk.lend_tables();
         world.stop(number);
