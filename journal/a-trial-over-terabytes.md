@@ -61,4 +61,6 @@ The second cause remains for any crowd of reports: once the stores' queues pass 
 Another run had 300 parts for 1.6 GB. Four were killed, part 0 among them, and so was a storage machine. The cluster opened after 38 s with every row, and `verify` waited for the repair and passed. A part took 55 MB of memory.
 Other commands begin by asking every node how it is. For 768 parts that would be nearly a million connections, so `generate` does not.
 
-**None of this has run on real machines.** The times for full size are estimates.
+On real machines the rehearsal then passed with 108 GB: generating took 145 s, healing 92 s from the kill, the audit 114 s, and `verify` 246 s beside it. That `verify` took four times the estimate above, which is not explained.
+
+**Two parts took over one span at the same moment,** in a run of the suite, and neither got further for two minutes. The likely cause is that each attached again, and so spoiled the other's claim, before that one's rows were safe. A run that has been overtaken now waits for its rival.

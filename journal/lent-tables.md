@@ -38,3 +38,7 @@ The deletion of a range in a higher level made the lender decline, and a dropped
 
 The simulator saw a store show a row at an epoch before its attachment. The store had lacked the attached file, whose keys were empty, so it neither deleted nor flushed anything. It then borrowed those rows, and the engine's snapshot that served the earlier epochs had them too.
 A copy by gathered pages could have done the same, but only from 4 MB on, which the simulator does not reach there. Such a store now flushes first, as one that has the file does. The rows were of hidden storage, so no SQL could have seen them.
+
+## Loans of one row
+
+A simulated store was still copying after 39 s. It had taken 740 loans of 41 bytes each, since the simulator draws tiny sizes for files, and each loan takes several round trips and an epoch. A loan is now at least as large as a page. Real sizes were never near that.

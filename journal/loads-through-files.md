@@ -117,5 +117,5 @@ Compaction is what varies. It is niced, so on busy cores it probably outlasts an
 All three replicas stop at an attachment. Beside other writers, a `COPY` of 46 MB held up commits of other tables for 3.7 s, and stores lagged in steps of 3 s, which is the wait for compaction.
 A store now waits only 0.1 s if a later epoch writes a user's row. Reads then waited 0.4 s at most, in place of 2.5. **But commits still stopped, for 6 s,** in one run of eight loads.
 
-The guess, which was not checked, is that files which do not wait land in level 0, sixteen at a time. At 36 the engine counts as congested, no flush begins, and the next attachment waits for one.
+Another run stayed under a second. In it level 0 reached 40 to 52 files four times, since files that do not wait land there, sixteen at a time. That is the likely cause. At 36 the engine counts as congested, no flush begins, and the next attachment waits for one.
 The builder should then ask its replicas whether they are congested before each commit, so that the load waits and not the stream. [A patch](patches/small-loads-as-rows.patch) would spare small loads the files altogether.

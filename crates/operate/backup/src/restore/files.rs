@@ -8,13 +8,16 @@
 use super::{Cursor, RUN_BYTES, Span, is_restored};
 use crate::cluster::persist;
 use crate::format::Rows;
-use crate::take::mark;
+use crate::take::{POLL_INTERVAL, mark};
 use anyhow::Result;
 use bytes::Bytes;
 use protocol::{Attachment, Epoch, Key, KeyRange, Node};
 use std::time::Duration;
 use storage::engine::{self, SortedFile};
 use transaction::{Database, Error, FileSender, Isolation};
+
+/// For how long a run that has been overtaken waits for its rival, who may have died.
+const RIVALS_TIME: Duration = Duration::from_secs(30);
 
 /// The rows of some keys of one bucket, in order. It gives the same rows whenever it is opened.
 pub(crate) trait Source {
@@ -58,7 +61,7 @@ impl<F: SortedFile> Builder<F> {
             let Some(epoch) = attach(database, span, &cursor, &attachment).await? else { return Ok(false) };
             let is_safe = persist(database, async || database.is_attached_safely(&keys, epoch).await).await?;
             if !is_safe || !advance(database, span, &attachment).await? {
-                return Ok(false);
+                return give_way(database, span, &cursor, &attachment).await.map(|()| false);
             }
             cursor = keys.end;
         }
@@ -137,6 +140,18 @@ pub(super) async fn advance(database: &Database, span: &Span, attachment: &Attac
         transaction.commit().await.map(|_| true)
     };
     persist(database, commit).await
+}
+
+/// Waits while another run has the last claim at `next`. To attach again would spoil that claim, and so on in turn for ever.
+async fn give_way(database: &Database, span: &Span, next: &Key, own: &Attachment) -> Result<()> {
+    let (until, own) = (database.now() + RIVALS_TIME, Some(own.key()));
+    let look = async || Cursor::read(&database.begin(Isolation::Snapshot), span).await;
+    while database.now() < until
+        && persist(database, look).await?.is_some_and(|it| it.next == *next && it.claim != own)
+    {
+        database.sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
