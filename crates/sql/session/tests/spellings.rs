@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select};
 use session::Formats;
 use simulator::{Cluster, Dice};
 
@@ -238,11 +238,21 @@ fn a_pipelines_inserts_draw_their_ids_in_one_round_trip() {
     let (connection, dice) = (shop.threads[0].neighbour(), Dice::new(2));
     let mut buyer = Buyer { connection, dice, transcript: Transcript::default() };
     shop.world.ask(&mut buyer.connection, "SET ledgerline.trace = on");
-    for _ in 0..10 {
-        shop.world.cluster.block_on(buyer.check_out(Spelling::Serial)).unwrap();
-        let traces = std::mem::take(&mut buyer.transcript).lines;
-        assert_eq!(traces.iter().filter(|it| it.contains("the sequence's owner")).count(), 1, "{traces:?}");
-    }
+    let checkouts = async {
+        buyer.connection.wait(200).await;
+        for _ in 0..10 {
+            buyer.check_out(Spelling::Serial).await.unwrap();
+            let traces = std::mem::take(&mut buyer.transcript).lines;
+            assert_eq!(
+                traces.iter().filter(|it| it.contains("the sequence's owner")).count(),
+                1,
+                "{traces:?}"
+            );
+        }
+    };
+    // A gateway keeps the owners supplied in the background.
+    let restock = shop.threads[0].engine.clone().tidy();
+    shop.world.cluster.block_on(select(Box::pin(checkouts), Box::pin(restock)));
     let gaps = "SELECT (SELECT max(id) - count(*) FROM tickets), (SELECT max(id) - count(*) FROM receipts)";
     assert_eq!(shop.world.ask(&mut shop.owner, gaps), "0 | 0", "a lone client has left gaps");
 }
