@@ -36,3 +36,4 @@ The three were measured only together. `waiters_whose_forecasts_name_dropped_tab
 
 - Transfers stood still for 175 ms at a time, behind the forecast of a transaction that was itself waiting. The first change above ended that too.
 - A delta waited at its commit behind a waiter that held nothing, which waited for a sharer, which waited for the delta's transaction. Such a waiter looks only every 800 ms, so the cycle lasted 1.4 s. The delta now passes waiters after 50 ms.
+- A transaction that ran again went back to queue for the row of an earlier delta, and kept its place at the row that it had asked for first. It counted as holding nothing, so it looked only after 800 ms, while that place closed a cycle. Such a place now counts as held. Letting more deltas pass waiters, or sooner, changed nothing there.

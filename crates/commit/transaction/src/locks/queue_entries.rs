@@ -372,6 +372,11 @@ impl QueueEntries {
         self.held_of_system
     }
 
+    /// Whether it stands in no other queues than those of `keys`.
+    pub fn are_only_at(&self, keys: &[&Key]) -> bool {
+        keys.iter().filter(|key| self.by_key.contains_key(**key)).count() >= self.by_key.len()
+    }
+
     /// How often it has been told that the row changed while it waited.
     pub fn changes_seen(&self, key: &Key) -> u8 {
         self.by_key.get(key).map_or(0, |entry| entry.changes_seen)

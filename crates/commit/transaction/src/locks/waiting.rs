@@ -273,7 +273,12 @@ impl Transaction {
             _ => WaitLimit::UntilGranted,
         };
         let has_presence = self.state().queue_entries.presence.is_some();
-        let holds_nothing = self.state().queue_entries.held() == 0 && !has_presence;
+        // One that goes back to queue for its deltas may have come to the head of another queue, and not have looked.
+        let has_other_places = {
+            let state = self.state();
+            state.writes.has_deltas() && !state.queue_entries.are_only_at(keys)
+        };
+        let holds_nothing = self.state().queue_entries.held() == 0 && !has_presence && !has_other_places;
         let follows_deltas =
             !holds_nothing && (self.state().writes.has_deltas() || is_child_at_commit(keys[0], statement));
         let mut lock_wait = LockWait {
