@@ -77,7 +77,16 @@ No request failed, all 2,600 acknowledged commits were found, and the audit and 
 On 99 real machines, a host that withheld 59% of its time still had a third of a calm one's traffic. A thread shuns such a machine for 3 s, and then needs 64 lookups there to find out again.
 A machine's own lateness followed its stolen time well: about 100 µs when calm, 700 at 30% and 2,500 at 60%. So placement now grades storage machines by that, in the topology, and gateways choose their homes by the grades.
 
-A starved machine of a trio then gets no reads, and one of the other two has all the writers. That may take it past its own knee, which only real machines can show. **Its gain has not been measured.** Ranges do not move off a starved machine, since its spells last from seconds to minutes.
+A starved machine of a trio then gets no reads, and one of the other two has all the writers. That may take it past its own knee, which only real machines can show. Ranges do not move off a starved machine, since its spells last from seconds to minutes.
+
+**In the simulator it gains little.** This is `contention --ordinary-role --gateways 16 --buyers 8 --rate 50000 --reads 100000 --scale 100 --threads 1 --stores 36 --seconds 8 --bad-day --placement --starved-roles storage`, with seeds 1 and 2. `--starving-percent 1000` turns the grades off.
+
+| | commit p50, ms | commit p99 | refusal p99 | read p99 | lookups for each commit |
+|---|---|---|---|---|---|
+| Without grades | 24.9, 25.8 | 55.7, 63.1 | 40.1, 44.2 | 44.9, 40.8 | 8.41, 8.38 |
+| With them | 24.4, 25.2 | 51.4, 62.1 | 38.3, 45.6 | 44.7, 41.5 | 8.04, 8.14 |
+
+Only the 3 to 4% fewer lookups are clear of the seeds' spread. The runs are short beside the two seconds that a grade takes, and only hosts that withhold over 37% get one there.
 
 ## What is left
 
