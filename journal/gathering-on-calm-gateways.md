@@ -46,6 +46,12 @@ The model lacks the penalties for waits and probes, which is why the recorded ru
 **Our guess was wrong: speed hardly matters.** On 36 machines we had seen a gateway keep its buyers for three seconds after its host turned bad, and had designed a reflex that read stolen time twenty times a second.
 But a faster ranking only swaps one middling machine for another. What gains is to use fewer machines, so the gain is bounded by their room. **Spare gateways are what buys a tail on such a day.**
 
+## On real processes
+
+Eight gateways in network namespaces sold 100 commits a second, three of them for buyers. Two reading ones were then stopped for 4 ms in every 16. Their weights were 54 and 56 after about 2 s, and nil after 4.
+The buyers' pool shrank from 3 gateways to 2.25. That is one run, and the probes may have had a part in it.
+A first try with sixteen gateways and a lightly optimized build overloaded its eight cores, so that most requests timed out. No gateway had room there, and none gathered.
+
 ## The limits
 
 The team gives up 40% of its weight at most, and the writers' pool a quarter of what is left. Neither goes beyond a mean fullness of 65%. A buying gateway was 52 to 75% full at 5,500 commits a second, and 77% at 9,400 on a calmer day.

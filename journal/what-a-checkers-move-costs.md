@@ -2,7 +2,7 @@
 
 **The problem.** On 36 real machines, three quarters of the `COMMIT`s that took over 50 ms fell in 15 of 70 seconds, on all gateways at once.
 **The decision.** A checker that loses keys sends their locks, and sums up their history only in its next turn.
-**The number.** Its heir had waited 36 to 45 ms for the locks, nearly all of it for the summary.
+**The number.** Its heir had waited 36 to 45 ms for the locks, apparently for the summary. The move was not timed again after the change.
 
 ## How we knew
 
