@@ -164,6 +164,23 @@ fn two_runs_of_one_bucket_both_end() {
     assert_eq!(cluster.block_on(read_now(&database)), rows());
 }
 
+/// Each can attach again before the other's rows are safe.
+#[test]
+fn two_runs_of_one_bucket_both_end_on_slow_disks() {
+    let (mut cluster, database, replicas) = closed();
+    let other = cluster.add_gateway();
+    let mut loading = pin!(join(load(&database), load(&other)));
+    for is_held in [true, false].into_iter().cycle() {
+        replicas.iter().for_each(|node| cluster.rows_of(*node).hold_flushes(is_held));
+        let sleep = pin!(database.sleep(Duration::from_millis(if is_held { 1_000 } else { 2 })));
+        if let Either::Left(_) = cluster.block_on(select(loading.as_mut(), sleep)) {
+            break;
+        }
+    }
+    replicas.iter().for_each(|node| cluster.rows_of(*node).hold_flushes(false));
+    assert_eq!(cluster.block_on(read_now(&database)), rows());
+}
+
 /// Strikes at one moment after another, until the load has ended before that.
 fn at_every_moment(fault: impl Fn(&mut Cluster, &[NodeId])) {
     for moment in (0..).step_by(7) {
