@@ -63,4 +63,4 @@ Other commands begin by asking every node how it is. For 768 parts that would be
 
 On real machines the rehearsal then passed with 108 GB: generating took 145 s, healing 92 s from the kill, the audit 114 s, and `verify` 246 s beside it. That `verify` took four times the estimate above, which is not explained.
 
-**Two parts took over one span at the same moment,** in a run of the suite, and neither got further for two minutes. The likely cause is that each attached again, and so spoiled the other's claim, before that one's rows were safe. A run that has been overtaken now waits for its rival.
+**Two parts took over one span at the same moment,** in a run of the suite, and neither got further for two minutes. Each attached again, and so spoiled the other's claim, before that one's rows were safe. A test with slow disks fails with the same words. A run that has been overtaken now waits for its rival.
