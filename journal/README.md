@@ -71,6 +71,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Failed runs of 0.5](failed-runs-of-0.5.md): each run of the suite or the drill that failed, and why
 - [Built, and not yet merged](built-and-not-merged.md): the patches that wait, if any do
 - [Testing the new commit path](testing-the-new-commit-path.md): what an independent reader found in passes, head starts, groups and files, and records under faults
+- [Checking every new promise](checking-every-new-promise.md): the recorder's new clients, eight mutants that survived, and a load that stops other commits
 - [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 
 ## The fixes since 0.3
