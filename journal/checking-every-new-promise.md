@@ -25,7 +25,7 @@ If loads come to take files only from a larger size on, `pallets` must grow with
 ## The runs
 
 No acknowledged commit was lost, and no answer was wrong. **Every run with `pallets` failed, by delays and needless 40001s.**
-Each was made once, with its data in memory, on eight cores that nothing else used and that were 87 to 100% busy. Only runs 192 and 201 shared their cores with builds. Two earlier starts failed on names that the new tables shared with old ones.
+Each was made once, with its data in memory, on eight cores that nothing else used and that were 78 to 100% busy. Only runs 192 and 201 shared their cores with builds. Two earlier starts failed on names that the new tables shared with old ones.
 
 | run | commit | `check …` | seed | faults | operations | broken |
 |--:|---|---|--:|--:|--:|---|
@@ -39,6 +39,7 @@ Each was made once, with its data in memory, on eight cores that nothing else us
 | 199 | the same | `groups`, with those options | 553839597 | 16 | 58,830 | None. At least 41 commits were shared |
 | 200 | c25561f2 | `--seconds 150` | 511478645 | 16 | 218,547 | B6, by one read (au). No gap passed 0.5 s |
 | 201 | 01a3e99e, unoptimized | as run 199 | 292944774 | 17 | 103,071 | B6, by one read (au). At least 67 commits were shared |
+| 202 | c25561f2 | `--model --only calm --seconds 10` | 937793920 | 1 | 103,334 | None |
 
 - **aq. Open.** Stores fall behind while they attach a load's files. In run 197 no commit got through for 10.6 s with no fault, a store was catching up for 90 s, and no import finished. No control without `pallets` was run for that course.
   [A reproduction](../tests/bugs/checkouts/a_load_through_files_stops_no_other_statement.py) shows it on idle cores.
@@ -47,7 +48,7 @@ Each was made once, with its data in memory, on eight cores that nothing else us
 - **at. The recorder was wrong.** A new client used a closed connection and ended its process, so the commits that it had under way were counted as strangers'. Apart from those, reads took up to 14.7 s, and one gap 1.00 s.
 - **au. Not traced.** A read of six tables at an old snapshot, which takes over 1,000 rows, got its answer after 2.28 s in run 200. In run 201 one had none after 2.32 s, when its connection was lost.
 
-`--plant` found all 45 new breaches in run 195. The older ones were not planted again, since run 197 has no import to plant them in.
+`--plant` found all 45 new breaches in run 195. The older ones were not planted again, since run 197 has no import to plant them in. The other courses have not been run with the new clients.
 
 ## What was found
 
