@@ -242,7 +242,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The wide run](the-wide-run.md): what sets the p99 with 48 journals and 300 subscribers
 - [The full attempt](the-full-attempt.md): what holds on 60 and on 99 machines, through faults and the rush
 - [Small trials for 0.5](small-trials-for-0.5.md): whether waits fall with fewer peers, and the rehearsal of a large load
-- [Where the time goes](where-the-time-goes.md): the target on 99 machines, beside what the hardware allows
+- [Where the time goes](where-the-time-goes.md): the target on 99 and 124 machines, beside what the hardware allows
 - [A thousand machines](a-thousand-machines.md): the promises through faults at the width that the brief names
 - [Fewer and fuller threads](fewer-and-fuller-threads.md): what larger batches and shared cores save a gateway, and what they cost
 - [Room at the checkers](room-at-the-checkers.md): more partitions, and shorter holds of contested rows

@@ -72,3 +72,17 @@ This and the last trial took 47 core-hours together.
 **So the rehearsal has not passed.** Its healing was not seen to end, and `verify` did not. It must be repeated before a terabyte is loaded, with time for both.
 
 The stock came from a backup of 42 MB, which was copied to every machine. That of the real trial, with 6,000 events, would be 2.2 GB, so its seats need another way in.
+
+## The second rehearsal passed
+
+dc7e8b54 ran `history.steps` on eleven machines as above, over 108 GB, for 10 core-hours. It had no tiers of storage yet.
+
+| step | result |
+|---|---|
+| Generating the stock and the history | 145 s, for 87.7 GB on disk. Storage's cores were over 80% busy, and the first half of the machines ended 6 s before the last |
+| `peak` at 3,000 a second for 40 s, with pausing journals and a frozen subscriber | The p99s were 63, 33 and 27 ms |
+| The same for 20 s, with each list opening an old order | **109,** 70 and 53 ms |
+| A storage machine is killed during a sale of 40 s | The p99s were **143,** 78 and 68 ms. It was healed 92 s after the kill, nine tenths of it as files, and mostly after the sale had ended. The tightest disk had 2.7 GB left |
+| Finding the orders | All were there |
+| The audit | Clean, after 114 s |
+| `verify`, beside the audit | All 90 ranges agreed after 246 s. For over a minute it waited for two stores |

@@ -97,3 +97,71 @@ Stolen time wanders. Between one minute and a later one, the hosts' shares corre
 ## The questions for a second run
 
 Does the target hold once work keeps off starved hosts, with a quarter more machines to make room for that? If not, what rate does, and what do the faults and the rush cost there? The first run's 99 machines had no such room.
+
+## The second run, on another bad day
+
+**No rate held 100 ms, and a storage stall at a high rate collapses the cluster for as long as the load stays.** Nothing was lost.
+
+The build was c25561f2, unpatched, with default settings. `plan --rate 150000` laid out 124 machines of 8 cores, taken as they came, of which we named seven for checkers. That gave 81 gateways, with 32 buyers.
+The rest was as in the first run, and it took 438 core-hours. Each row is one round, in this order.
+
+| offered | seconds | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 | echo p50 / p99 | withheld: median, worst host |
+|--:|--:|--:|--:|---|--:|--:|---|---|
+| [80,000](../benchmarks/results/124-80000.json) | 12 | 75,403 | 799,806 | 51 / 121 | 108 | 103 | 4.0 / 31 | 16%, 52% |
+| 120,000 | 12 | 109,668 | 1,199,607 | 57 / 150 | 158 | 117 | 3.9 / 33 | 14%, 49% |
+| [165,000](../benchmarks/results/124-165000.json) | 12 | 142,047 | 1,652,655 | 72 / 265 | 343 | 147 | 3.9 / 29 | 12%, 53% |
+| 50,000, with 20 buyers | 12 | 48,426 | 499,103 | 38 / 116 | 93 | 77 | 3.8 / 36 | 16%, 61% |
+| 80,000, with 20 buyers | 12 | 75,676 | 799,496 | 45 / 144 | 127 | 93 | | |
+| [175,000](../benchmarks/results/124-collapse.json) | 120 | 82,256 | 1,748,814 | 10,035 / 20,070 | 17,121 | 338 | 4.6 / 40 | 12%, 52% |
+| [110,000, with faults and the recorder](../benchmarks/results/124-faults-110000.json) | 90 | 39,937 | 1,099,968 | 10,035 / 20,070 | 18,514 | 239 | 4.8 / 51 | 15%, 65% |
+| 60,000, with a slot, and one part missing | 10 | 57,402 | 600,088 | 53 / 145 | 119 | 120 | | |
+| [30,000, with 20 buyers, faults and the recorder](../benchmarks/results/124-faults-30000.json) | 65 | 29,334 | 300,058 | 46 / 131 | 108 | 90 | 4.2 / 38 | 16%, 64% |
+| da644a2b, 50,000 | 12 | 45,786 | 500,159 | 127 / 298 | 264 | 101 | 4.4 / 85 | 17%, 68% |
+| [da644a2b, 80,000](../benchmarks/results/124-da644a2b.json) | 12 | 70,216 | 799,220 | 130 / 306 | 325 | 88 | 4.6 / 79 | 15%, 67% |
+| da644a2b, 120,000 | 12 | 101,034 | 1,199,990 | 141 / 341 | 392 | 104 | 4.6 / 74 | 14%, 64% |
+
+Every acknowledged commit was found. The audit of 24.2 million orders was clean, and all 547 ranges agreed. Both came before the last row of the new build.
+da644a2b ran last, with `--pin --gateway-cache 0 --beat 0`. Its echo was much worse, three of its 81 parts never began, and its small stock ran low. So its rows show only that commits took over twice as long, and reads no longer.
+The second run also had more machines than the first, and a better echo, so the gain between them is not the changes' alone.
+
+### Against the limit, at 165,000
+
+| | measured | limit | ratio | the first run, at 165,000 |
+|---|--:|--:|--:|--:|
+| A typical commit, ms | 72 | 20 | 3.7 | 92 |
+| The slowest 1% of commits begin at | 265 | 76 | 3.5 | 589 |
+| The slowest 1% of reads begin at | 147 | 47 | 3.1 | 2,376 |
+| Processor time for a commit, in the database's processes, µs | 1,789 | 310 | 5.8 | |
+
+| phase | half done, s | 90% | last | computing | kernel | disk | withheld | idle | why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Starting | 6 | 6 | 8 | 3% | 5% | 0% | 3% | 88% | The leading host waits for health |
+| Loading 280 million rows | 106 | 123 | 136 | 8% | 8% | 0% | 7% | 77% | Hosts that withheld a fifth, and then the one that analyzes |
+| Three rounds, and finding their orders | 104 | 105 | 105 | 13% | 15% | 0% | 13% | 59% | All end together |
+
+| hosts of | count | computing | kernel | disk | withheld | idle | packets/s, mean and most |
+|---|--:|--:|--:|--:|--:|--:|---|
+| gateways, with the load generators | 81 | 22% | 21% | 0% | 14% | 43% | 11,164 and 26,839 |
+| storage | 18 | 33% | 22% | 0% | 16% | 29% | 21,415 and 26,493 |
+| checkers | 7 | 23% | 16% | 0% | 13% | 48% | 18,044 and 24,816 |
+| journals' followers | 6 | 7% | 20% | 5% | 10% | 58% | 13,589 and 14,613 |
+| the sequencer | 6 | 4% | 17% | 0% | 16% | 62% | 17,657 and 33,522 |
+| routers | 6 | 10% | 20% | 0% | 11% | 60% | 25,423 and 30,613 |
+
+The mean waits were 18.0 ms for a lookup, 19.9 for a lock, 14.6 for a snapshot and 21.1 for a verdict. Stores now wait 1.1 ms for the stream, and the most starved gateways and stores get almost nothing.
+But storage is now the fullest role. Gathering work on its calmer machines took two of them to 70% busy at only 80,000 a second.
+
+### What stands in the way
+
+1. **The collapse.** At 175,000 the cluster made about 147,000 a second for 50 s. Then lookups took 52 ms for a moment, and it never recovered. At 110,000 a storage machine's loss of power did the same within two seconds.
+   Over the first of those runs, checkers' threads took 452,000 requests a second for 82,000 commits. Their input waited in the switch, at the worst hosts 1.1 s for requests and 2.3 s for the stream. Placement then began hand-overs and gave them up.
+2. **A verdict takes 20 ms, even at half the rate.** That is five echoes, for four hops. All six of the sequencer's hosts withheld about a fifth, so spares could not help.
+3. **The hosts.** Four echoes in a row took 76 ms at the p99, which leaves 24 for syncs, work and the queue for seats. [At such round trips the contested seats are nearly always held](the-hold-of-a-seat.md).
+
+### Faults, and the rush
+
+At 30,000 a second a storage machine lost power, a checkers' machine was cut off for 8 s, and the sequencer's leader was killed. No request failed, and the recorder found no promise broken in 67,303 operations. Its longest gap was 0.8 s.
+The worst seconds after the three had p99s of 865, 430 and 138 ms. Recovery within 5 s cannot be judged, since over half of all seconds were above 100 ms.
+**At 110,000 the recorder gave no verdict** within its 200 s, probably because its consumer had minutes of the sale to read.
+
+[The rush](../benchmarks/results/124-rush.json) sold exactly 50,000 seats while a consumer caught up. **The p99 of a fan's answer was 440 ms.** We ran it without `--steer`, so hosts that withheld 60% had their full share. The consumer read 9 MB a second, and had not caught up by the end.
