@@ -2,7 +2,7 @@
 
 **The problem.** A buying gateway's machine had 26,000 to 31,000 packets a second, and a router's 30,000, where waits double at about 35,000. Nobody had counted them by peer, or counted TCP's bare acknowledgements at all.
 **The decision.** The fleet's sampler reads the kernel's counts for each connection. Three kinds of packets served nobody, and are gone: probes of strange journals, the stream of a table that nobody read, and the balancer's handshakes.
-**The number.** By that count they were about 5,000 of a buyer's 26,000, 3,000 of a reader's 9,700, and 7,500 of a router's 30,000. The savings have not been seen on real machines yet.
+**The number.** On the next cluster a buyer had 23,400 in place of 26,000, and a router 25,700 in place of 29,700. We had expected twice that gain.
 
 ## The account
 
@@ -32,6 +32,25 @@ The idle one is a single host whose weight was nil. Hardly a packet was sent twi
 
 The last is the benchmark's own, since a real balancer asks each gateway once. A part now asks its own gateway every 250 ms, as the HAProxy files do, in place of every 500.
 
+## The next run
+
+c25561f2 made 109,700 commits a second with 81 gateways, on other hosts. It also has a shorter tick, other relays and another placement, so no row shows one change alone.
+
+| packets a second | before | after |
+|---|--:|--:|
+| A buyer, in all | 25,960 | 23,390 |
+| … with other gateways | 3,460 | 2,810 |
+| … with no lasting connection | 2,900 | 3,300 |
+| Any other gateway, in all. More of them are now idle | 9,750 | 7,100 |
+| … with data from routers | 745 | 160 |
+| … with no lasting connection | 2,000 | 1,760 |
+| A router, in all | 29,660 | 25,750 |
+| … with data to gateways | 7,450 | 2,630 |
+| Rows that all caches fetched | 102,000 | 27,000 |
+
+**The caches' streams went as expected. The other two savings are not shown.** Much of the traffic between gateways must be appends and not probes, and there are now more gateways without a journal.
+There are also 40% more parts to ask for weights. And the count by subtraction takes in every connection that lasts under the sampler's 4 s.
+
 ## Bare acknowledgements: not removed
 
 They are 15% of all packets. Linux acknowledges the second small packet that nothing has answered, once the reader has emptied the socket. Reading with `MSG_PEEK`, and discarding later, avoids that.
@@ -59,7 +78,7 @@ On 36 real machines, 76b9a580 had these single seconds, with the load generator 
 | 9,400 commits a second | 70% | 2.76 cores | 0.82 | 0.50 | 0.22 | 1.26 |
 | 66,000 reads a second | 40% | 2.04 | 0.77 | 0.05 | 0.18 | 0.19 |
 
-The aim is 9,400 commits or 92,000 reads under 65%. So commits just miss it. Reads would take 56% in proportion, but no gateway has been offered so many.
+The aim is 9,400 commits or 92,000 reads under 65%. So commits miss it. On the bad day, 47 seconds at that rate were 77% busy. Reads would take 56% in proportion, but that was not measured.
 
 A profile of 4b4d3a08 on one machine is flat. A buying gateway spends 66% in its own code, where no function but a future's `poll` passes 3%, and about 22% on going to sleep and waking others. A reading one spends 54% and 23%.
 That buyer's threads woke 24,000 times a second on the real machines, and each time waited 77 µs for their core. [Gathering](gathering-on-calm-gateways.md) makes fewer and busier gateways, which [are cheaper](fewer-and-fuller-threads.md). That was not measured.

@@ -2,7 +2,7 @@
 
 **The problem.** On 99 machines whose median host withheld a third of the time that was wanted, a tenth of the buyers and nearly half of the readers were on badly starved gateways, while calm ones were half idle.
 **The decision.** Where the gateways choose their pools, clients gather on the calmest machines until those are 65% full. Leading no journal is a fixed handicap, and no longer a factor.
-**The number.** In a replay of that day's hosts, the reads on machines that lose over 45% fall from 46 to 10%, and the commits on those that lose over 30% from 15 to 2%. It is a model, and knows no limit of room.
+**The number.** With 81 gateways in place of 58, the commits on machines that lose over 30% fell from 9.5 to 0.4%, and the reads on those that lose over 45% from 29 to 3%. The p99 still missed 100 ms.
 
 ## What a starved gateway costs
 
@@ -51,6 +51,23 @@ But a faster ranking only swaps one middling machine for another. What gains is 
 Eight gateways in network namespaces sold 100 commits a second, three of them for buyers. Two reading ones were then stopped for 4 ms in every 16. Their weights were 54 and 56 after about 2 s, and nil after 4.
 The buyers' pool shrank from 3 gateways to 2.25. That is one run, and the probes may have had a part in it.
 A first try with sixteen gateways and a lightly optimized build overloaded its eight cores, so that most requests timed out. No gateway had room there, and none gathered.
+
+## On real machines
+
+These are one round of each of two clusters, on different hosts. The second also has other changes, and the 23 further gateways that give the room. So this is not the gain of the rule alone.
+
+| | 4b4d3a08, 58 gateways | c25561f2, 81 gateways |
+|---|--:|--:|
+| Commits a second | 99,800 | 109,700 |
+| Gateways whose hosts withheld over 45% | 30% | 31% |
+| Gateways with buyers, and idle ones | 23 and 3 | 23 and 23 |
+| Commits on hosts that withheld over 30% | 9.5% | 0.4% |
+| Reads on hosts that withheld over 45% | 29% | 3.2% |
+| The slowest gateway's mean wait for a verdict, ms | 88 | 28 |
+| Commit p99, ms | 214 | 150 |
+
+At 150,000 a second about 25 gateways had the buyers. Their median machine was 70% busy and the busiest up to 90%, while 9 to 18 were idle, so 65% full may be too generous a limit.
+That run collapsed after about a minute. The wait for checks rose first and furthest, to hundreds of milliseconds, and the idle gateways then took clients again.
 
 ## The limits
 
