@@ -2,7 +2,7 @@
 
 **The problem.** On [99 machines on a bad day](where-the-time-goes.md), a sale of 140,000 commits a second had a median of 90 ms for ten seconds, and then of seconds for over a minute.
 **The decision.** No partition moves to a machine that is calm only for the moment. A waiter costs its checker less, and counts for more when the bounds are drawn.
-**The number.** Over that day's record of withheld time, partitions move 1.7 times a minute in place of 3.1. **None of this has run on many machines.**
+**The number.** Over that day's record of withheld time, partitions move 1.7 times a minute in place of 3.1. **The next run collapsed again, for another reason,** whose cure is [still a patch](#the-second-collapse).
 
 ## What happened
 
@@ -26,7 +26,46 @@ A refund that is refused holds its seat for a round trip to the checker, and eac
 | Those far back in a queue are looked at only when the row has changed | Step 4. Every lock that was given back had them all reconsidered |
 | A request that has to wait counts four times for placement | Room. The contested seats' checkers took 0.45 of a core where the mean was 0.33 |
 
-Only the second was measured by itself. The first has a test, and the last three follow from the profile and the samples. **Nobody has shown that a cluster now recovers from that state.**
+Only the second was measured by itself. The first has a test, and the last three follow from the profile and the samples. They were not enough.
+
+## The second collapse
+
+With those cures, 124 machines made 147,000 commits a second for 50 s, with the checkers at 60 to 74% of their threads. Then storage stalled briefly.
+
+1. The crowd reached the checkers at once. For four seconds the cluster still made about 120,000 a second, with queues.
+2. The sequencer then took a partition from a checker, and did so five more times in five seconds. Placement had proposed none of those moves.
+3. With the first, commits fell to 21,000 a second and voids rose to 138,000. Each heir met the same crowd, and all the retries.
+
+The simulator shows the same, and why. **A checker's turn takes every request that has gathered.** In a crowd that lasts over 250 ms, in which it applies no stream and sends no report, so the sequencer takes it for dead.
+It does say when it is behind with its own work, but that excuses it only if a report comes.
+
+[The patch](patches/short-turns-at-the-checkers.patch) has two cures.
+
+- **Short turns.** Gateways' requests wait in order, and a turn takes about 10 ms of them. The stream, pings and renewals go first.
+- **Patience.** While any checker is behind with its own work, a silent one keeps its partitions for a second more, and none flees. So a checker that dies in a crowd is replaced a second later.
+
+These are commits a second of 138,000 offered, with the number of new generations in brackets. Each is one run of `contention --ordinary-role --checkers 4 --placement --clients 400000 --seconds 10 --message-micros M --storage-stall-millis S`, with the patch's model.
+
+| M, S | neither | short turns | patience | both |
+|---|--:|--:|--:|--:|
+| 2.1 µs, 1,200 ms | 116,600 (2) | 112,900 (2) | 116,600 (2) | 112,900 (2) |
+| 2.3, 500 | **19,500 (46)** | 109,500 (3) | 104,700 (3) | 109,500 (3) |
+| 2.3, 1,200 | **10,900 (47)** | 104,500 (1) | 100,900 (2) | 104,500 (1) |
+| 2.6, 500 | 47,800 (3) | 76,400 (2) | 47,800 (3) | 76,400 (2) |
+
+Either cure ends the churn, and patience adds nothing to short turns here. It is kept because real turns also spend time on reading their sockets, which the bound does not limit.
+
+**It degrades, and does not recover.** No run with short turns got back within 100 ms in its ten seconds, and p99s were of 5 to 9 s. Checkers that are so nearly full cannot work off a backlog.
+Some transactions also fail as too old, since their snapshots outlast the checkers' history.
+
+**The model matters.** It used to charge a request's whole cost on its arrival, which no bound on a turn can put off. Short turns then cured one collapse of four. It now charges a fifth of that on arrival and the rest with the answers, which is a guess.
+
+What is left, in order:
+
+1. Room. At 150,000 a second the checkers should be under half full, so the layout needs more partitions. The busiest in that run had few waits for rows, so counting a wait four times may be too much.
+2. Only first lock requests wait for a checker's permit. Checks do not, so nothing bounds those in flight.
+3. In the simulator placement redrew the bounds in the middle of the crowd, just before the churn began. A rule against that could not be tried, since simulated checkers report no processor time.
+4. On the real machines the stream was also held up in the checkers' switch, which the simulator does not model.
 
 ## How eager to move
 
