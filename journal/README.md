@@ -244,6 +244,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [Small trials for 0.5](small-trials-for-0.5.md): whether waits fall with fewer peers, and the rehearsal of a large load
 - [Where the time goes](where-the-time-goes.md): the target on 99 and 124 machines, beside what the hardware allows
 - [A thousand machines](a-thousand-machines.md): the promises through faults at the width that the brief names
+- [Figures on one machine](figures-on-one-machine-for-0.5.md): round trips, processor time and the spellings, on the way to 0.5
 - [Fewer and fuller threads](fewer-and-fuller-threads.md): what larger batches and shared cores save a gateway, and what they cost
 - [Room at the checkers](room-at-the-checkers.md): more partitions, and shorter holds of contested rows
 - [Calm machines first](calm-machines-first.md): gateways that choose their pools, and spares for the sequencer
