@@ -18,8 +18,8 @@ All had one core, but for the sequencer's and two gateways', which had four. Jou
 | Loading 18 million rows through all gateways | **Failed twice.** The first time 63 parts were done in about 8 s. The last was on a host that withheld 55%, and was not done after 120 s. In the second try its gateway could not get a snapshot, and one `INSERT` there had run for 21 s |
 | Loading through the two larger gateways | 46 s |
 | 2,000 commits a second, offered to all gateways | **Collapsed.** 713 were made, with a median of 1 s, and 2,369 requests failed. The starved gateway's part could not connect |
-| 300, 1,000 and 2,000, offered to the two larger gateways | 237, 638 and 723 were made, with commits' p99s of 343, 520 and 1,178 ms |
-| 300 for 120 s, through faults, beside the recorder | 251 commits and 3,000 reads a second. The p99s were 387, 192 and 143 ms. No request failed, and all 30,575 commits were found |
+| 300, 1,000 and 2,000, offered to the two larger gateways | 237, 638 and 723 were made, with commits' p99s of 343, 520 and 1,178 ms. The echo's was 35 |
+| 300 for 120 s, through faults, beside the recorder | 251 commits and 3,000 reads a second. The p99s were 387, 192 and 143 ms, and the echo's 38. No request failed, and all 30,575 commits were found |
 | The recorder, at six gateways | No promise was broken in 46,004 operations |
 | The audit and `verify` | Clean. All 117 ranges agreed, in 8 s |
 

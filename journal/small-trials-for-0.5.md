@@ -86,3 +86,5 @@ dc7e8b54 ran `history.steps` on eleven machines as above, over 108 GB, for 10 co
 | Finding the orders | All were there |
 | The audit | Clean, after 114 s |
 | `verify`, beside the audit | All 90 ranges agreed after 246 s. For over a minute it waited for two stores |
+
+In the three sales the echo took 2.2, 2.7 and 2.8 ms, with p99s of 14, 23 and 29. The median host withheld 6, 13 and 9% of its time.

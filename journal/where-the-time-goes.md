@@ -111,10 +111,10 @@ The rest was as in the first run, and it took 438 core-hours. Each row is one ro
 | 120,000 | 12 | 109,668 | 1,199,607 | 57 / 150 | 158 | 117 | 3.9 / 33 | 14%, 49% |
 | [165,000](../benchmarks/results/124-165000.json) | 12 | 142,047 | 1,652,655 | 72 / 265 | 343 | 147 | 3.9 / 29 | 12%, 53% |
 | 50,000, with 20 buyers | 12 | 48,426 | 499,103 | 38 / 116 | 93 | 77 | 3.8 / 36 | 16%, 61% |
-| 80,000, with 20 buyers | 12 | 75,676 | 799,496 | 45 / 144 | 127 | 93 | | |
+| 80,000, with 20 buyers | 12 | 75,676 | 799,496 | 45 / 144 | 127 | 93 | 3.9 / 33 | 16%, 62% |
 | [175,000](../benchmarks/results/124-collapse.json) | 120 | 82,256 | 1,748,814 | 10,035 / 20,070 | 17,121 | 338 | 4.6 / 40 | 12%, 52% |
 | [110,000, with faults and the recorder](../benchmarks/results/124-faults-110000.json) | 90 | 39,937 | 1,099,968 | 10,035 / 20,070 | 18,514 | 239 | 4.8 / 51 | 15%, 65% |
-| 60,000, with a slot, and one part missing | 10 | 57,402 | 600,088 | 53 / 145 | 119 | 120 | | |
+| 60,000, with a slot, and one part missing | 10 | 57,402 | 600,088 | 53 / 145 | 119 | 120 | 3.8 / 37 | 13%, 60% |
 | [30,000, with 20 buyers, faults and the recorder](../benchmarks/results/124-faults-30000.json) | 65 | 29,334 | 300,058 | 46 / 131 | 108 | 90 | 4.2 / 38 | 16%, 64% |
 | da644a2b, 50,000 | 12 | 45,786 | 500,159 | 127 / 298 | 264 | 101 | 4.4 / 85 | 17%, 68% |
 | [da644a2b, 80,000](../benchmarks/results/124-da644a2b.json) | 12 | 70,216 | 799,220 | 130 / 306 | 325 | 88 | 4.6 / 79 | 15%, 67% |
@@ -164,4 +164,4 @@ At 30,000 a second a storage machine lost power, a checkers' machine was cut off
 The worst seconds after the three had p99s of 865, 430 and 138 ms. Recovery within 5 s cannot be judged, since over half of all seconds were above 100 ms.
 **At 110,000 the recorder gave no verdict** within its 200 s, probably because its consumer had minutes of the sale to read.
 
-[The rush](../benchmarks/results/124-rush.json) sold exactly 50,000 seats while a consumer caught up. **The p99 of a fan's answer was 440 ms.** We ran it without `--steer`, so hosts that withheld 60% had their full share. The consumer read 9 MB a second, and had not caught up by the end.
+[The rush](../benchmarks/results/124-rush.json) sold exactly 50,000 seats while a consumer caught up. **The p99 of a fan's answer was 440 ms.** We ran it without `--steer`, so hosts that withheld 60% had their full share. The echo took 2.7 ms, and 27 at the p99. The consumer read 9 MB a second, and had not caught up by the end.
