@@ -64,3 +64,8 @@ Other commands begin by asking every node how it is. For 768 parts that would be
 On real machines the rehearsal then passed with 108 GB: generating took 145 s, healing 92 s from the kill, the audit 114 s, and `verify` 246 s beside it. That `verify` took four times the estimate above, which is not explained.
 
 **Two parts took over one span at the same moment,** in a run of the suite, and neither got further for two minutes. Each attached again, and so spoiled the other's claim, before that one's rows were safe. A test with slow disks fails with the same words. A run that has been overtaken now waits for its rival.
+
+## The questions for real machines
+
+1. **Does the script pass with [tiers](hot-and-cold-machines.md)?** They have never met a real `generate`, or full disks. The smallest cluster that can tell has three cold trios, each as full as at 3 TB, and one hot trio.
+2. **What does the sale make over 3 TB, and how long do loading, healing and checking take?** The disks alone need 129 cold machines.
