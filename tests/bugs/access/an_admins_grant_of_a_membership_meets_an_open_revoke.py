@@ -1,4 +1,4 @@
-"""S5: A `GRANT` of a membership by a holder of ADMIN OPTION passes that admin's open `REVOKE` of it, and the member ends without the role.
+"""S5: If a holder of ADMIN OPTION runs `GRANT staff TO ann` while their own `REVOKE staff FROM ann` is uncommitted in another session, the `GRANT` does not wait, and `ann` ends up without the role.
 
 The outcome fits the order GRANT, REVOKE, so this is mild.
 Promise: D50. No fault. 0.4.0 has it too. Cause: an admin's `REVOKE` locks nothing, so that nobody can hold up her own removal.

@@ -1,4 +1,4 @@
-"""S5: While the sorted files of a COPY of 46 MB are attached, reads and commits of other tables wait for seconds, with no fault.
+"""S5: While storage takes in the sorted files of a COPY of 46 MB, reads and commits of other tables wait for seconds, with no fault.
 
 Seen on 4b4d3a08, on eight idle cores: 2.5 s for a read and 3.7 s for a commit, where 0.4.1 has 0.1 s. It needs other writes that the stores cannot
 look ahead of, such as a row of 300 KB or a TRUNCATE. The load here has `statement_priority = foreground`, to be short. By default it takes a minute,

@@ -1,4 +1,4 @@
-"""S5: A query with `&&` on an exclusion constraint's range reads every booking that its rooms have ever had.
+"""S5: An exclusion constraint's index does not serve `&&`, so a query such as `WHERE room = $1 AND during && $2` reads all of that room's rows.
 
 Seen on da644a2b: 88 ms for 40,000 bookings, against 0.7 ms on PostgreSQL. exclusion.md says that the constraint's index does not serve `&&`, and schema.md refuses other GiST indexes.
 The constraint's own check reads just two neighbours, so the index has what is needed.

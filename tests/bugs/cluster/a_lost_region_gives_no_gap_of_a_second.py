@@ -1,4 +1,4 @@
-"""S5: With regions as zones, 70 ms apart, commits stop for over a second when a region is lost or takes its roles back (K28).
+"""S5: With regions as zones, 70 ms apart, commits stop for over a second when a region is lost or comes back (K28).
 
 It breaks D6 and D152. This shows it in the simulator, whose times are exact. Real processes have had gaps of up to 2.6 s: see journal/losing-a-region.md.
 """

@@ -1,4 +1,4 @@
-"""S5: A checker whose machine's link is full keeps its partitions, so commits at all other gateways nearly stop, with gaps of over a second.
+"""S5: A checker whose machine's network link is saturated is not replaced, so commits at all other gateways nearly stop, with gaps of over a second.
 
 Promises: D8 ("one machine that is slow … is gone around"). No answer is wrong. `check links --seed 77104` had gaps of 1.01 and 1.62 s in this fault.
 

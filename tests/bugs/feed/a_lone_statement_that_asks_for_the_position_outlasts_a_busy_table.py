@@ -1,4 +1,4 @@
-"""S5: A lone statement gets 40001 if its routine reads a table that is written without pause, calls `pg_current_wal_lsn()`, and reads the table again.
+"""S5: An autocommit statement gets 40001 if its routine reads a table that is written without pause, calls `pg_current_wal_lsn()`, and reads the table again.
 
 Promise: D36. To avoid it, ask for the position first. 0.4.0 gives no error, but misses commits from before the position.
 Cause: the statement is run again, and each run meets another commit. See journal/bugs/a-lone-statement-behind-its-position-was-not-run-again.md.

@@ -1,4 +1,4 @@
-"""S4: if an import's user is no superuser, a table that loses its primary key while no importer runs takes no UPDATE or DELETE in the source until one does.
+"""S4: If an import's user is not a superuser, and a source table's primary key is dropped while the importer is stopped, PostgreSQL rejects UPDATE and DELETE on that table until the importer runs again.
 
 Only a superuser may create the event trigger that takes such a table out of the publication. The check warns of this.
 A fix: follow such a source with a decoder that needs no publication.

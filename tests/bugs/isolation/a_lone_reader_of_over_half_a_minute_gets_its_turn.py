@@ -1,4 +1,4 @@
-"""S5: a lone serializable statement that takes over 30 s, and reads rows that others keep changing, is tried 64 times and then fails with 40001.
+"""S5: an autocommit `SERIALIZABLE` statement that takes over 30 s, and reads rows that others keep changing, is tried 64 times and then fails with 40001.
 
 Promise: D36 (with no fault and no overload, a single statement never needs a retry).
 Cause: it gets no turn at rows that it only reads, since that would stop their writers for as long as it runs. PostgreSQL orders such a reader

@@ -1,4 +1,4 @@
-"""S5: Under PostgreSQL's READ COMMITTED, one query that copies and truncates a busy table of 30 rows loses all its tries, and gets 40001 after about 17 s.
+"""S5: Under PostgreSQL's READ COMMITTED, one query string that copies the rows of a small, busy table and then truncates it conflicts at every automatic retry, and gets 40001 after about 17 s.
 
 Promises: D36, and isolation.md: after 8 losses a turn holds back "the commits of all who write those tables". It takes no fault.
 read-committed.md does list this conflict and advises `LOCK TABLE`, but a transaction in one query is to be retried until it has its turn.

@@ -1,4 +1,4 @@
-"""S5: a locking cursor locks all its rows at the first fetch if its condition is volatile, or if a volatile output stands beside a subquery. Its answers are right. One that calls `nextval` is refused with 0A000.
+"""S5: a `FOR UPDATE` cursor locks all its rows at the first fetch if its `WHERE` calls a volatile function, or if its select list has both a volatile function and a subquery. Its answers are right. One that calls `nextval` is refused with 0A000.
 
 Promise: D115 (a row is locked when it is fetched). docs/sql/queries.md has the exception.
 Cause: such a cursor makes its rows ahead of time, and again after a wait. See journal/bugs/a-volatile-cursor-locked-all-its-rows.md.

@@ -1,4 +1,4 @@
-"""S5: a cycle that runs through a waiting `LOCK TABLE … IN ACCESS EXCLUSIVE MODE` gives 40P01, where PostgreSQL ends it by reordering a queue.
+"""S5: a cycle of lock waits that runs through a waiting `LOCK TABLE … IN ACCESS EXCLUSIVE MODE` gives 40P01, where PostgreSQL ends it by reordering a queue.
 
 Seen on 60753cf3. The statement has locked out the table's writers before it waits for those who hold it in `ACCESS SHARE` mode.
 To let it give way starved it: see journal/bugs/a-waiter-was-neither-named-nor-passed.md.

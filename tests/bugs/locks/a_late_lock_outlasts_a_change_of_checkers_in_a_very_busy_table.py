@@ -1,4 +1,4 @@
-"""S5: a transaction that writes nothing fails with 40001 if it sits through more than 25,000 changes of other rows of a table and then through `scale`, locks rows of that table, and has read a row that has changed.
+"""S5: a transaction that writes nothing gets 40001 when it locks rows, if a row that it has read has changed, and if it has stayed open through over 25,000 changes to that table and then a `ledgerline scale`.
 
 A checker hands over only its newest changes key by key, and the older by table and bucket: see journal/bugs/a-late-lock-failed-for-what-else-was-read.md.
 To hand over all 900,000 would take tens of megabytes at each move of a seat, which would have to be sent over many turns.

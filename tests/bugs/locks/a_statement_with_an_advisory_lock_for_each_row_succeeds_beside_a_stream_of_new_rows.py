@@ -1,4 +1,4 @@
-"""S5: under PostgreSQL's READ COMMITTED, an update that takes an advisory lock for each row fails with 40001 if, in each of over 128 waits, others add a row, hold it, and take the last one's lock. One that runs alone goes on for longer.
+"""S5: under PostgreSQL's READ COMMITTED, an update that takes an advisory lock for each row starts again after each wait for such a lock, and fails with 40001 after 128 restarts. That takes other sessions which keep adding and locking rows. An autocommit statement gets more restarts.
 
 Seen on 4877f7ac. PostgreSQL and 4f9b8974 end after one wait, at a snapshot that hides what was done under the lock. To show
 that, the statement starts afresh, even if nothing was done under the lock, and so meets the next row.

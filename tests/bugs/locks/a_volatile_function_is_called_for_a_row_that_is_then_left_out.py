@@ -1,4 +1,4 @@
-"""S5: under PostgreSQL's READ COMMITTED, a statement that has waited calls a volatile function less often than there, so `nextval` may give it lower numbers. No update is lost.
+"""S5: under PostgreSQL's READ COMMITTED, a statement that has waited calls a volatile function less often than PostgreSQL does, so `nextval` may give it lower numbers. No update is lost.
 
 Seen on eaac8eb4 too. PostgreSQL computes a row's new values and a query's outputs before it waits for the row, and throws them away if the row has changed.
 Here such calls are made only for a changed row that is kept, and among a query's outputs only for `nextval`.

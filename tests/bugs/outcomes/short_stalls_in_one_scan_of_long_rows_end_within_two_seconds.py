@@ -1,4 +1,4 @@
-"""S5: while one scan of a few long rows is under way, waits of under a second each do not count towards its statement's 2 s. The answer is right, but late.
+"""S5: while one scan of a few long rows is under way, stalls of under a second each do not count towards the limit of 2 s on a read. The answer is right, but late.
 
 To count them fails `a_read_of_long_rows_outlasts_crowded_storage`, whose scan waits for 8 s in the same way. See journal/bugs/a-few-long-rows-made-a-read-long.md.
 

@@ -1,4 +1,4 @@
-"""S5: a cascade succeeds if a trigger rewrites a later child with the values that it had, where PostgreSQL fails with 27000. No orphan is left.
+"""S5: a cascade succeeds if a trigger updates a child row that it has yet to reach, without changing a value, where PostgreSQL fails with 27000. No orphan is left.
 
 Seen on 255b9289. To fail at any child that has been written since its parent's action began was tried, and undone. It failed cascades that PostgreSQL runs,
 since its order of rows is not ours: see `a_trigger_may_touch_a_row_that_postgresql_changes_first.py`.

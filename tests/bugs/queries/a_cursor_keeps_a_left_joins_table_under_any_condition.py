@@ -1,4 +1,4 @@
-"""S5: `CREATE INDEX` is allowed on a table that an open cursor left-joins, if no column of it is used and the condition is no plain comparison. PostgreSQL refuses with 55006.
+"""S5: `CREATE INDEX` is allowed on a table that an open cursor left-joins, if no column of it is used and the join's condition is more than a simple comparison. PostgreSQL refuses with 55006.
 
 Promise: D50. The cursor's rows stay right. `plan/opened.rs` keeps such a table only where PostgreSQL surely does.
 Control: it holds with ON_POSTGRES=1.

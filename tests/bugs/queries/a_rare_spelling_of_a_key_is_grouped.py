@@ -1,4 +1,4 @@
-"""S5: a row that is compared with a subquery is refused with 0A000 as a key of grouping sets, if another expression repeats it.
+"""S5: an expression such as `(a, b) IN (SELECT …)` in `ROLLUP` or other grouping sets may be refused with 0A000, if the select list repeats it.
 
 Seen on 4f9b8974, where it failed with 42803. So did a subquery's column that is cast to the length that it has, which is mended.
 We know the length for certain only of a table's column. The comparison is not seen to equal its copy once a field has been cast.

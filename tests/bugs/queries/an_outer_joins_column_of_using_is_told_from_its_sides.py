@@ -1,4 +1,4 @@
-"""S5: an outer join's column of `USING` is taken for its side's, though it has lost that one's precision, so queries run that PostgreSQL rejects.
+"""S5: in `bids LEFT JOIN asks USING (price)`, `price` counts as `bids.price` even if the two columns differ in precision. So a few queries with `GROUP BY` or `DISTINCT` run that PostgreSQL rejects.
 
 Seen on 4f9b8974. Their rows are right, but PostgreSQL cannot restore the dump of such a view. The joined column is a cast there, and here the side's own.
 """

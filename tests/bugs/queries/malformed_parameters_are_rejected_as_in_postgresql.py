@@ -1,4 +1,4 @@
-"""S5: a parameter that is unused, or that gets its type only after an `IS NULL`, is taken, where PostgreSQL cannot tell its type.
+"""S5: a parameter that is unused, or that gets its type only after an `IS NULL`, is accepted, where PostgreSQL fails because it cannot determine the type.
 
 The three malformed binary values are rejected by now.
 Promise: D50, D251 (lead L10).

@@ -1,4 +1,4 @@
-"""S5: a few odd foreign keys, returned rows and calls pass, or fail only at commit, where PostgreSQL fails the statement. No orphan or wrong value is left.
+"""S5: a few rare statements succeed, or fail only at commit, where PostgreSQL fails at once. An example is a deferred `ON DELETE SET DEFAULT` whose default is the deleted key. No orphan or wrong value is left.
 
 Seen on 4f9b8974. That a function of a row could not be called as `row.function` is mended.
 

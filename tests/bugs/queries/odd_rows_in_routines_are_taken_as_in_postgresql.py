@@ -1,4 +1,4 @@
-"""S5: a few odd rows cannot be returned from a function with outputs. Conversely, a few `INTO` lists and `%TYPE` declarations pass that PostgreSQL rejects. No value is wrong.
+"""S5: an SQL function with `OUT` parameters may fail with 42804 if its query returns one column that is a row. Conversely, a few `INTO` lists and `%TYPE` declarations are accepted that PostgreSQL rejects. No value is wrong.
 
 Seen on 4f9b8974. The first two of these are mended:
 

@@ -1,4 +1,4 @@
-"""S5: `avg` of huge floats and a pattern that PostgreSQL finds too complex have their correct answer, and no error.
+"""S5: `avg` of huge floats and a regular expression that PostgreSQL finds too complex give the correct answer, where PostgreSQL gives an error.
 
 Seen on fd00f39a, and documented since 95cb781. These are examples, and there are more of each kind.
 The missing forms of functions and the spellings of intervals are mended. To fail these two would only take right answers away.

@@ -1,4 +1,4 @@
-"""S5: rare forms of supported statements are refused with 0A000: a subquery that is spelt otherwise than its key in grouping sets, and a new overload that also fits a view's call. Nothing is changed.
+"""S5: rare forms of supported statements are refused with 0A000: a subquery that is written differently in the select list and in grouping sets, and a new overload of a function that fits a call in a view as well as the existing one does. Nothing is changed.
 
 Seen on fd00f39a. Each refusal guards against a wrong answer, or a change of what stored text means.
 The documents of 95cb781 listed neither the first nor the drop of a column, which is mended, and refused an overload only if the view would then call another function.

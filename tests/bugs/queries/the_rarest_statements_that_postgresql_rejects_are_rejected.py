@@ -1,4 +1,4 @@
-"""S5: a few rare statements are run that PostgreSQL rejects. None returns or stores a wrong value, but a view with one of the groupings does not restore there.
+"""S5: a few rare statements are run that PostgreSQL rejects, such as some that group by a cast. None returns or stores a wrong value, but the dump of a view with such a `GROUP BY` does not restore on PostgreSQL.
 
 Seen after the fixes of `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`. Each check that would catch these also fails statements that PostgreSQL runs:
 

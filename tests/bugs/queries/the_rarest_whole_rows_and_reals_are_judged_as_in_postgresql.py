@@ -1,4 +1,4 @@
-"""S5: a check may compare its table's whole row with a `ROW(…)` that has a bare string, where PostgreSQL fails with 42804. No stored value is wrong.
+"""S5: a `CHECK` may compare its table's whole row with a `ROW(…)` that has an untyped string, as in `nullif(t, ROW(1, 'a'))`, where PostgreSQL fails with 42804. No stored value is wrong.
 
 Seen on 319b4fc1. The other three cases are mended. In a table's own expression the whole row is a `record`, which takes the table's type only in some places (`are_own_rows`).
 `real` in crates/sql/executor/src/ddl/options.rs rejects every number that is too small for a normal real, and C only one that is also inexact.

@@ -1,4 +1,4 @@
-"""S5: With PostgreSQL's READ COMMITTED, a transaction that truncates a table and loads it gets 40001 if a machine dies with a checker and another gateway, though it has no rival.
+"""S5: With PostgreSQL's READ COMMITTED, a transaction that truncates a table and loads it gets 40001 if a machine that runs both a checker and another gateway dies, although no other transaction uses the table.
 
 Seen on 31be433a. It committed on 95cb781, which did not notice a writer who had passed the lost lock, and so dropped that one's rows.
 Any writer at the dead gateway may have done so, and writers leave no trace. Fix: once the lock is held again, have storage show that

@@ -1,4 +1,4 @@
-"""S5: A block gets 40001 if its routine waits for a row, and then first reads a view that was replaced during the wait.
+"""S5: A transaction block gets 40001 if a function waits for a row lock, and then makes its first use of a view that was replaced during the wait.
 
 Promise: D50. Nothing wrong is stored, and a retry works. At PostgreSQL's READ COMMITTED it takes a block that has changed the schema.
 Cause, by reading: since d498e79c a view's definition counts as a read, and the routine goes on with the catalog from before the wait.

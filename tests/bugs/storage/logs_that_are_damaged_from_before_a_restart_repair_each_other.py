@@ -1,4 +1,4 @@
-"""S4: A journal stays down if two of its logs each have a bad record from before their machines last restarted (K5). Nothing is deleted.
+"""S4: A journal stays down if two of its replicas each have a corrupt log record that was written before their machines last restarted (K5). Nothing is deleted.
 
 Promise: D138.
 Cause: the record of each replica's latest incarnation lies beyond the damage, so both count as disks that have forgotten.

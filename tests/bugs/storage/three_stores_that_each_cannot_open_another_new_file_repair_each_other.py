@@ -1,4 +1,4 @@
-"""S4: If each of three stores has lost the end of another table file that is not yet compacted, all three are set aside, although each row is sound on two of them.
+"""S4: If all three replicas of a range each have a different truncated data file that is not yet compacted, none of them serves, although each row is intact on two of them.
 
 Nothing is deleted, but nothing is served either, until a backup is restored.
 Promise: D17. Cause: see journal/bugs/a-bad-file-in-level-0-costs-its-store.md.

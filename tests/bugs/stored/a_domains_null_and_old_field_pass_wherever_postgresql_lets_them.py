@@ -1,4 +1,4 @@
-"""S5: An outer join's NULL of a NOT NULL domain is refused by a partitioned table and by `USING`. So is an old value in a record that `USING` passes whole.
+"""S5: A value that already breaks its domain, such as a NULL from an outer join, is rejected when it is inserted into a partitioned table or passed by `EXECUTE … USING`. PostgreSQL does not check it again.
 
 Promise: D50. PostgreSQL stores all three, though each breaks its domain.
 Cause: they are tested again. See journal/bugs/a-domains-old-value-was-refused-in-three-more-places.md.

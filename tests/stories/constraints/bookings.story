@@ -12,7 +12,7 @@
 --> INSERT 0 1
 [other] INSERT INTO bookings VALUES ('[400,410)');
 --> INSERT 0 1
--- S5: an ordinary role's transaction that has created a temporary table gets 40001 under an exclusion constraint for another transaction's row that does not overlap its own.
+-- S5: if a non-superuser's transaction has created a temporary table, its insert under an exclusion constraint gets 40001 when another transaction adds a row, even one that does not overlap.
 [booker] COMMIT;
 --> COMMIT
 --[bug,ordinary]> ERROR 40001

@@ -427,7 +427,7 @@ CREATE INDEX CONCURRENTLY ON orders (fan);
 --> CREATE INDEX
 [buyer] INSERT INTO orders VALUES (1, 1);
 --> INSERT 0 1
--- S5: at the default level, a concurrent index build fails with 40001 the transactions that begin before its first commit and write its table too late to be waited for.
+-- S5: at the default isolation level, a transaction gets 40001 if it begins before `CREATE INDEX CONCURRENTLY` and first writes that table after the build has begun.
 [buyer] COMMIT;
 --> COMMIT
 --[bug,rc-snapshot]> ERROR 40001

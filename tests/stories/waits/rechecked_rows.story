@@ -829,7 +829,7 @@
 --> waits
 [a] COMMIT;
 --> COMMIT
--- S5: under PostgreSQL's READ COMMITTED, an `UPDATE` that has waited for a transaction so large that it rewrote the table starts again, and so also takes the rows that this transaction inserted.
+-- S5: under PostgreSQL's READ COMMITTED, an `UPDATE` starts again if it has waited for a transaction so large that it rewrote the table. So it also updates the rows that this transaction inserted.
 [b] ...
 --> UPDATE 100
 --[bug,tiny]> UPDATE 101
