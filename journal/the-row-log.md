@@ -113,6 +113,6 @@ Our first try had no second cluster. Its p99 of commits went from 26–33 ms to 
 
 ## How it is checked
 
-The simulator holds every batch of a reader to the oracle's order, and five planted bugs guard the log's rules. Every run of the fault test has [a consumer](../docs/promises.md#what-the-other-documents-add).
+The simulator holds every batch of a reader to the oracle's order, and five planted bugs guard the log's rules. Every run of the fault test has [a consumer](../docs/promises.md#further-promises).
 In two runs with 34 faults, among them emptied disks, resizing and a rolling restart, it got 16,407 transactions and broke no promise. `make test` has a real PostgreSQL subscriber follow a sale through a kill
 of each role. Debezium's embedded engine, killed once, got the same 3,588 transactions as `pg_recvlogical`.
