@@ -18,6 +18,7 @@
   ledgerline ARGUMENT...    On the leading host, run status, verify or the like
   watch SECONDS             On the leading host, print a line whenever health changes, and storage's totals every 10 s
   heal SECONDS              The same, until the cluster has been unhealthy and is healthy again. Fails if that takes longer
+  settle SECONDS            The same, until it is healthy and no range has yet to move to another tier
   logs                      Add the end of this host's log to its results
   stop                      Do that, end what this script started, and delete the data
 
@@ -197,6 +198,13 @@ def heal(seconds: str) -> str | None:
     return f"not healed within {seconds} s" if is_leading() else None
 
 
+def settle(seconds: str) -> str | None:
+    for status in observe(seconds):
+        if status["healthy"] and not any("yet to move" in warning for warning in status["warnings"]):
+            return None
+    return f"not settled within {seconds} s" if is_leading() else None
+
+
 def observe(seconds: str) -> Iterator[dict[str, Any]]:
     """Yields the status about once a second, on the leading host."""
     began, was_healthy, next_line = time.monotonic(), None, 0
@@ -247,7 +255,7 @@ def end(survivors, number):
 
 def main(command="", *arguments):
     functions = [start, init, scale, bench, restore, generate, sql, interrupt, disturb, calm, slot, consume, record]
-    functions += [ledgerline, watch, heal, logs, stop]
+    functions += [ledgerline, watch, heal, settle, logs, stop]
     commands = {it.__name__: it for it in functions}
     if command not in commands:
         return __doc__

@@ -37,8 +37,21 @@ pub fn size_bytes(store: &Store<impl Engine>, rows: &impl Snapshot, keys: &KeyRa
     }
 }
 
-/// The size of each table within `keys`, in their first bucket. It reads no rows.
-pub fn tables(size_bytes: impl Fn(&KeyRange) -> u64, keys: &KeyRange) -> Vec<(TableId, u64)> {
+/// The size of each table that has rows within `keys`, in their first bucket.
+///
+/// The engine's estimate also gives a size to the place where a deleted range begins, and every move leaves one. Placement
+/// would take that for a small table, and move it too.
+pub fn tables(engine: &impl Engine, rows: &impl Snapshot, keys: &KeyRange) -> Vec<(TableId, u64)> {
+    let is_empty = |table: TableId| {
+        let own = KeyRange::with_prefix(Key::new(keys.start.bucket(), table, &[])).intersection(keys);
+        own.is_none_or(|own| rows.first_keys_with(&own, 1, Effort::Disk).is_ok_and(|found| found.is_empty()))
+    };
+    let mut sizes = estimate_tables(|keys| engine.size_bytes(keys), keys);
+    sizes.retain(|(table, _)| !is_empty(*table));
+    sizes
+}
+
+fn estimate_tables(size_bytes: impl Fn(&KeyRange) -> u64, keys: &KeyRange) -> Vec<(TableId, u64)> {
     let size_through = |table: u32| {
         let end = Key::new(keys.start.bucket(), TableId(table), &[]).prefix_end();
         KeyRange { start: Key::start(), end }.intersection(keys).map_or(0, |keys| size_bytes(&keys))
@@ -90,7 +103,35 @@ mod tests {
         let is_within = |keys: &KeyRange, table| keys.contains(&Key::new(7, TableId(table), b"row"));
         let size_bytes =
             |keys: &KeyRange| sizes.iter().filter(|it| is_within(keys, it.0)).map(|it| it.1).sum();
-        tables(size_bytes, keys).into_iter().map(|(table, bytes)| (table.0, bytes)).collect()
+        estimate_tables(size_bytes, keys).into_iter().map(|(table, bytes)| (table.0, bytes)).collect()
+    }
+
+    #[cfg(feature = "rocksdb")]
+    #[test]
+    fn a_deleted_range_is_no_table() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut engine = crate::engine::rocks::Rocks::open(directory.path(), 64 << 20).unwrap();
+        for (bucket, table) in [(7, 20), (7, 30), (8, 20)] {
+            for row in 0..2000u32 {
+                engine.put(&Key::new(bucket, TableId(table), &row.to_be_bytes()), &[row as u8; 100]);
+            }
+        }
+        engine.commit().unwrap();
+        engine.flush_and_wait().unwrap();
+        // As when a range has moved away.
+        engine.delete_range(&KeyRange {
+            start: Key::new(7, TableId(21), &[]),
+            end: Key::new(7, TableId(22), &[]),
+        });
+        engine.delete_range(&KeyRange { start: Key::new(7, TableId(31), &[]), end: [8][..].into() });
+        engine.commit().unwrap();
+        engine.flush_and_wait().unwrap();
+        let rows = engine.commit().unwrap();
+        for (first, expected) in [(20, &[20, 30][..]), (21, &[30]), (31, &[])] {
+            let keys = KeyRange { start: Key::new(7, TableId(first), &[]), end: [8][..].into() };
+            let found = Vec::from_iter(tables(&engine, &rows, &keys).into_iter().map(|(table, _)| table.0));
+            assert_eq!(found, expected);
+        }
     }
 
     #[test]

@@ -810,7 +810,7 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, load)
             }
             Message::Tables(Tables::Measure(keys)) if self.subscription.is_some() => {
-                let sizes = load::tables(|keys| self.store.engine.size_bytes(keys), &keys);
+                let sizes = load::tables(&self.store.engine, &*self.store.index.flushed_rows(), &keys);
                 context.send(from, Tables::Sizes { keys, sizes })
             }
             Message::Probe(probe) if probe.question == Question::Durable => {
