@@ -8,6 +8,7 @@ mod backlog;
 mod following;
 mod history;
 mod huge;
+mod inbox;
 mod inherited;
 mod intents;
 mod keys;
@@ -64,6 +65,8 @@ pub struct Config {
     pub huge_keys: usize,
     /// A lock that has not been renewed for this long lapses as soon as somebody wants its key.
     pub lease: Duration,
+    /// Requests that would make a turn longer than this wait for the next.
+    pub longest_turn: Duration,
 }
 
 impl Default for Config {
@@ -78,6 +81,7 @@ impl Default for Config {
             max_pending: limits::LONG_QUEUE,
             huge_keys: 20_000,
             lease: timing::STALL + timing::FAILURE_TIMEOUT + timing::HEARTBEAT,
+            longest_turn: timing::JITTER,
         }
     }
 }
@@ -117,6 +121,7 @@ pub struct Checker {
     sequences: Sequences,
     huge: Huge,
     backlog: Backlog,
+    inbox: inbox::Inbox,
     waits: Waits,
     meter: Meter<Key>,
     detours: Detours,
@@ -164,6 +169,7 @@ impl Checker {
             sequences: Sequences::default(),
             huge: Huge::default(),
             backlog: Backlog::default(),
+            inbox: Default::default(),
             waits: Waits::default(),
             meter: Meter::default(),
             detours: Detours::default(),
@@ -574,6 +580,49 @@ impl Checker {
         context.send(from, FromChecker::Reply { id, reply });
     }
 
+    fn take_waiting_requests(&mut self, context: &mut Context) {
+        while let Some((from, message)) = self.inbox.next(self.config.longest_turn) {
+            self.take_request(from, message, context);
+        }
+    }
+
+    fn take_request(&mut self, from: NodeId, message: ToChecker, context: &mut Context) {
+        self.waits.count(Stage::Thread);
+        match message {
+            ToChecker::Check(check) => self.receive_check(check, context),
+            ToChecker::Abandon(attempt) => self.abandon(attempt),
+            ToChecker::AbandonVoid(attempt, basis) => {
+                self.told_basis = self.told_basis.max(basis);
+                self.abandon(attempt)
+            }
+            ToChecker::Ask { id, question } => self.answer(from, id, question, context),
+            // It may be about a queue entry that the transaction has since taken anew.
+            ToChecker::Release { transaction, after, .. }
+            | ToChecker::Downgrade { transaction, after, .. }
+                if self.lock_table.has_requested_after(transaction, after) => {}
+            ToChecker::Release { transaction, keys, .. } => {
+                self.progressed |= self.lock_table.is_doubted(transaction, context.now);
+                self.release(transaction, keys)
+            }
+            ToChecker::Preview { holder, waiter, id, preview } => {
+                self.lock_table.pass_on(holder, waiter, id, preview, context)
+            }
+            ToChecker::Downgrade { transaction, keys, .. } => self.lock_table.downgrade(transaction, keys),
+            ToChecker::Transfer(transfer) => {
+                self.acknowledge_transfer(from, transfer.generation, context);
+                self.receive_locks(from, transfer, context)
+            }
+            ToChecker::TransferReceived(generation) => self.forget_transfer(from, generation),
+            ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
+            ToChecker::Sequence(message) => self.answer_as_owner(from, message, context),
+            ToChecker::BasedSequence(message, basis) => {
+                self.told_basis = basis.max(self.told_basis);
+                self.answer_as_owner(from, message, context)
+            }
+            ToChecker::Renew(leases) => self.progressed |= self.lock_table.renew(leases, context.now),
+        }
+    }
+
     fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
         let is_withdrawn = |question: &Question| match question {
             Question::Pick { request, .. } => request.transaction == transaction && keys.is_none(),
@@ -622,45 +671,17 @@ impl Node for Checker {
             }
             _ => return,
         };
-        self.waits.count(Stage::Thread);
-        match message {
-            ToChecker::Check(check) => self.receive_check(check, context),
-            ToChecker::Abandon(attempt) => self.abandon(attempt),
-            ToChecker::AbandonVoid(attempt, basis) => {
-                self.told_basis = self.told_basis.max(basis);
-                self.abandon(attempt)
-            }
-            ToChecker::Ask { id, question } => self.answer(from, id, question, context),
-            // It may be about a queue entry that the transaction has since taken anew.
-            ToChecker::Release { transaction, after, .. }
-            | ToChecker::Downgrade { transaction, after, .. }
-                if self.lock_table.has_requested_after(transaction, after) => {}
-            ToChecker::Release { transaction, keys, .. } => {
-                self.progressed |= self.lock_table.is_doubted(transaction, context.now);
-                self.release(transaction, keys)
-            }
-            ToChecker::Preview { holder, waiter, id, preview } => {
-                self.lock_table.pass_on(holder, waiter, id, preview, context)
-            }
-            ToChecker::Downgrade { transaction, keys, .. } => self.lock_table.downgrade(transaction, keys),
-            ToChecker::Transfer(transfer) => {
-                self.acknowledge_transfer(from, transfer.generation, context);
-                self.receive_locks(from, transfer, context)
-            }
-            ToChecker::TransferReceived(generation) => self.forget_transfer(from, generation),
-            ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
-            ToChecker::Sequence(message) => self.answer_as_owner(from, message, context),
-            ToChecker::BasedSequence(message, basis) => {
-                self.told_basis = basis.max(self.told_basis);
-                self.answer_as_owner(from, message, context)
-            }
-            ToChecker::Renew(leases) => self.progressed |= self.lock_table.renew(leases, context.now),
+        if let Some(message) = self.inbox.add(from, message) {
+            self.take_request(from, message, context);
         }
+        self.take_waiting_requests(context);
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         self.subscriber.check_history()?;
         self.follow_stream(context);
+        self.take_waiting_requests(context);
+        let has_more = self.inbox.end_turn(context);
         self.backlog.observe(context);
         self.waits.observe(context);
         self.attend_to_prospect(context);
@@ -691,7 +712,7 @@ impl Node for Checker {
         self.waits.left_waiting = [self.lock_table.waiting(), self.undecided.len()];
         self.detours.reroute(context);
         // A revision has dropped an intent, for which others may be waiting.
-        let next_look = if self.progressed { context.now } else { Time::NEVER };
+        let next_look = if self.progressed || has_more { context.now } else { Time::NEVER };
         Ok(next_lapse.min(next_expiry).min(next_huge).min(next_look).min(self.subscriber.tick(context)))
     }
 

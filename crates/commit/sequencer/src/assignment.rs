@@ -21,6 +21,10 @@ use std::time::Duration;
 const HAND_OVER_TIME: Duration =
     timing::STALL.saturating_add(timing::FAILURE_TIMEOUT).saturating_add(timing::HEARTBEAT);
 
+/// While checkers are behind with their work, a silent one is probably only busy, and its successor would meet the same crowd
+/// and all the retries. So each has this much longer, and a dead one is replaced that much later.
+const PATIENCE_IN_A_CROWD: Duration = timing::STEP_TIMEOUT;
+
 struct Checker {
     incarnation: u64,
     epoch: Option<Epoch>,
@@ -32,6 +36,8 @@ struct Checker {
     kept_up_at: Time,
     /// How much later than that it loses its partitions, at its own request.
     grace: Duration,
+    /// The same for [`PATIENCE_IN_A_CROWD`].
+    patience: Duration,
     /// From when it may take partitions off others who are doing well.
     trusted_at: Time,
 }
@@ -52,6 +58,8 @@ pub struct PartitionAssignment {
     pub moved_at: Epoch,
     pub paths: Paths,
     heirs: Heirs,
+    /// Some checker has lately been behind with its own work.
+    is_crowded_until: Time,
     /// For each checker, the last of its processes that has said that it is about to stop.
     leaving: BTreeMap<NodeId, u64>,
 }
@@ -84,6 +92,7 @@ impl PartitionAssignment {
             healthy_until: Time::ZERO + benefit(owner.node) + topology.distance.saturating_mul(2),
             kept_up_at: Time::ZERO,
             grace: Duration::ZERO,
+            patience: Duration::ZERO,
             trusted_at: Time::ZERO,
         };
         let mut paths = Paths::new(topology.nodes_in(Role::Checker).filter(is_beside));
@@ -100,6 +109,7 @@ impl PartitionAssignment {
             moved_at: topology.generation.first_epoch(),
             paths,
             heirs: Heirs::default(),
+            is_crowded_until: Time::ZERO,
             leaving: BTreeMap::new(),
         }
     }
@@ -124,6 +134,7 @@ impl PartitionAssignment {
             healthy_until,
             kept_up_at: now,
             grace: Duration::ZERO,
+            patience: Duration::ZERO,
             trusted_at,
         };
         let checker = self.checkers.entry(owner.node).or_insert_with(newcomer);
@@ -171,6 +182,11 @@ impl PartitionAssignment {
 
     /// Pings the checkers that seem well. One that has asked for grace is expected to be late.
     pub fn review_paths(&mut self, topology: &Topology, config: &Config, now: Time, context: &mut Context) {
+        if self.checkers.keys().any(|node| self.paths.is_behind(*node, now)) {
+            self.is_crowded_until = now + timing::STEP_TIMEOUT;
+        }
+        let patience = if now < self.is_crowded_until { PATIENCE_IN_A_CROWD } else { Duration::ZERO };
+        self.checkers.values_mut().filter(|it| now <= it.healthy_until).for_each(|it| it.patience = patience);
         let well = self.checkers.iter().filter(|(_, it)| now <= it.healthy_until && it.grace.is_zero());
         self.paths.review(well.map(|(node, _)| *node).collect(), topology, config, now, context);
     }
@@ -194,7 +210,8 @@ impl PartitionAssignment {
 
     fn is_fit(&self, node: NodeId, topology: &Topology, now: Time) -> bool {
         let is_wanted = topology.nodes.get(&node).is_some_and(|it| it.role == Role::Checker && !it.draining);
-        is_wanted && self.checkers.get(&node).is_some_and(|it| now <= it.healthy_until + it.grace)
+        is_wanted
+            && self.checkers.get(&node).is_some_and(|it| now <= it.healthy_until + it.grace.max(it.patience))
     }
 
     fn stays(&self, node: NodeId) -> bool {
@@ -207,7 +224,7 @@ impl PartitionAssignment {
         let (delays, machine) = (&self.paths.delays, |node| topology.nodes.get(&node).map(|it| &it.machine));
         let owners = topology.checkers.values().flatten().map(|owner| owner.node);
         let starved = Vec::from_iter(owners.filter(|node| delays.is_starved(*node)).map(machine));
-        if starved.is_empty() || !delays.may_flee(now) {
+        if starved.is_empty() || now < self.is_crowded_until || !delays.may_flee(now) {
             return None;
         }
         let (mut partitions, mut taken) = (topology.checkers.clone(), Vec::new());

@@ -350,7 +350,8 @@ impl World {
         };
         let outbox = process.take_outbox();
         let answers = outbox.iter().filter(|(_, message)| matches!(message, Message::FromChecker(_))).count();
-        let done = now + self.checker_message_cost * (questions + answers as u32);
+        // A question is read when it comes, and may be worked on in a later turn. Each has about one answer.
+        let done = now + self.checker_message_cost * (questions + 9 * answers as u32) / 5;
         (process.busy_until, process.context.last_turn) = (done, done - now);
         process.context.processor_time += done - now;
         if process.sync_ends == Time::NEVER && process.device.as_ref().is_some_and(|disk| disk.is_syncing()) {

@@ -133,6 +133,12 @@ pub struct Contention {
     /// Kill the sequencer's leader after a second
     #[arg(long)]
     kill_leader: bool,
+    /// Stop all storage for so many milliseconds after a second, so that a crowd comes to the checkers at once
+    #[arg(long, default_value_t = 0)]
+    storage_stall_millis: u64,
+    /// A checker's turn takes every request that has gathered
+    #[arg(long)]
+    unbounded_turns: bool,
     /// Changes of schema each second, to tables that the sale does not use
     #[arg(long, default_value_t = 0)]
     schema_changes: u32,
@@ -257,7 +263,10 @@ impl Contention {
         sale.sell(plan, &size, watch)
     }
 
-    fn sell(&self, plan: Plan, size: &Size, watch: impl FnOnce(&mut Cluster)) -> String {
+    fn sell(&self, mut plan: Plan, size: &Size, watch: impl FnOnce(&mut Cluster)) -> String {
+        if self.unbounded_turns {
+            plan.settings.checker.longest_turn = Duration::MAX;
+        }
         let &Size { scale, warm_up, measured, .. } = size;
         let mut dice = Dice::new(self.seed);
         let mut cluster = Cluster::start_with(plan);
@@ -450,7 +459,16 @@ impl Contention {
         let mut hosts = checkers_hosts::Hosts::new(&self.checkers_hosts, cluster, dice);
         let busiest = || *tally.borrow().busiest_checker().expect("the sale has begun").0;
         let mut kill_at = self.kill_leader.then(|| cluster.world.now() + Duration::from_secs(1));
+        let mut stall_at = Some(cluster.world.now() + Duration::from_secs(1));
         while cluster.world.now() < end || !thaws.is_empty() {
+            if let Some(at) =
+                stall_at.take_if(|at| self.storage_stall_millis > 0 && cluster.world.now() >= *at)
+            {
+                for store in topology.nodes_in(Role::Storage) {
+                    thaws.insert(store, at + Duration::from_millis(self.storage_stall_millis));
+                    cluster.world.pause(store, true);
+                }
+            }
             if kill_at.take_if(|at| cluster.world.now() >= *at).is_some() {
                 let leads = |id: &NodeId| cluster.world.report(*id).is_some_and(|report| report.leader);
                 let leader = topology.nodes_in(Role::Sequencer).find(leads);
