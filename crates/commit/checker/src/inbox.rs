@@ -12,6 +12,9 @@ use std::time::Duration;
 
 /// A turn takes at least so many, and a turn of fewer says nothing of what each costs.
 const LEAST_IN_A_TURN: u32 = 16;
+/// It also takes one in so many of those that wait. Otherwise turns that are long for another reason, such as the stream or a
+/// starved host, would take ever fewer.
+const MOST_TURNS: usize = 16;
 
 #[derive(Default)]
 pub struct Inbox {
@@ -35,7 +38,8 @@ impl Inbox {
 
     /// The next, if this turn has room for it within the `longest`.
     pub fn next(&mut self, longest: Duration) -> Option<(NodeId, ToChecker)> {
-        let has_room = self.taken[0] < LEAST_IN_A_TURN || self.cost * self.taken[0] < longest;
+        let least = LEAST_IN_A_TURN.max((self.waiting.len() / MOST_TURNS) as u32);
+        let has_room = self.taken[0] < least || self.cost * self.taken[0] < longest;
         let is_full = self.waiting.len() > limits::LONG_QUEUE;
         self.waiting.pop_front_if(|_| has_room || is_full).inspect(|_| self.taken[0] += 1)
     }
@@ -48,5 +52,51 @@ impl Inbox {
         }
         self.taken = [0, own];
         !self.waiting.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::message::check::Question;
+
+    const LONGEST: Duration = Duration::from_millis(10);
+
+    /// How many of a `crowd` each turn takes, if that lasts for an `overhead` and 10 µs for each.
+    fn turns(crowd: u64, overhead: Duration) -> Vec<u32> {
+        let (mut inbox, mut context) =
+            (Inbox::default(), Context::new(NodeId(1), 0, std::task::Waker::noop().clone()));
+        let (mut turns, mut ids) = (Vec::new(), Vec::new());
+        for (turn, arrivals) in (0..).map(|turn| (turn, if turn < 20 { 100 } else { crowd })) {
+            let first = (ids.len() + inbox.waiting.len()) as u64;
+            for id in (first..first + arrivals).filter(|_| turn <= 20) {
+                assert!(
+                    inbox.add(NodeId(u64::MAX), ToChecker::Ask { id, question: Question::Ping }).is_none()
+                );
+            }
+            while let Some((_, ToChecker::Ask { id, .. })) = inbox.next(LONGEST) {
+                ids.push(id);
+            }
+            let taken = inbox.taken[0];
+            turns.extend((turn >= 20).then_some(taken));
+            if !inbox.end_turn(&context) && turn >= 20 {
+                break;
+            }
+            context.last_turn = overhead + Duration::from_micros(10) * taken;
+        }
+        assert!(ids.into_iter().eq(0..2_000 + crowd), "they were not taken in order");
+        turns
+    }
+
+    #[test]
+    fn a_crowd_is_taken_in_order_over_short_turns() {
+        let turns = turns(15_000, Duration::ZERO);
+        assert!(turns.len() <= 16 && turns.iter().all(|taken| *taken <= 1_010), "{turns:?}");
+    }
+
+    #[test]
+    fn turns_that_are_long_anyway_still_work_it_off() {
+        let turns = turns(15_000, 2 * LONGEST);
+        assert!(turns.len() <= 100, "{turns:?}");
     }
 }

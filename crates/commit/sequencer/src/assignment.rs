@@ -396,6 +396,29 @@ mod tests {
     }
 
     #[test]
+    fn a_silent_checker_keeps_its_partition_a_second_longer_while_another_is_behind() {
+        let millis_kept = |is_crowded| {
+            let (mut topology, config) = (Topology::empty(1), Config::default());
+            let [silent, busy] = ["a", "b"].map(|it| PartitionOwner {
+                node: topology.add_node(NodeSpec::new(Role::Checker, "", it)),
+                incarnation: 1,
+            });
+            topology.checkers = RangeMap::even(vec![Some(silent), Some(busy)]);
+            let mut assignment = PartitionAssignment::new(&topology, FIRST_EPOCH, None, &config);
+            assignment.hear(silent, Some(FIRST_EPOCH), 0, Epoch(0), &config, Time::ZERO);
+            let mut context = Context::new(NodeId(9), 0, std::task::Waker::noop().clone());
+            (0..5_000).find(|millis| {
+                let now = Time::ZERO + Duration::from_millis(*millis);
+                assignment.hear(busy, Some(FIRST_EPOCH), 0, Epoch(0), &config, now);
+                assignment.paths.hear_pong(busy.node, is_crowded, now);
+                assignment.review_paths(&topology, &config, now, &mut context);
+                assignment.review(&topology, now).is_some()
+            })
+        };
+        assert_eq!([false, true].map(millis_kept), [Some(251), Some(1_251)]);
+    }
+
+    #[test]
     fn a_checker_that_is_behind_is_excused_only_for_a_while() {
         let (mut topology, config) = (Topology::empty(1), Config::default());
         let node = topology.add_node(NodeSpec::new(Role::Checker, "", "a"));

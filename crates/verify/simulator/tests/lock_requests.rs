@@ -142,6 +142,36 @@ fn send_a_crowd(delay: Option<Duration>) {
     assert_eq!(database.topology().generation, generation, "the checker fell silent");
 }
 
+/// Whether a checker loses its partition when two seconds' worth of checks reach it in the same moment.
+fn is_replaced_in_a_crowd_of_checks(longest_turn: Duration) -> bool {
+    let mut cluster = Cluster::start_adjusted(|settings| settings.checker.longest_turn = longest_turn);
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    cluster.world.checker_message_cost = Duration::from_micros(500);
+    let mut commit_at_once = |numbers: std::ops::Range<u16>| {
+        let inserts = Vec::from_iter(numbers.map(|number| {
+            let transaction = database.begin_internal();
+            transaction
+                .put(Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes()), Bytes::new())
+                .unwrap();
+            transaction
+        }));
+        cluster.block_on(try_join_all(inserts.iter().map(Transaction::snapshot))).unwrap();
+        let commits = inserts.into_iter().map(async |transaction| transaction.commit().await);
+        cluster.block_on(futures_util::future::join_all(commits));
+        cluster.block_on(clock.sleep(Duration::from_millis(300)));
+        database.topology().generation
+    };
+    // It has to learn what a request costs.
+    let before = (0..10).map(|round| commit_at_once(30 * round..30 * (round + 1))).max();
+    Some(commit_at_once(1_000..3_000)) != before
+}
+
+#[test]
+fn short_turns_keep_a_checker_in_its_place_in_a_crowd_of_checks() {
+    assert!(is_replaced_in_a_crowd_of_checks(Duration::MAX), "the crowd is too small to show anything");
+    assert!(!is_replaced_in_a_crowd_of_checks(checker::Config::default().longest_turn));
+}
+
 #[test]
 fn a_lost_lock_is_a_conflict_and_no_deadlock() {
     let mut cluster = Cluster::start();
