@@ -276,8 +276,8 @@ mod tests {
     #[test]
     fn a_stated_rate_gives_each_role_its_machines_and_the_gateways_the_rest() {
         let wide = Counts { journals: Some(48), subscribers: Some(300), ..Counts::default() };
-        assert_eq!(machines_for(99, "cores=8", 150_000, None, wide).unwrap(), [58, 5, 6, 6, 6, 18]);
-        assert_eq!(machines_for(150, "cores=8", 150_000, None, wide).unwrap(), [109, 5, 6, 6, 6, 18]);
+        assert_eq!(machines_for(99, "cores=8", 150_000, None, wide).unwrap(), [55, 8, 6, 6, 6, 18]);
+        assert_eq!(machines_for(150, "cores=8", 150_000, None, wide).unwrap(), [106, 8, 6, 6, 6, 18]);
         for hosts in (3..40).chain([60, 1000]) {
             for rate in [100, 30_000, 1_500_000] {
                 let counts = Counts { journals: Some(hosts / 2), checkers: Some(2), ..Counts::default() };

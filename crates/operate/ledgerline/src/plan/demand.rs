@@ -18,8 +18,9 @@ const READS_PER_GATEWAY_CORE: f64 = 6_300.0;
 const COMMITS_PER_STORAGE_CORE: f64 = 1_050.0;
 /// Only one replica of three serves the readers.
 const READS_PER_STORAGE_CORE: f64 = 10_500.0;
-const COMMITS_PER_CHECKER_CORE: f64 = 3_750.0;
-const COMMITS_PER_PARTITION: f64 = 6_250.0;
+const COMMITS_PER_CHECKER_CORE: f64 = 2_350.0;
+/// Its one thread is then under half full, and so can work off the crowd after a stall. See journal/the-collapse-at-the-checkers.md.
+const COMMITS_PER_PARTITION: f64 = 3_125.0;
 const COMMITS_PER_JOURNAL: f64 = 6_250.0;
 const COMMITS_PER_SHARD: f64 = 50_000.0;
 const READS_PER_COMMIT: u32 = 10;
