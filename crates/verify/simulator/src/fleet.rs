@@ -30,6 +30,10 @@ impl Node for Inspectable {
                 let mut report = self.node.report();
                 report.metrics.retain(|(name, _)| name == Report::SYNC_TIME);
                 report.metrics.push((Report::LATENESS.to_owned(), self.lateness.get().as_micros() as u64));
+                if !context.processor_time.is_zero() {
+                    let micros = context.processor_time.as_micros() as u64;
+                    report.metrics.push((Report::PROCESSOR_TIME.to_owned(), micros));
+                }
                 if self.crashes.get() > 0 {
                     report.metrics.push((Report::CRASHES.to_owned(), self.crashes.get().into()));
                 }

@@ -6,6 +6,7 @@
 
 mod checkers_hosts;
 mod steps;
+mod timeline;
 mod wide;
 
 use super::{Connection, engine};
@@ -198,6 +199,7 @@ struct Tally {
     /// When each request arrived that took longer than [`TARGET_LATENCY`].
     slow_arrivals: Vec<Duration>,
     steps: steps::Steps,
+    timeline: timeline::Timeline,
     /// The messages that each checker received and sent, by kind.
     checkers: BTreeMap<NodeId, [BTreeMap<&'static str, u64>; 2]>,
 }
@@ -279,6 +281,8 @@ impl Contention {
         let start = clock.now() + Duration::from_millis(100);
         cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * scale / 1e6);
         self.starve(&mut cluster, &mut dice);
+        let arrivals = requests.iter().filter_map(|(arrival, _)| arrival.checked_sub(warm_up));
+        arrivals.for_each(|arrival| tally.borrow_mut().timeline.expect(arrival));
         requests.reverse();
         let threads = size.threads.len();
         let is_apart = |(_, request): &_| {
@@ -329,7 +333,9 @@ impl Contention {
         let [voids, generations] = [0, 1].map(|place| after[place].saturating_sub(before[place]));
         let rates = tally.borrow().rates(scale / measured.as_secs_f64());
         cluster.block_on(clock.sleep(Duration::from_secs(2)));
-        format!("{}\n{voids} void attempts, {generations} generations\n{rates}", tally.take().report())
+        let timeline = std::mem::take(&mut tally.borrow_mut().timeline).report(scale);
+        let report = tally.take().report();
+        format!("{report}\n{timeline}\n{voids} void attempts, {generations} generations\n{rates}")
     }
 
     fn plan(&self, scale: f64) -> Plan {
@@ -611,6 +617,7 @@ impl Fan {
             if arrival >= self.warm_up {
                 let events = notices.iter().flat_map(|notice| steps::events_of(notice)).collect();
                 tally.borrow_mut().steps.add(kinds[kinds.len() - 1], latency, events);
+                tally.borrow_mut().timeline.note_answer(arrival - self.warm_up, latency, committed);
             }
             for &kind in kinds.iter().filter(|_| arrival >= self.warm_up) {
                 tally.borrow_mut().latencies.entry(kind).or_default().push(latency);
