@@ -2,7 +2,7 @@
 
 **The problem.** On [99 machines on a bad day](where-the-time-goes.md), a sale of 140,000 commits a second had a median of 90 ms for ten seconds, and then of seconds for over a minute.
 **The decision.** No partition moves to a machine that is calm only for the moment. A waiter costs its checker less, and counts for more when the bounds are drawn.
-**The number.** Over that day's record of withheld time, partitions move 1.7 times a minute in place of 3.1. **The next run collapsed again, for another reason,** whose cure is [still a patch](#the-second-collapse).
+**The number.** Over that day's record of withheld time, partitions move 1.7 times a minute in place of 3.1. **The next run collapsed again, for another reason,** which has [its own cure](#the-second-collapse).
 
 ## What happened
 
@@ -39,12 +39,12 @@ With those cures, 124 machines made 147,000 commits a second for 50 s, with the 
 The simulator shows the same, and why. **A checker's turn takes every request that has gathered.** In a crowd that lasts over 250 ms, in which it applies no stream and sends no report, so the sequencer takes it for dead.
 It does say when it is behind with its own work, but that excuses it only if a report comes.
 
-[The patch](patches/short-turns-at-the-checkers.patch) has two cures.
+There are two cures.
 
 - **Short turns.** Gateways' requests wait in order, and a turn takes about 10 ms of them. The stream, pings and renewals go first.
 - **Patience.** While any checker is behind with its own work, a silent one keeps its partitions for a second more, and none flees. So a checker that dies in a crowd is replaced a second later.
 
-These are commits a second of 138,000 offered, with the number of new generations in brackets. Each is one run of `contention --ordinary-role --checkers 4 --placement --clients 400000 --seconds 10 --message-micros M --storage-stall-millis S`, with the patch's model.
+These are commits a second of 138,000 offered, with the number of new generations in brackets. Each is one run of `contention --ordinary-role --checkers 4 --placement --clients 400000 --seconds 10 --message-micros M --storage-stall-millis S`, with the model below.
 
 | M, S | neither | short turns | patience | both |
 |---|--:|--:|--:|--:|

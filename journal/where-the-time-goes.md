@@ -154,7 +154,7 @@ But storage is now the fullest role. Gathering work on its calmer machines took 
 ### What stands in the way
 
 1. **The collapse.** At 175,000 the cluster made about 147,000 a second for 50 s. Then lookups took 52 ms for a moment, and it never recovered. At 110,000 a storage machine's loss of power did the same within two seconds.
-   Over the first of those runs, checkers' threads took 452,000 requests a second for 82,000 commits. Their input waited in the switch, at the worst hosts 1.1 s for requests and 2.3 s for the stream. The sequencer then took busy checkers for dead, and their heirs met the same crowd. [A patch](built-and-not-merged.md) shortens their turns.
+   Over the first of those runs, checkers' threads took 452,000 requests a second for 82,000 commits. Their input waited in the switch, at the worst hosts 1.1 s for requests and 2.3 s for the stream. The sequencer then took busy checkers for dead, and their heirs met the same crowd. [Their turns are now short](the-collapse-at-the-checkers.md#the-second-collapse).
 2. **A verdict takes 20 ms, even at half the rate.** That is five echoes, for four hops. All six of the sequencer's hosts withheld about a fifth, so spares could not help.
 3. **The hosts.** Four echoes in a row took 76 ms at the p99, which leaves 24 for syncs, work and the queue for seats. [At such round trips the contested seats are nearly always held](the-hold-of-a-seat.md).
 
