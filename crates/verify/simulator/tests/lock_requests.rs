@@ -142,11 +142,11 @@ fn send_a_crowd(delay: Option<Duration>) {
     assert_eq!(database.topology().generation, generation, "the checker fell silent");
 }
 
-/// Whether a checker loses its partition when two seconds' worth of checks reach it in the same moment.
+/// Whether a checker loses its partition when checks that take it 0.8 s reach it in the same moment.
 fn is_replaced_in_a_crowd_of_checks(longest_turn: Duration) -> bool {
     let mut cluster = Cluster::start_adjusted(|settings| settings.checker.longest_turn = longest_turn);
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
-    cluster.world.checker_message_cost = Duration::from_micros(500);
+    cluster.world.checker_message_cost = Duration::from_micros(400);
     let mut commit_at_once = |numbers: std::ops::Range<u16>| {
         let inserts = Vec::from_iter(numbers.map(|number| {
             let transaction = database.begin_internal();
@@ -163,7 +163,7 @@ fn is_replaced_in_a_crowd_of_checks(longest_turn: Duration) -> bool {
     };
     // It has to learn what a request costs.
     let before = (0..10).map(|round| commit_at_once(30 * round..30 * (round + 1))).max();
-    Some(commit_at_once(1_000..3_000)) != before
+    Some(commit_at_once(1_000..2_000)) != before
 }
 
 #[test]

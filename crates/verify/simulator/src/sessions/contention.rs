@@ -218,8 +218,9 @@ impl Contention {
             events: 100,
             threads,
             reading_threads: 0,
-            warm_up: Duration::from_secs(8),
-            warm_up_share: 1.0,
+            // Until their bounds are drawn, checkers that have a cost would collapse before anything is measured.
+            warm_up: Duration::from_secs(if self.message_micros > 0.0 { 6 } else { 8 }),
+            warm_up_share: if self.message_micros > 0.0 { 0.4 } else { 1.0 },
             measured: Duration::from_secs(self.seconds),
         };
         self.sell(self.plan(size.scale), &size, |_| {})
