@@ -3,7 +3,8 @@
 One page for each key decision: the problem, the options with their measurements, and what we guessed wrong.
 A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand now.
 [`patches`](patches) has the code of the designs that lost or [are not yet merged](built-and-not-merged.md), and [`figures`](figures) the plots.
-Every *review* on these pages was made by a language model, separately from the work that it examined.
+Every *tester*, *developer* and *reader* on these pages is a language model, and so is the author of every *review*, who worked separately from the work under review.
+*The target* is the load that Ledgerline is built for: 150,000 commits and 1,500,000 reads a second within 100 ms, over 3 TB, with 48 journals and 300 subscribers.
 
 ## Read these ten first
 
@@ -164,7 +165,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load
 - [Copies must be earned](copies-must-be-earned.md): the other reason, and a bound on what heat may move
-- [Three hundred gigabytes](three-hundred-gigabytes.md): a tenth of the customer's data, on 74 cores
+- [Three hundred gigabytes](three-hundred-gigabytes.md): a tenth of the target's data, on 74 cores
 - [Three terabytes, attempted](three-terabytes.md): what limits a load on 200 machines, and why it ended at 1.7
 - [Beyond memory](beyond-memory.md): copies as sorted files, reads that wait for the disk elsewhere, and Zstandard
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
@@ -243,7 +244,7 @@ Every *review* on these pages was made by a language model, separately from the 
 - [The full attempt](the-full-attempt.md): what holds on 60 and on 99 machines, through faults and the rush
 - [Small trials for 0.5](small-trials-for-0.5.md): whether waits fall with fewer peers, and the rehearsal of a large load
 - [Where the time goes](where-the-time-goes.md): the target on 99 and 124 machines, beside what the hardware allows
-- [A thousand machines](a-thousand-machines.md): the promises through faults at the width that the brief names
+- [A thousand machines](a-thousand-machines.md): the promises through faults on 1,000 machines
 - [Figures on one machine](figures-on-one-machine-for-0.5.md): round trips, processor time and the spellings, on the way to 0.5
 - [Fewer and fuller threads](fewer-and-fuller-threads.md): what larger batches and shared cores save a gateway, and what they cost
 - [Room at the checkers](room-at-the-checkers.md): more partitions, and shorter holds of contested rows

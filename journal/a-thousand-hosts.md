@@ -27,7 +27,7 @@ Two squares remain. Each process keeps the whole topology, and copies it at each
 
 ## In the simulator
 
-`thousand_hosts`, which is part of `make test`, starts 1,000 hosts in the customer's proportions, commits all over the key space, and cuts one host's power. `status` must name it within 2 s of simulated time,
+`thousand_hosts`, which is part of `make test`, starts 1,000 hosts in the target's proportions, commits all over the key space, and cuts one host's power. `status` must name it within 2 s of simulated time,
 commits must go on, its range must be repaired, and no cut or update may be a tenth of the topology's size.
 
 ## With real processes

@@ -40,7 +40,7 @@ had failed it. The simulator showed this as a destroyed machine that took over 3
 
 ## One node with a large share
 
-The customer's share is 30 GB for a node with 4 GiB. This is one run of 30 million rows of 1,000 random bytes, on a quiet
+The target's share is 30 GB for a node with 4 GiB. This is one run of 30 million rows of 1,000 random bytes, on a quiet
 machine and without a network. A control group limited the process to 4 GiB, page cache included, and nothing was killed.
 
     cargo run --release -p storage --example subscriber -- DIR \

@@ -63,7 +63,7 @@ This is the highest rate with every p99 within 100 ms, held for 15 s, with the t
 | 164 | 22,570, 35,012*, 33,471 | 21,340, 15,121, 14,296 |
 
 At the same rate a commit's median is about half of 0.2's, and its p99 from 0.56 to 1.14 times. [The journal](too-many-packets.md) explains these runs, and
-[every round](../benchmarks/results/separate-machines-0.3.csv) is recorded. The customer's full cluster has not yet been run with this version.
+[every round](../benchmarks/results/separate-machines-0.3.csv) is recorded. The target's full cluster has not yet been run with this version.
 
 ## Version 0.3 on one machine
 
@@ -220,13 +220,13 @@ machine and 15 ms among starved ones. Each load generator ran beside its gateway
 in the cores. [Every step](../benchmarks/results/scaling.csv) is recorded, and [the switch](the-switch.md) has the
 comparisons. Neither version 0.1 nor PostgreSQL was run on these layouts.
 
-### The customer's fleet
+### The target's fleet
 
 **The target is missed.** It is 150,000 commits and 1.5 million reads a second with every p99 within 100 ms, while journals pause and a subscriber is frozen.
 Under those conditions we held **17,820 commits and 180,000 reads a second** for 120 s, on 37 machines that we had picked for their calm hosts. With no limit on latency, this build made 110,000 for 5 s.
 
 All runs in this section are of `0a64f55`, built by `make dist`, with 48 journals of three, 300 subscribers, mutual TLS and `--pin` at the gateways. Each cluster was loaded
-once, with 30 million accounts and 2,000 events, and its runs followed one another on that data. That is 130 million rows and 1.7 GB for each copy, **not the customer's 3 TB**.
+once, with 30 million accounts and 2,000 events, and its runs followed one another on that data. That is 130 million rows and 1.7 GB for each copy, **not the target's 3 TB**.
 Every acknowledged commit was found, every audit was clean, and `verify` passed on each cluster. Each run was made once.
 
 | machines | cores | gateways | storage | journals | checkers | routers | sequencer | load |

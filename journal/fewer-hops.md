@@ -7,7 +7,7 @@ journal's leader, follower, leader, router, sequencer's leader, follower, leader
 Twice the way goes back to a leader only so that it can count to two. It is now eight hops, and the waits between them are shorter.
 
 All figures but those marked *real* are from `contention` at 150,000 commits/s, with syncs of 0.4 to 1.6 ms and the batching waits of
-500 nodes. It charges nothing for a message. It has since run on [separate machines](earlier-figures.md#the-customers-fleet), where the hosts' noise hides what it gains. On one machine this and the other changes for width together [cost 7 to 13%](earlier-figures.md#one-machine) at the median, inside the spread of the runs. We suspect these messages.
+500 nodes. It charges nothing for a message. It has since run on [separate machines](earlier-figures.md#the-targets-fleet), where the hosts' noise hides what it gains. On one machine this and the other changes for width together [cost 7 to 13%](earlier-figures.md#one-machine) at the median, inside the spread of the runs. We suspect these messages.
 
 ## Followers count
 

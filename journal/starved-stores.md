@@ -32,7 +32,7 @@ With routers and storage both starved for up to 30 ms, and seeds 2, 3 and 4. [Th
 | Hedges after the mean and three deviations | 37.9, 38.2, 38.0 |
 | Both, and a peer is overdue sooner | 37.0, 34.4, 34.5 |
 
-We nearly kept the second row. But that cluster has few stores, each with plenty of samples. On the customer's, a thread asks each home some 60 times a second, and a deviation is mostly noise.
+We nearly kept the second row. But that cluster has few stores, each with plenty of samples. On the target's, a thread asks each home some 60 times a second, and a deviation is mostly noise.
 So [a small model](patches/one-thread-and-300-stores.rs) plays one thread, with 6,000 lookups a second to 300 stores on 15 machines. Three of those lose 30% of their time, in stalls of 4 ms on average.
 
 | | none starved: p99, ms | probes | machines called in a beat | three starved: p99 | probes | machines |

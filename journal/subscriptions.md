@@ -1,6 +1,6 @@
 # Subscriptions: a ring, cursors, and one replay for all laggards
 
-The customer's fan-out kept a queue for each subscriber, so one slow subscriber could use up a router's memory. Ours has no such
+The design that Ledgerline is to replace kept a queue for each subscriber, so one slow subscriber could use up a router's memory. Ours has no such
 queue. A subscriber is a cursor with credit into a ring of fixed size. Off the ring it is replayed from the journals, and behind their
 start it copies a sister. Version 0.1 was already built this way: with a subscriber frozen while 0.76 GB went by, its largest router had 174 MiB.
 What it did suffer from is slow replicas, which doubled the p99 of its reads.

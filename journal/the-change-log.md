@@ -6,7 +6,7 @@
 
 ## Options
 
-Only the last was built. The others were ruled out by arithmetic, for the customer's share of a node: 130 million rows, and 10,000 writes a second.
+Only the last was built. The others were ruled out by arithmetic, for the target's share of a node: 130 million rows, and 10,000 writes a second.
 
 | option | work after ten minutes away | why not |
 |---|---|---|

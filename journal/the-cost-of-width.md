@@ -28,7 +28,7 @@ Each ring has one writer, one reader and no lock, and its memory is sealed again
 ## What it gained
 
 [`width.py`](../benchmarks/onsale/width.py) plays 21 hosts on an idle virtual machine of 32 cores, in network namespaces with a round trip of 2 ms: six buying gateways and three browsing ones, 60 stores on three hosts, and 24 journals.
-It sells as the superuser, without TLS. Each build had half of its default `--packets`, since its hosts have fewer peers than the customer's. The builds were a forerunner of 6d9093de with and without these changes, in turn, three times, for 4 s at each rate.
+It sells as the superuser, without TLS. Each build had half of its default `--packets`, since its hosts have fewer peers than the target's. The builds were a forerunner of 6d9093de with and without these changes, in turn, three times, for 4 s at each rate.
 Latencies are means of the gateways' own figures. **None of this was measured by itself on real machines.**
 
 | | before, 2,000 commits/s | after | before, 4,000 | after |

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **Problem.** The simulator shares the authors' picture of the system, and has no real sockets, disks or
-supervisor. So [docs/promises.md](../docs/promises.md) was listed from the customer's brief and the design, and
+supervisor. So [docs/promises.md](../docs/promises.md) was listed from the requirements and the design, and
 `ledgerline faults` was written from that list, independently of the database.
 
 All runs had five network namespaces as machines, on one 32-core machine that was shared, at a load average of

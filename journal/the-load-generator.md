@@ -1,6 +1,6 @@
 # A load generator that cannot flatter
 
-**Problem.** The customer's figure is commits/s at a p99, open loop, over many machines. pgbench gives a
+**Problem.** The target is stated as commits/s at a p99, open loop, over many machines. pgbench gives a
 closed loop, picks seats blindly, and `audit.sql` joins tables that have 100 million rows on the fleet.
 
 These were design choices. Only the costs at the end were measured; the options that lost were not built.

@@ -99,7 +99,7 @@ Two clusters sold alike for ten minutes. One had no slot, and the other a consum
 
 The medians are alike. We do not know whether the two slow turns were the log's doing or the machine's. The routers had 61 and 62 MiB, and the gateways 94 and 102.
 The three logs had 166 MiB, or about 190 bytes for each commit on each replica. Once thawed, the consumer read about 70,000 transactions a second from the idle cluster.
-That is about what one stream can carry, and half of the customer's target.
+That is about what one stream can carry, and half of the target.
 
 Our first try had no second cluster. Its p99 of commits went from 26–33 ms to 43–48 during the freeze, and stayed at 39–46 after it. The machine's other work had changed more than anything of ours, so it showed nothing.
 

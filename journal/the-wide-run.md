@@ -1,6 +1,6 @@
 # The wide run
 
-**The problem.** The customer's cluster has 48 journals and 300 subscribers, and had not been run since version 0.2. That held 17,820 commits a second, once, as a superuser, on machines picked for their calm.
+**The problem.** The target's cluster has 48 journals and 300 subscribers, and had not been run since version 0.2. That held 17,820 commits a second, once, as a superuser, on machines picked for their calm.
 **The result.** On 49 machines as they came, as an ordinary role, three runs in a row held **18,764 commits and 190,000 reads a second, with a p99 of 92 ms** (medians). That is 57 commits a second for each core, and an eighth of the target. 21,000 failed.
 **The next bottleneck** is the way to the checkers: the busiest one's single thread, and the queues for contested seats, which grow with it. Behind that are wake-ups, which keep 125 cores busy at almost any rate.
 

@@ -1,6 +1,6 @@
 # Three hundred gigabytes
 
-**Problem.** The customer has 3 TB, and our one run at a tenth of that had failed at 82 GB.
+**Problem.** The target has 3 TB, and our one run at a tenth of that had failed at 82 GB.
 **Decision.** Run it again on few small machines, so that most of the data is beyond memory, after mending [placement](copies-must-be-earned.md) and [reads from disk](beyond-memory.md).
 **The number.** 300 GB loaded in 36 minutes, the audit was clean, and a lost machine was healed in 4 minutes. The sale held 1,047 commits a second within 100 ms, against 1,328 without the history.
 

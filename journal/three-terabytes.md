@@ -1,6 +1,6 @@
 # Three terabytes, attempted
 
-**The problem.** The customer has 3 TB on 300 subscribers, and we had loaded a tenth of that.
+**The problem.** The target has 3 TB on 300 subscribers, and we had loaded a tenth of that.
 **The result is a miss.** 1.69 TB was loaded when the 700 core-hours were spent. **No sale, healing, audit or `verify` was run on it,** so nothing shows that those rows were right.
 **What stopped it.** The load ran at 1.2 GB/s while the stores were small, and at 0.6 once their two cores were full. We also wasted about a third of the time, and went 4.5 core-hours over the limit.
 

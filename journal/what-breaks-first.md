@@ -22,7 +22,7 @@ with 48 journals and 300 subscribers. Everything beyond that size is **extrapola
 Before the run we had expected the checker's own work to come first, at 75,000 commits/s, and then storage's packets. Both were
 dealt with beforehand. We had listed the queue second, and had thought of it as a matter of p99 and not of collapse.
 
-**[The later runs](earlier-figures.md#the-customers-fleet) put something else first: a gateway on a starved host.** With ten gateways, one bad host is a tenth of all fans, and
+**[The later runs](earlier-figures.md#the-targets-fleet) put something else first: a gateway on a starved host.** With ten gateways, one bad host is a tenth of all fans, and
 the p99 went from 90 to 152 ms at the same rate. With 33 there was always one. Only a load balancer can go around it, and `status` now names such machines.
 The hot checker used 0.73 of a core at 110,000 commits/s, so *by extrapolation* it is full at about 150,000.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures how many cores an idle cluster of the customer's width keeps busy, by role."""
+"""Measures how many cores an idle cluster of the target's width keeps busy, by role."""
 
 import argparse
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what width costs: the processor time and the wake-ups of a small cluster whose machines are as crowded as the customer's.
+"""Measures what width costs: the processor time and the wake-ups of a small cluster whose machines are as crowded as the target's.
 
 One machine of 32 cores plays all the hosts. On loopback the switches have no beat, so for a fleet's figures put each host
 in a network namespace with a round trip of 2 ms, and give --network and --enter.

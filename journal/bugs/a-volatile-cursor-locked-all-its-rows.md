@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A helper who checked the promises, a model.
+A model that checked the promises.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by the lead developer, a model, by reading. A view or a definer's function of `pg_read_all_settings` belonged to the user of `--to`, and read every table.
+Found by a model that read the code. A view or a definer's function of `pg_read_all_settings` belonged to the user of `--to`, and read every table.
 
 ## Cause
 

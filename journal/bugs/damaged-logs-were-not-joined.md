@@ -1,6 +1,6 @@
 # Logs that were damaged in different places were not joined
 
-Found by a model that read 0.4.0's documents (K5), and first shown by the lead engineer, a model.
+Found by a model that read 0.4.0's documents (K5), and first shown by another.
 
 ## How it showed
 

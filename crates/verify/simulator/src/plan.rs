@@ -98,7 +98,7 @@ impl Plan {
         plan
     }
 
-    /// About the customer's proportions on so many hosts, nearly all with a single process.
+    /// About the target's proportions on so many hosts, nearly all with a single process.
     pub fn of_hosts(hosts: usize) -> Plan {
         let (partitions, shards, journals, storage) = (hosts / 64, hosts / 125, hosts / 21, 3 * (hosts / 5));
         let gateways =

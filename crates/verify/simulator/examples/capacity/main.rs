@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p simulator --example capacity -- --rate 150000
 //!
-//! 1. The simulator runs the benchmark's peak on the customer's fleet, with every request and every process. The
+//! 1. The simulator runs the benchmark's peak on the target's fleet, with every request and every process. The
 //!    real time that each process's code takes is measured, and its messages are recorded.
 //! 2. For each role that more machines do not relieve, the machine of its busiest process is replayed in real time,
 //!    with real threads, switches and sockets. Each of its threads is kept busy for as long as its code was.
@@ -18,7 +18,7 @@ use simulator::Contention;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Measures the load of each role on the customer's fleet.
+/// Measures the load of each role on the target's fleet.
 #[derive(Parser)]
 struct Arguments {
     /// Commits a second, each with ten reads

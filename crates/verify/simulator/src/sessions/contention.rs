@@ -226,7 +226,7 @@ impl Contention {
         self.sell(self.plan(size.scale), &size, |_| {})
     }
 
-    /// Runs the whole sale on the customer's fleet, and calls `watch` when the time that is `measured` begins. Gateways, checkers and
+    /// Runs the whole sale on the target's fleet, and calls `watch` when the time that is `measured` begins. Gateways, checkers and
     /// contested seats are in proportion to `rate`, so each pair is wanted as often as at the target.
     pub fn on_fleet(rate: u32, measured: Duration, watch: impl FnOnce(&mut Cluster)) -> String {
         let usual = <Contention as clap::Parser>::parse_from(["contention"]);
