@@ -90,7 +90,7 @@ The second was a control on eight quiet cores, and passed. No request failed, an
 
 ## The guards
 
-These are in the slow set of `tests/bugs`, but for that of early rows, which is [a patch](patches/a-guard-of-early-rows.patch). They ran on overloaded cores, mostly on their authors' branches, so they judge answers and no times.
+These are in the slow set of `tests/bugs`. They ran on overloaded cores, mostly on their authors' branches, so they judge answers and no times.
 
 | guard | what it does | runs |
 |---|---|---|

@@ -11,6 +11,7 @@ class Workload:
         """Creates its tables."""
         self.run, self.options = run, run.options
         without = self.options.without + HEAVY * (self.options.scenario != "copies") + ["feed"] * (self.options.scenario == "groups")
+        without += ["vouchers"] * (self.options.scenario != "tiers")
         self.subjects = {name: subject for name, subject in SUBJECTS.items() if name not in without}
         self.gateways = sorted(one["url"] for one in run.cluster.having(role="gateway"))
         self.description = dict(urls=self.gateways, subjects=list(self.subjects))
