@@ -22,8 +22,8 @@ READ = "SELECT v FROM lounge WHERE id = 1"
 RIGHTS = dict(table=("SELECT ON lounge", READ), membership=("regulars", READ), view=("SELECT ON lounge_window", "SELECT v FROM lounge_window WHERE id = 1"),
               routine=("EXECUTE ON FUNCTION peek", "SELECT peek()"), sequence=("USAGE ON SEQUENCE wristbands", "SELECT nextval('wristbands')"))
 QUESTIONS = 160  # A gateway takes a pass after 128 within five seconds
-# Only these give a gateway another directory or take it away, and so may leave a pass that an operator must release.
-UPROOTING = ("empty-disk", "old-disk", "foreign-disk", "replace", "put-back", "scale-in-flurry", "blackout-in-scale")
+# Only these give a gateway another directory or take it away, and so may leave a pass that an operator must release. `full-disk` moves it to a copy.
+UPROOTING = ("empty-disk", "old-disk", "foreign-disk", "full-disk", "force-rejoin", "replace", "put-back", "scale-in-flurry", "blackout-in-scale")
 
 
 async def visit(guest: Client, role: str, text: str, count: int = 1, begins: bool = True) -> bool:
