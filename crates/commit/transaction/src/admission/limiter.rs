@@ -2,8 +2,8 @@
 //!
 //! As many permits may be out as have come back in the last [`PERIOD`], and a few more. By Little's law that is in
 //! nobody's way while a permit is held for less than the period on average, however fast or far away the cluster is.
-//! While the resource says that it is congested, only a share of the period is allowed: it is halved each time,
-//! and comes back slowly.
+//! While the resource says that it is congested, only a share of all that is allowed: it is halved each time,
+//! and comes back slowly. That goes for the few more too, since a hundred threads' would be a crowd by themselves.
 //!
 //! A limiter also allows only so many *steps* in each turn of its thread. Getting a permit is a step. The further
 //! steps of those who hold one are never held up, and leave that much less room for newcomers.
@@ -66,7 +66,7 @@ pub struct Limiter {
 }
 
 impl Limiter {
-    /// It always allows the `least` number of permits to be out. One stops counting within its `lifetime`.
+    /// Without congestion it always allows the `least` number of permits to be out. One stops counting within its `lifetime`.
     pub fn new(least: usize, steps_per_turn: usize, lifetime: Duration) -> Limiter {
         let periods = lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
         Limiter {
@@ -135,18 +135,21 @@ impl Limiter {
         self.has_waiters() || self.share_percent < 100
     }
 
+    /// Whether it has lately been told of congestion.
+    pub fn is_cut_back(&self) -> bool {
+        self.is_congested || self.share_percent < 100
+    }
+
     pub fn in_use(&self) -> usize {
         self.originals.iter().chain(&self.parking).map(|original| Rc::strong_count(&original.0) - 1).sum()
     }
 
     fn limit(&self) -> usize {
-        if self.is_in_doubt {
-            return self.least;
-        }
-        let returned = self.issued.saturating_sub(self.in_use());
+        let returned = self.issued.saturating_sub(self.in_use()).max(self.returned_before);
         // The halving that congestion will bring at the period's end counts at once, or the limit would go on doubling.
         let share_percent = self.share_percent >> u32::from(self.is_congested);
-        self.least + returned.max(self.returned_before) * share_percent / 100
+        let whole = self.least + if self.is_in_doubt { 0 } else { returned };
+        (whole * share_percent / 100).max(whole.min(1))
     }
 
     fn issue(&mut self) -> Option<Permit> {
@@ -240,6 +243,6 @@ mod tests {
     #[test]
     fn the_limit_follows_throughput_and_congestion_halves_it() {
         assert_eq!(limit_after_a_busy_period(false), 1008);
-        assert_eq!(limit_after_a_busy_period(true), 508);
+        assert_eq!(limit_after_a_busy_period(true), 504);
     }
 }
