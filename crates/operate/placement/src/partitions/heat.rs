@@ -8,16 +8,24 @@
 //!
 //! Invariant: bounds move only for a plan that would have relieved the busiest checker by a fifth at every
 //! glance for a few rounds, or at a few glances if it is nearly full. So a load that wanders is not chased.
+//!
+//! After a stall, the crowd fills some checkers for a few seconds, and the load is then not what it will be. A move would add
+//! its voids to that. So bounds that have just been carrying a load are *trusted* for a while.
 
 use super::{PartitionMap, owners};
 use crate::Config;
-use protocol::{BUCKETS, Generation, Key, NodeId, PartitionOwner, RangeMap, Time, Topology};
+use protocol::{BUCKETS, Generation, Key, NodeId, PartitionOwner, RangeMap, Time, Topology, timing};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The busiest checker must be left with no more than this part of its load. A move voids the attempts in flight.
 const WORTHWHILE: f64 = 0.8;
+/// The same for a crowd at bounds that are trusted. Only a new hot event leaves so much to gain.
+const WORTHWHILE_IN_A_CROWD: f64 = 0.3;
+/// A checker that works for this part of its time has a crowd.
+const CROWDED_TIME: f64 = 0.85;
+const TRUST: Duration = timing::IDLE_TIMEOUT;
 /// At this multiple of the least load for which bounds move at all, a checker is relieved without delay, and a
 /// bucket may be divided.
 const NEARLY_FULL: f64 = 2.0;
@@ -47,6 +55,8 @@ pub struct Heat {
     least_when_drawn: Option<f64>,
     /// The glances for which no checker and no bucket has had that much.
     cool_glances: u32,
+    /// For how much longer the bounds are trusted.
+    trust: Duration,
 }
 
 struct Work {
@@ -92,16 +102,23 @@ impl Heat {
         let buckets = samples.chunk_by(|one, next| one.0.bucket() == next.0.bucket());
         let is_cool = buckets.map(total).fold(present, f64::max) < self.least_when_drawn.unwrap_or(least);
         self.cool_glances = if is_cool { self.cool_glances.saturating_add(1) } else { 0 };
+        let is_crowded = self.work.values().any(|work| work.share >= CROWDED_TIME);
+        self.trust = self.trust.saturating_sub(config.glance);
         if present < least {
             let divides_a_bucket = partitions.pieces().iter().any(|(range, _)| range.start.len() > 1);
             let may_join = divides_a_bucket && config.glance * self.cool_glances >= config.cooling_time();
             return may_join.then(|| redraw(partitions, &samples, f64::INFINITY));
         }
-        let is_better = |other: &PartitionMap| busiest(other, &samples) <= present * WORTHWHILE;
+        let worthwhile = if is_crowded && !self.trust.is_zero() { WORTHWHILE_IN_A_CROWD } else { WORTHWHILE };
+        let is_better = |other: &PartitionMap| busiest(other, &samples) <= present * worthwhile;
         let (better, glances) = match candidate {
             Some((_, better, glances)) if is_better(&better) => (better, glances + 1),
-            _ => (Some(redraw(partitions, &samples, least * NEARLY_FULL)).filter(is_better)?, 0),
+            _ => (redraw(partitions, &samples, least * NEARLY_FULL), 0),
         };
+        if glances == 0 && !is_better(&better) {
+            self.trust = if is_crowded { self.trust } else { TRUST };
+            return None;
+        }
         let is_urgent = present >= least * NEARLY_FULL && glances >= config.glances_until_move;
         if is_urgent || config.glance * glances > config.round * config.rounds_until_hot {
             self.least_when_drawn = Some(least);

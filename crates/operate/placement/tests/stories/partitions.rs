@@ -322,3 +322,23 @@ fn a_bucket_is_divided_before_it_fills_a_slow_checker_and_stays_so_while_it_is_h
     fleet.run(200);
     assert_eq!(fleet.topology().generation, Generation(2), "each piece is cool, but the whole is not");
 }
+
+#[test]
+fn a_crowd_moves_no_bounds_that_have_just_carried_the_load_unless_it_stays_or_is_a_new_hot_event() {
+    let seconds_until_moved = |times_as_many: usize| {
+        let mut fleet = calm();
+        sell(&mut fleet, 77, 2_000);
+        fleet.checked_keys.truncate(256);
+        fleet.micros_per_check = 15;
+        fleet.run(5);
+        let owner = fleet.topology().checkers.index_of(&[77]);
+        let of_owner = |key: &&Key| fleet.topology().checkers.index_of(key) == owner;
+        let own = Vec::from_iter(fleet.checked_keys.iter().filter(of_owner).cloned());
+        (1..times_as_many).for_each(|_| fleet.checked_keys.extend(own.iter().cloned()));
+        (1..20).find(|_| {
+            fleet.run(1);
+            fleet.topology().generation > Generation(1)
+        })
+    };
+    assert_eq!([2, 8].map(seconds_until_moved), [Some(11), Some(1)]);
+}
