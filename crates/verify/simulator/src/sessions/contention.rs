@@ -85,6 +85,9 @@ pub struct Contention {
     reads: u32,
     #[arg(long, default_value_t = 16)]
     checkers: usize,
+    /// The gateways' threads. With five for each checker, each asks each checker as seldom as in the real cluster
+    #[arg(long, default_value_t = 4, conflicts_with = "gateways")]
+    all_threads: usize,
     /// The mean between two nodes. Each is up to a third more or less
     #[arg(long, default_value_t = 3_000)]
     round_trip_micros: u64,
@@ -210,7 +213,7 @@ impl Contention {
         if let Some((report, traffic)) = self.run_wide() {
             return format!("{report}\n{}", wide::describe(&traffic));
         }
-        let (pairs, threads) = (40, (0..4).map(|gateway| format!("machine{gateway}")).collect());
+        let (pairs, threads) = (40, (0..self.all_threads).map(|it| format!("machine{}", it % 4)).collect());
         let size = Size {
             scale: (REAL_PAIRS / pairs) as f64,
             pairs,
@@ -345,6 +348,9 @@ impl Contention {
             6.max(4 * self.local_journals as u32 + 2),
             self.round_trip_micros / 3,
         );
+        // However many they are, the threads let in as many together.
+        let permits = &mut plan.settings.gateway.admission.permits;
+        *permits = (*permits * 4).div_ceil(self.all_threads);
         if self.local_journals > 0 {
             let Topology { journals, nodes, .. } = Arc::make_mut(&mut plan.topology);
             for (place, journal) in journals.values().take(4 * self.local_journals).enumerate() {
