@@ -8,6 +8,7 @@ import contextlib
 import os
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from systems import BENCHMARKS, Remote, call, split_name
@@ -54,8 +55,10 @@ class Ledgerline:
         hosts = dict(enumerate(ROLES, start=1))
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as data, contextlib.ExitStack() as stack:
             plan = Path(data, "cluster.toml")
+            # Clusters that are up at the same time share the hosts.
+            ports = {"client": self.port, "console": self.port + 1, "balancer": self.port + 2, "first-node": self.port + 4}
             plan.write_text(call(self.binary, "plan", *(f"{address(host)},cores=4,roles={role}" for host, role in hosts.items()),
-                                 "--gateways=2", "--journals=3", "--subscribers=6", f"--client-port={self.port}"))
+                                 "--gateways=2", "--journals=3", "--subscribers=6", *(f"--{name}-port={port}" for name, port in ports.items())))
             sites = {host: ["--file", plan, "--host", address(host), "--dir", f"{data}/{host}", "--insecure"] for host in hosts}
             for host, site in sites.items():
                 call(*self.on(host, "init", *site))
@@ -63,6 +66,8 @@ class Ledgerline:
                 supervisor = subprocess.Popen(self.on(host, "run", *site), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                 stack.enter_context(supervisor)
                 stack.callback(supervisor.terminate)
+            # `status` knows of no cluster until `run` has begun.
+            time.sleep(2)
             call(*self.on(1, "status", "--dir", f"{data}/1", "--wait=90"))
             yield [Remote(f"postgres://ledgerline@127.0.0.1:{self.port}/ledgerline", f"{self.prefix}-{host}")
                    for host in CLIENT_HOSTS]
