@@ -2,7 +2,7 @@
 
 One page for each key decision: the problem, the options with their measurements, and what we guessed wrong.
 A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand now.
-[`patches`](patches) has the code of the designs that lost or [are not yet merged](built-and-not-merged.md), and [`figures`](figures) the plots.
+[`patches`](patches) has the code of the designs that lost or [are not yet merged](built-and-not-merged.md), [`figures`](figures) the plots, and [`results`](results) the raw figures of earlier releases.
 Every *tester*, *developer* and *reader* on these pages is a language model, and so is the author of every *review*, who worked separately from the work under review.
 *The target* is the load that Ledgerline is built for: 150,000 commits and 1,500,000 reads a second within 100 ms, over 3 TB, with 48 journals and 300 subscribers.
 

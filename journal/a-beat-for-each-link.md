@@ -32,7 +32,7 @@ A gateway's thread waited 0.2 ms for a core at each wake-up, and `BEGIN`, which 
 
 ## The variants
 
-[34-switch-variants.csv](../benchmarks/results/34-switch-variants.csv) has every column. Commit p50 / p99 in ms, as medians over ten seconds each:
+[34-switch-variants.csv](results/34-switch-variants.csv) has every column. Commit p50 / p99 in ms, as medians over ten seconds each:
 
 | beat | it holds | answers gather for | 8,000 a second | 6,000 a second, with a starved router | packets at the median machine |
 |---|---|---|---|---|--:|

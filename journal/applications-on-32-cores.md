@@ -9,7 +9,7 @@
 ## The eleven workloads
 
 One round, on an otherwise idle virtual machine with 32 cores (AMD EPYC), which also ran the clients. PostgreSQL 18 had three copies. The role was an ordinary one, and every audit was clean.
-But for [the release](#the-release), all builds on this page are plain `cargo build --release`, with no profile. 30f5bef2 is fb4e1496 with the patch of e2ce7619. [The results](../benchmarks/results/applications-0.4.csv) have the latencies.
+But for [the release](#the-release), all builds on this page are plain `cargo build --release`, with no profile. 30f5bef2 is fb4e1496 with the patch of e2ce7619. [The results](results/applications-0.4.csv) have the latencies.
 
     benchmarks/applications/run postgres old=BINARY new=BINARY --more benchmarks/applications/held-out -c usual --reuse --crowd new --warmup 3 -s 4
 

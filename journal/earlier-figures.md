@@ -63,7 +63,7 @@ This is the highest rate with every p99 within 100 ms, held for 15 s, with the t
 | 164 | 22,570, 35,012*, 33,471 | 21,340, 15,121, 14,296 |
 
 At the same rate a commit's median is about half of 0.2's, and its p99 from 0.56 to 1.14 times. [The journal](too-many-packets.md) explains these runs, and
-[every round](../benchmarks/results/separate-machines-0.3.csv) is recorded. The target's full cluster has not yet been run with this version.
+[every round](results/separate-machines-0.3.csv) is recorded. The target's full cluster has not yet been run with this version.
 
 ## Version 0.3 on one machine
 
@@ -86,7 +86,7 @@ The next two sections are about version 0.2, but for [the applications](#applica
 The plain release build. A virtual machine with 32 cores (AMD EPYC) ran the database and its clients, and nothing else. We used three,
 and **their hosts withheld from none to 16% of the processors' time, which moves the figures more than our changes do.** Ledgerline
 ran as plain `ledgerline up`, and PostgreSQL 15 from `postgres.sh`, also with three copies, both over TCP on loopback. Each trial had a fresh
-load of 1,000,000 accounts and 100 events. Every audit was clean. [Every step](../benchmarks/results/one-machine.csv) is recorded.
+load of 1,000,000 accounts and 100 events. Every audit was clean. [Every step](results/one-machine.csv) is recorded.
 
 ### Beside PostgreSQL
 
@@ -143,7 +143,7 @@ fell, by 7 to 13%, so **a small cost is likely**. In ramps with under 1% withhel
 ### Applications
 
 [Eleven workloads](../benchmarks/applications) in ordinary SQL. The first four are shops, and count whole checkouts. Two of those are held out: they have been run twice, and never studied.
-Goodput a second on 32 cores, the median of three rounds of 2 s in which the systems took turns. "Now" is ad8b835, as `make build` makes it. [Every round](../benchmarks/results/applications.csv) is recorded, and every audit was clean.
+Goodput a second on 32 cores, the median of three rounds of 2 s in which the systems took turns. "Now" is ad8b835, as `make build` makes it. [Every round](results/applications.csv) is recorded, and every audit was clean.
 
     benchmarks/applications/run postgres old=… new=… --more benchmarks/applications/held-out --clients usual --reuse --rounds 3 --seconds 2 --crowd new --crowd-warmup 4
 
@@ -217,7 +217,7 @@ check, before sysbench.
 All were small virtual machines on shared hosts, with a tunnelled network. **Their hosts withheld from none to 60% of their
 processor time, changing by the minute, and that decides the p99 more than the load does.** A round trip took 2 ms on a calm
 machine and 15 ms among starved ones. Each load generator ran beside its gateway, called it by its Unix socket, and is counted
-in the cores. [Every step](../benchmarks/results/scaling.csv) is recorded, and [the switch](the-switch.md) has the
+in the cores. [Every step](results/scaling.csv) is recorded, and [the switch](the-switch.md) has the
 comparisons. Neither version 0.1 nor PostgreSQL was run on these layouts.
 
 ### The target's fleet
@@ -240,16 +240,16 @@ Every acknowledged commit was found, every audit was clean, and `verify` passed 
 
 | peak | seconds | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 |
 |---|--:|--:|--:|--:|--:|--:|
-| [a ramp](../benchmarks/results/37-ramp.json), paused, audited with the next run | 5 | 7,944 | 79,992 | 30 / 62 | 30 | 24 |
+| [a ramp](results/37-ramp.json), paused, audited with the next run | 5 | 7,944 | 79,992 | 30 / 62 | 30 | 24 |
 | | 5 | 13,926 | 140,004 | 34 / 65 | 35 | 26 |
 | | 5 | 19,818 | 200,089 | 37 / 92 | 46 | 34 |
 | | 5 | 25,580 | 259,952 | 40 / 90 | 52 | 31 |
 | | 5 | 31,405 | 319,787 | 42 / *117* | 61 | 43 |
-| [held, paused](../benchmarks/results/37-paused-26000.json) | 120 | 25,568 | 260,005 | 42 / *152* | 81 | 57 |
-| [held, paused](../benchmarks/results/37-paused.json) | 120 | 17,820 | 180,003 | 37 / 86 | 43 | 22 |
-| [paused, with three faults](../benchmarks/results/37-faults.json) | 95 | 17,813 | 180,005 | 39 / 95 | 52 | 25 |
-| [held, undisturbed](../benchmarks/results/37-30000.json), after the rush | 120 | 29,328 | 300,013 | 44 / *306* | *200* | *2,232* |
-| [held, undisturbed](../benchmarks/results/37-20000.json) | 120 | 19,785 | 200,002 | 39 / 88 | 49 | 33 |
+| [held, paused](results/37-paused-26000.json) | 120 | 25,568 | 260,005 | 42 / *152* | 81 | 57 |
+| [held, paused](results/37-paused.json) | 120 | 17,820 | 180,003 | 37 / 86 | 43 | 22 |
+| [paused, with three faults](results/37-faults.json) | 95 | 17,813 | 180,005 | 39 / 95 | 52 | 25 |
+| [held, undisturbed](results/37-30000.json), after the rush | 120 | 29,328 | 300,013 | 44 / *306* | *200* | *2,232* |
+| [held, undisturbed](results/37-20000.json) | 120 | 19,785 | 200,002 | 39 / 88 | 49 | 33 |
 
 The first hold failed at two gateways of ten, which had p99s of 259 and 143 ms. The others were within 91. At 29,328 one gateway
 fell seconds behind, on a host that withheld 21%. We tried no rates between those that held and those that did not. Seven commits in eight are checkouts.
@@ -258,9 +258,9 @@ In the run with faults, a machine of checkers lost its power for 8 s, a machine 
 100 ms after 2.7 s, at once, and after 1.9 s. The worst second had 348 ms. Clients retried 7,520 times and none failed. [The recorder](../docs/promises.md) ran beside the sale, found no broken
 promise in 122,645 operations, and saw no gap longer than 357 ms.
 
-![Three faults on 37 machines](../benchmarks/results/37-faults.svg)
+![Three faults on 37 machines](results/37-faults.svg)
 
-[**The rush**](../benchmarks/results/37-rush.json), 400,000 fans in 120 s, told 99 in 100 yes or no within **86 ms**, and sold exactly 50,000 seats. A yes alone took 109 ms at p99.
+[**The rush**](results/37-rush.json), 400,000 fans in 120 s, told 99 in 100 yes or no within **86 ms**, and sold exactly 50,000 seats. A yes alone took 109 ms at p99.
 
 #### As fast as it goes, on 67 machines
 
@@ -268,18 +268,18 @@ No rate held 100 ms here, not even 10,000. The median host withheld 7 to 11%, th
 
 | peak | seconds | offered | commits/s | reads/s | commit p50 / p99, ms | read p99 |
 |---|--:|--:|--:|--:|--:|--:|
-| [a ramp](../benchmarks/results/67-ramp.json) | 5 | 10,000 | 9,959 | 99,993 | 58 / 179 | 76 |
+| [a ramp](results/67-ramp.json) | 5 | 10,000 | 9,959 | 99,993 | 58 / 179 | 76 |
 | | 5 | 25,000 | 24,353 | 250,122 | 71 / 172 | 67 |
 | | 5 | 45,000 | 42,830 | 449,592 | 76 / 186 | 69 |
 | | 5 | 70,000 | 64,310 | 701,274 | 81 / 252 | 100 |
 | cut short | 5 | 100,000 | 88,478 | 990,733 | 86 / 422 | 855 |
 | | 5 | 130,000 | **109,983** | 1,278,605 | 99 / 407 | 2,458 |
-| [paused, with three faults](../benchmarks/results/67-faults.json) | 120 | 75,000 | 68,067 | 743,840 | 81 / 922 | 2,581 |
+| [paused, with three faults](results/67-faults.json) | 120 | 75,000 | 68,067 | 743,840 | 81 / 922 | 2,581 |
 
 Commits fall short of the offer as the rate rises, because more fans find their contested seats sold. In the last run the faults cost at most 684 ms without a commit, and broke no promise in 94,048 recorded
 operations. But shortly before the third, one gateway's host began to withhold 60% of its time, and it fell behind for good. **538,837 requests timed out**, of about 100 million.
 
-![Three faults on 67 machines](../benchmarks/results/67-faults.svg)
+![Three faults on 67 machines](results/67-faults.svg)
 
 | cores used by | gateways | storage | switches | journals | checkers | routers | sequencer | load generators | in all, with the tunnels |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -296,17 +296,17 @@ These machines give 3 to 4 ms when they are calm and few, and 7 to 14 when they 
 
 #### Other runs at this width
 
-- [**91 machines**](../benchmarks/results/91-peak.json), 620 cores, an earlier build with experimental pacing: 117,770 commits and 1.37 million reads a second for 6 s, at a commit p99 of 389 ms. No step held 100 ms.
+- [**91 machines**](results/91-peak.json), 620 cores, an earlier build with experimental pacing: 117,770 commits and 1.37 million reads a second for 6 s, at a commit p99 of 389 ms. No step held 100 ms.
   [The journal](a-wide-cluster.md) has what we learned there.
-- **Seven machines**, 56 cores, `0a64f55`, one gateway: [4,124](../benchmarks/results/7-peak.json) commits a second at a p99 of 113 ms, [3,391 paused](../benchmarks/results/7-paused.json) at 95,
-  [3,388 with three faults](../benchmarks/results/7-faults.json) at 122, and [3,394 undisturbed](../benchmarks/results/7-peak-again.json) at 129. The rush was too much for it: a p99 of
-  [5.5 s](../benchmarks/results/7-rush.json), and [264 ms](../benchmarks/results/7-rush-again.json) with four gateways.
+- **Seven machines**, 56 cores, `0a64f55`, one gateway: [4,124](results/7-peak.json) commits a second at a p99 of 113 ms, [3,391 paused](results/7-paused.json) at 95,
+  [3,388 with three faults](results/7-faults.json) at 122, and [3,394 undisturbed](results/7-peak-again.json) at 129. The rush was too much for it: a p99 of
+  [5.5 s](results/7-rush.json), and [264 ms](results/7-rush-again.json) with four gateways.
 
 ### The scaling curve
 
 The best single step at each size, over several builds and very different hosts. The points at 56, 284 and more cores have 48 journals and 300 subscribers.
 
-![Commits a second by cores](../benchmarks/results/scaling.svg)
+![Commits a second by cores](results/scaling.svg)
 
 ### 48 journals and 300 subscribers on 104 machines
 
@@ -337,13 +337,13 @@ found, both audits were clean, and `verify` passed on 88 million rows.
   150,000 into 104,000 commits a second. [A window for each checker](a-checker-that-is-behind.md) makes that 118,000. The later runs above did not collapse.
 - **Routers grew to 435 MiB**, most of it during the load, against a limit of 256. Connections kept their grown buffers. That is [fixed](subscriptions.md).
 
-![Cold on 104 machines](../benchmarks/results/104-cold.svg)
+![Cold on 104 machines](results/104-cold.svg)
 
 | what width costs | sequencer's leader | busiest router | busiest checker | all gateways | all storage | all journals |
 |---|--:|--:|--:|--:|--:|--:|
-| cores, [cold at 166,000](../benchmarks/results/104-cold.json) | 0.25 | 0.33 | 0.48 | 89 | 49 | 8.6 |
+| cores, [cold at 166,000](results/104-cold.json) | 0.25 | 0.33 | 0.48 | 89 | 49 | 8.6 |
 | messages sent each second | 11,200 | 29,500 | 46,100 | 3,043,000 | 2,220,000 | 164,000 |
-| cores, [peak at 88,000](../benchmarks/results/104-peak.json) | 0.26 | 0.30 | 0.84 | 82 | 35 | 8.0 |
+| cores, [peak at 88,000](results/104-peak.json) | 0.26 | 0.30 | 0.84 | 82 | 35 | 8.0 |
 | messages sent each second | 9,400 | 25,600 | 159,600 | 2,430,000 | 1,350,000 | 126,000 |
 
 Load generators took another 34 cores. The other 142 were not sampled by role: the switches, the tunnels and the kernel's own threads.
@@ -385,7 +385,7 @@ back 7 or 8 s later. No acknowledged commit was lost, the longest gap was 210 ms
 
 The aim is 5 s, and four of six missed it. Each spike was over within 4 s, but between the faults the p99 wandered from 75 to 154 ms.
 
-![Six losses of power](../benchmarks/results/power-losses.svg)
+![Six losses of power](results/power-losses.svg)
 
 [The fault test](the-fault-test.md#on-separate-machines) has 31 more faults on separate machines, with each role's gap.
 
@@ -418,7 +418,7 @@ Four such loads at once into only three storage processes took 144 s and 256 ms 
 At scale 1, with primary keys alone, **we take 2.2 times as long as PostgreSQL at the median, and 12.4 at worst** (query 5). The aims are 3 and 20. All 22 answers are the same, but for the order of ties in query 11.
 PostgreSQL does not finish queries 17 and 20 in 30 s, which is counted as its time; without those two the median is 3.0. Their answers were checked with a further index.
 
-That is [one run](../benchmarks/results/tpch-1.csv) of `benchmarks/tpch`, with the better of two tries for all but the longest queries, on a busy machine. PostgreSQL had one copy there, in memory. `benchmarks/bulk/beside-postgres tpch 1` gives it three.
+That is [one run](results/tpch-1.csv) of `benchmarks/tpch`, with the better of two tries for all but the longest queries, on a busy machine. PostgreSQL had one copy there, in memory. `benchmarks/bulk/beside-postgres tpch 1` gives it three.
 **On eight cores the aims are missed.** A later run gave both servers three copies and the same eight cores, on a machine that was full of other work. The median was 5.3 times PostgreSQL's, and the worst 24.3 (query 5),
 with the same answers. A second round was cut off after ten queries, with like ratios. We use every core for a scan, and PostgreSQL three, so fewer cores cost us more. Whether the code has also become slower was not separated from that.
 

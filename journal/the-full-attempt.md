@@ -15,7 +15,7 @@ One machine can answer none of them. 500 processes on 32 cores only wait for eac
 2. **The target does not hold. 69,134 commits and 720,010 reads a second do, on 60 machines.** On 99, 149,880 and 1,650,385 ran for 120 s, with a worst p99 of 244 ms.
 3. The promises were kept. **The p99 was not back within 5 s.** The rush was within 100 ms in two runs of three.
 
-[The results](../docs/results.md#many-machines) have the long runs. [Every round](../benchmarks/results/full-attempt-rounds.csv) of all 30 runs is kept, and the numbers of runs below are that file's.
+[The results](../docs/results.md#many-machines) have the long runs. [Every round](results/full-attempt-rounds.csv) of all 30 runs is kept, and the numbers of runs below are that file's.
 All 178 million acknowledged commits were found. The 16 audits were clean (short trials had none), and `verify` passed ten times of ten. Requests failed only in run 10.
 
 ## The machines
@@ -68,9 +68,9 @@ The rest is outside those processes, and includes the machines' tunnels. A bare 
 
 | run | machines, offered | faults | the recorder | p99s of the whole run, ms |
 |---|---|---|---|---|
-| [13](../benchmarks/results/60-faults-recorded.json) | 60, 58,000 | A storage machine and a followers' machine lose power, a checkers' machine is cut off for 8 s, the sequencer's leader is killed | No promise broken in 141,400 operations. The longest gap was 605 ms | 209, 227, 381 |
-| [24](../benchmarks/results/99-faults.json) | 99, 112,000 | A storage machine loses power, the cut, the leader | None | 112, 110, 45 |
-| [26](../benchmarks/results/99-faults-recorded.json) | 99, 104,000 | A followers' machine loses power, the cut, the leader | No promise broken in 78,778 operations. The longest gap was 659 ms | 168, 183, 64 |
+| [13](results/60-faults-recorded.json) | 60, 58,000 | A storage machine and a followers' machine lose power, a checkers' machine is cut off for 8 s, the sequencer's leader is killed | No promise broken in 141,400 operations. The longest gap was 605 ms | 209, 227, 381 |
+| [24](results/99-faults.json) | 99, 112,000 | A storage machine loses power, the cut, the leader | None | 112, 110, 45 |
+| [26](results/99-faults-recorded.json) | 99, 104,000 | A followers' machine loses power, the cut, the leader | No promise broken in 78,778 operations. The longest gap was 659 ms | 168, 183, 64 |
 
 In run 24 the cut cost one second a p99 of 527 ms, and the leader one of 127 ms. But after the storage machine's loss the p99 crept up from about 75 ms for a minute. It was **mostly between 100 and 125 for the last 37 s of that**, and reached 234, probably while its stores replayed.
 The report's own measure of recovery misses that slow rise: it gives 0 s for the loss of power, 15 s for the cut and 0.6 s for the leader.

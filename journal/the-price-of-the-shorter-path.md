@@ -6,7 +6,7 @@
 
 Later runs found that [packets](too-many-packets.md) mattered more than processor time. This page tells how things stood before that.
 
-The rounds are in [separate-machines-0.3.csv](../benchmarks/results/separate-machines-0.3.csv). All are `peak` with TLS, 3 million accounts and 75 to 300 events, undisturbed, and each is a single run.
+The rounds are in [separate-machines-0.3.csv](results/separate-machines-0.3.csv). All are `peak` with TLS, 3 million accounts and 75 to 300 events, undisturbed, and each is a single run.
 Four sets of machines, A to D, were lent at different times. None was picked or swapped. All these builds predate the [one limiter](a-short-run-queue.md).
 
 ## The highest rate within 100 ms

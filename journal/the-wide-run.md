@@ -25,7 +25,7 @@ Every run has TLS between machines, the role `bench_shop`, 30 million accounts a
 - **Build A** is 80f731ef with the five commits 0776fc05 to c4dca490 and [the patch of variants](patches/switch-variants.patch). From run 7 on that held the links' beat at 4 ms. From run 3 on the cluster had `--beat 0`.
 - **Build B** is 069d2e43 with the change of 5b48e632, and default settings. It has neither 8505a080's cheaper transactions nor d70a814c.
 
-[49-rounds.csv](../benchmarks/results/49-rounds.csv) has every round. In the 19 runs that ended, all 27.9 million acknowledged commits were found, no request failed, and every audit was clean. `verify` passed on each of the four loads, though not again after runs 17 and 18.
+[49-rounds.csv](results/49-rounds.csv) has every round. In the 19 runs that ended, all 27.9 million acknowledged commits were found, no request failed, and every audit was clean. `verify` passed on each of the four loads, though not again after runs 17 and 18.
 
 ## What held
 
@@ -33,9 +33,9 @@ Every run has TLS between machines, the role `bench_shop`, 30 million accounts a
 
 | run | build | buying gateways | offered | commits/s | commit p50 / p99, ms | refusal p99 | read p99 |
 |---|---|--:|--:|--:|---|--:|--:|
-| [11](../benchmarks/results/49-held-1.json) | A | 12 | 19,000 | 18,764 | 43 / 96.6 | 65 | 48 |
-| [12](../benchmarks/results/49-held-2.json) | A | 12 | 19,000 | 18,787 | 40 / 91.5 | 63 | 58 |
-| [13](../benchmarks/results/49-held-3.json) | A | 12 | 19,000 | 18,752 | 43 / 90.9 | 65 | 63 |
+| [11](results/49-held-1.json) | A | 12 | 19,000 | 18,764 | 43 / 96.6 | 65 | 48 |
+| [12](results/49-held-2.json) | A | 12 | 19,000 | 18,787 | 40 / 91.5 | 63 | 58 |
+| [13](results/49-held-3.json) | A | 12 | 19,000 | 18,752 | 43 / 90.9 | 65 | 63 |
 | 15 | B | 10 | 22,000 | 21,613 | 46 / **103.0** | 85 | 40 |
 | 17 | B | 11 | 21,000 | 20,695 | 50 / **107.5** | 77 | 53 |
 | 18 | B | 11 | 21,000 | 20,683 | 48 / **100.5** | 75 | 47 |
@@ -102,14 +102,14 @@ Build A kept 7 to 9% fewer cores busy. Much of its gain is probably that an ordi
 
 ## Faults, and the rush
 
-[Run 9](../benchmarks/results/49-faults.json) offered 15,000 a second for 100 s, with the pauses and with the recorder beside it. A storage machine lost power, a checkers' machine was cut off for 8 s, and the sequencer's leader was killed.
+[Run 9](results/49-faults.json) offered 15,000 a second for 100 s, with the pauses and with the recorder beside it. A storage machine lost power, a checkers' machine was cut off for 8 s, and the sequencer's leader was killed.
 The recorder found no broken promise in 93,898 operations. But one of its six gateways went **1,153 ms** without a commit, which is over the second that the documents allow for one machine's fault. We did not find out at which fault.
 The cut gave two seconds with p99s of 1.1 and 0.8 s, and the other two faults hardly showed.
 
 **The p99 was over 100 ms throughout,** at 120 to 190 before any fault, and fell to 80 to 97 in the last seven seconds, about when the recorder ended. So this run cannot show a return within 5 s.
 Snapshots took 14.6 ms. We suspect the recorder's changes of schema and of rights, which make a snapshot wait for the gateway's stream.
 
-[The rush](../benchmarks/results/49-rush.json) sold all 50,000 seats, and told 99 fans in 100 within **115 ms**, which misses.
+[The rush](results/49-rush.json) sold all 50,000 seats, and told 99 fans in 100 within **115 ms**, which misses.
 
 ## What to do next
 
@@ -135,16 +135,16 @@ The generators had `--steer --buyers 9 --warm-up 12`. Journals paused and a subs
 
 | | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 |
 |---|--:|--:|---|--:|--:|
-| [120 s](../benchmarks/results/53-30000-1.json) | 29,349 | 300,302 | 46 / 108.8 | 82 | 45 |
-| [120 s](../benchmarks/results/53-30000-2.json) | 29,289 | 300,279 | 48 / 100.5 | 78 | 46 |
-| [120 s](../benchmarks/results/53-30000-3.json) | 29,420 | 300,134 | 43 / 96.0 | 76 | 39 |
-| [8 s](../benchmarks/results/53-ramp.json) | 14,827 | 150,072 | 35 / 59.5 | 40 | 33 |
-| [8 s](../benchmarks/results/53-ramp.json) | 19,782 | 199,512 | 37 / 66.9 | 46 | 35 |
-| [8 s](../benchmarks/results/53-ramp.json) | 24,863 | 248,750 | 42 / 87.0 | 63 | 39 |
-| [8 s](../benchmarks/results/53-ramp.json) | 29,418 | 300,862 | 42 / 87.0 | 64 | 36 |
-| [8 s](../benchmarks/results/53-ramp.json) | 36,887 | 380,707 | 47 / 110.1 | 86 | 38 |
-| [8 s](../benchmarks/results/53-ramp.json) | 47,951 | 500,020 | 53 / 217.6 | 153 | 87 |
-| [8 s](../benchmarks/results/53-ramp.json) | 61,546 | 648,348 | 61 / 163.8 | 153 | 244 |
+| [120 s](results/53-30000-1.json) | 29,349 | 300,302 | 46 / 108.8 | 82 | 45 |
+| [120 s](results/53-30000-2.json) | 29,289 | 300,279 | 48 / 100.5 | 78 | 46 |
+| [120 s](results/53-30000-3.json) | 29,420 | 300,134 | 43 / 96.0 | 76 | 39 |
+| [8 s](results/53-ramp.json) | 14,827 | 150,072 | 35 / 59.5 | 40 | 33 |
+| [8 s](results/53-ramp.json) | 19,782 | 199,512 | 37 / 66.9 | 46 | 35 |
+| [8 s](results/53-ramp.json) | 24,863 | 248,750 | 42 / 87.0 | 63 | 39 |
+| [8 s](results/53-ramp.json) | 29,418 | 300,862 | 42 / 87.0 | 64 | 36 |
+| [8 s](results/53-ramp.json) | 36,887 | 380,707 | 47 / 110.1 | 86 | 38 |
+| [8 s](results/53-ramp.json) | 47,951 | 500,020 | 53 / 217.6 | 153 | 87 |
+| [8 s](results/53-ramp.json) | 61,546 | 648,348 | 61 / 163.8 | 153 | 244 |
 
 **The checkers' threads are no longer the bottleneck.** At 50,000 offered a lock request took 10.6 ms in place of 30.8, and a check 0.9 in place of 12.4. The busiest checker had half a core, and its queue was 0.3 ms. Twice the partitions are part of that gain.
 

@@ -4,7 +4,7 @@
 **Decision.** Send fewer packets and let them wait a little: journals report through the switch, a cluster of many gateways cuts every 2.5 ms, and every machine has a budget of 14,000 packets a second.
 **The number.** On the same 25 machines, the rate within 100 ms went from about 23,500 commits a second for 4 s, and none held, to 22,600, 35,000 and 33,500. Version 0.2 held 21,300, 15,100 and 14,300.
 
-Every round is in [separate-machines-0.3.csv](../benchmarks/results/separate-machines-0.3.csv), as machines E. All are `peak` with TLS, undisturbed, on fresh data, with the plain release build. No machine was picked or swapped,
+Every round is in [separate-machines-0.3.csv](results/separate-machines-0.3.csv), as machines E. All are `peak` with TLS, undisturbed, on fresh data, with the plain release build. No machine was picked or swapped,
 and in nearly every round some host withheld 20 to 50% of its time. "Now" is 7199b39 with the change of 38febd6.
 
 ## How we knew

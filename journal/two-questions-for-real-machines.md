@@ -16,7 +16,7 @@ It is less, apart from stalls.
 A link with a *beat* sends at once if it has been quiet for that long, and otherwise gathers messages until it has. The asker and the answerer each have one.
 Each case ran twice for 3 s, in shuffled order. The two highest rates were added at the end, since the others had found no ceiling.
 
-All 128 rounds are in [27-beats.csv](../benchmarks/results/27-beats.csv). These are medians over rounds, **so they hide the stalls**, which the last column counts. Rates are thousands a second at one answerer, and packets count both ways.
+All 128 rounds are in [27-beats.csv](results/27-beats.csv). These are medians over rounds, **so they hide the stalls**, which the last column counts. Rates are thousands a second at one answerer, and packets count both ways.
 
 | beat, asker / answerer, ms | round trips | packets | one: mean / p50 / p99, ms | 13 in a row | busy %, answerer / asker | worst steal %, answerer / asker | rounds with a stall |
 |---|---|---|---|---|---|---|---|
@@ -66,7 +66,7 @@ It settles, and steal follows the load only a little. The probe's delay, from wh
 
 The build was f5dc6790, on 21 machines of 8 cores: 12 gateways, 4 for 24 storage processes, 2 for checkers and routers, and 3 for the sequencer and the followers of 12 journals.
 Every run is `peak` with TLS, as an ordinary role, on 3 million accounts. There were 1,500 events, and a fresh 700 from run 16 on.
-[21-steering.csv](../benchmarks/results/21-steering.csv) has all 22 runs, and [21-steering-gateways.csv](../benchmarks/results/21-steering-gateways.csv) each gateway every 5 s, from run 1 on.
+[21-steering.csv](results/21-steering.csv) has all 22 runs, and [21-steering-gateways.csv](results/21-steering-gateways.csv) each gateway every 5 s, from run 1 on.
 A gateway's p99 there is of single statements, measured inside it. Weights were recorded in unsteered runs too.
 
 All 23.2 million acknowledged commits were found, no request failed, every audit was clean, and `verify` passed on both loads. **No run had every p99 within 100 ms,** not even the first step of the opening ramp, at 8,000 a second (131 ms).
