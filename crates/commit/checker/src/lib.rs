@@ -683,6 +683,7 @@ impl Node for Checker {
         self.take_waiting_requests(context);
         let has_more = self.inbox.end_turn(context);
         self.backlog.observe(context);
+        self.lock_table.is_behind = self.backlog.is_of_its_own_making(context);
         self.waits.observe(context);
         self.attend_to_prospect(context);
         self.history.forget_some(&self.config);

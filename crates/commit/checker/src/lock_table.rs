@@ -74,6 +74,8 @@ pub struct LockTable {
     /// The [weight](Requester::weight) at the last sweep of those who have many queue entries, if it calls for grace.
     pub entries_in_bulk: u32,
     pub waits: u64,
+    /// The checker is behind, and so asks for no previews. They cost it three messages, to save a waiter one hop.
+    pub is_behind: bool,
     /// Each lock request whose reply is held back has a clone, which counts them.
     tickets: Rc<()>,
     pub slow_gateways: slow_gateways::SlowGateways,
@@ -532,6 +534,7 @@ impl LockTable {
             doubts_until: Time::ZERO,
             entries_in_bulk: 0,
             waits: 0,
+            is_behind: false,
             tickets: Rc::default(),
             slow_gateways: Default::default(),
         }
@@ -611,7 +614,7 @@ impl LockTable {
                 Reply::Blocked { key: slot.key.clone(), chain: self.chain(&request, &slot) }
             }
             (None, obstacle) => {
-                if let Some(slot) = obstacle.filter(|_| !is_early) {
+                if let Some(slot) = obstacle.filter(|_| !is_early && !self.is_behind) {
                     request.ask_for_preview(id, &slot, wait, context);
                 }
                 let requester = self.requesters.get_mut(&transaction).expect("it was admitted above");
@@ -837,7 +840,9 @@ impl LockTable {
         match request.reply(obstacle.as_deref(), *wait, requester.lease_id, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => {
-                obstacle.into_iter().for_each(|slot| request.ask_for_preview(*id, &slot, *wait, context));
+                if let Some(slot) = obstacle.filter(|_| !self.is_behind) {
+                    request.ask_for_preview(*id, &slot, *wait, context);
+                }
                 requester.waiting = Some(waiting);
             }
         }

@@ -19,7 +19,9 @@ impl LockTable {
         if Rc::strong_count(&self.tickets) == 1 || context.now < self.next_telling {
             return;
         }
-        self.next_telling = context.now + LONG_WAIT.max(PAUSE_PER_WAITER * self.waiting() as u32);
+        // In a crowd every wait is long.
+        let least_pause = if self.is_behind { timing::REVIEW_INTERVAL } else { LONG_WAIT };
+        self.next_telling = context.now + least_pause.max(PAUSE_PER_WAITER * self.waiting() as u32);
         let waiting = self.requesters.values().filter_map(|requester| Some(&requester.waiting.as_ref()?.1));
         let (mut seen, mut holders) = (BTreeSet::new(), BTreeSet::new());
         for request in
