@@ -110,7 +110,8 @@ pub struct Config {
     pub reader_bytes_per_turn: usize,
     /// A scan looks at this many rows at once. If it needs more, it is a long one.
     pub short_scan_rows: usize,
-    /// Long scans, all together, look at this many rows between two rounds of reads. Bulk scans run in the background.
+    /// Long scans, all together, look at this many rows between two rounds of reads, and at as many again as the short ones of
+    /// the round. Bulk scans run in the background.
     pub long_scan_rows_per_turn: usize,
     /// Beyond this many, a long scan is answered with its short beginning.
     pub most_long_scans: usize,

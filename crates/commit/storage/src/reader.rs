@@ -1,8 +1,8 @@
 //! Answers reads and probes.
 //!
 //! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
-//! that version holds. Each turn answers a bounded part of what is short, and then one slice of what is long, so a long
-//! scan delays a point read by a slice at most. Long rows are rationed to each reader likewise. What is known to be bulk
+//! that version holds. Each turn answers a bounded part of what is short. Long scans then get one slice, and as many rows
+//! again as the short scans took, so neither kind starves the other or the stream. Long rows are rationed to each reader likewise. What is known to be bulk
 //! work is left to the [`Background`], and so is any read that has to wait for the disk, or to pass over many deleted rows.
 
 use crate::Config;
@@ -31,8 +31,10 @@ const LONG_ANSWER_BYTES: usize = 4 << 10;
 const HUGE_ANSWER_BYTES: usize = limits::BYTES_PER_TURN;
 const HUGE_ANSWER_TRAVELS: Duration = timing::MAX_DELAY;
 
-/// A turn serves this many reads, or sends the rations of this many readers. Then the stream has its turn.
+/// A turn serves this many reads, looks at this many rows for them, or sends the rations of this many readers. Then the
+/// stream has its turn.
 const READS_PER_TURN: usize = limits::BACKLOG;
+const ROWS_PER_TURN: usize = 2 * READS_PER_TURN;
 const RATIONS_PER_TURN: usize = 16;
 
 /// A long scan that has been here for this long gets one more slice, and is then answered.
@@ -167,6 +169,8 @@ pub struct Reader {
     ready: VecDeque<(Time, Asker, Subject)>,
     /// The bytes of all long answers of this turn.
     turn_bytes: usize,
+    /// The rows that short scans have looked at in this turn.
+    turn_rows: usize,
     /// By the snapshot that they wait for. When there are too many, more are sent elsewhere.
     waiting: BTreeMap<Epoch, Waiting>,
     waiting_count: usize,
@@ -202,6 +206,7 @@ impl Reader {
             arrived,
             ready: VecDeque::new(),
             turn_bytes: 0,
+            turn_rows: 0,
             waiting,
             waiting_count: 0,
             last_turn: Time::ZERO,
@@ -281,7 +286,7 @@ impl Reader {
         self.tend_disk_reads(store, context)?;
         let for_loans = self.lender.tick(store, context)?;
         self.rations_used.clear();
-        self.continue_long_scan(store, context)?;
+        self.continue_long_scans(store, context)?;
         self.tend_bulk_scans(store, context)?;
         let expiry =
             self.waiting.first_key_value().map_or(for_loans, |(_, first)| first.until.min(for_loans));
@@ -293,10 +298,12 @@ impl Reader {
 
     fn serve_ready<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         let (mut served, most_bytes) = (0, RATIONS_PER_TURN * self.config.reader_bytes_per_turn);
-        self.turn_bytes = 0;
+        (self.turn_bytes, self.turn_rows) = (0, 0);
         while let Some((until, ..)) = self.ready.front() {
             let is_stale = *until <= context.now || self.ready.len() > limits::LONG_QUEUE;
-            if !is_stale && (served == READS_PER_TURN || self.turn_bytes >= most_bytes) {
+            let is_spent =
+                served == READS_PER_TURN || self.turn_rows >= ROWS_PER_TURN || self.turn_bytes >= most_bytes;
+            if !is_stale && is_spent {
                 break;
             }
             if !is_stale && served.is_multiple_of(WARMED_KEYS) {
@@ -653,7 +660,9 @@ impl Reader {
             self.counters.long_scans += 1;
             self.bulk_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
         } else {
+            let rows_before = cursor.seen_rows;
             let delay = self.advance(asker, &mut cursor, store)?;
+            self.turn_rows += cursor.seen_rows.saturating_sub(rows_before);
             self.end_slice(asker, cursor, delay, store, context);
         }
         Ok(())
@@ -692,10 +701,31 @@ impl Reader {
         }
     }
 
-    fn continue_long_scan<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
-        let Some(mut scan) = self.long_scans.pop_front() else { return Ok(()) };
+    /// Many scans are only a little too long to be short, and a busy node has few turns. So one slice in each would not do.
+    fn continue_long_scans<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        let (mut rows, mut bytes) =
+            (self.config.long_scan_rows_per_turn + self.turn_rows, self.config.page_bytes);
+        while rows > 0
+            && bytes > 0
+            && let Some(mut scan) = self.long_scans.pop_front()
+        {
+            let before = (scan.cursor.seen_rows, scan.cursor.seen_bytes);
+            let delay = self.advance(scan.asker, &mut scan.cursor, store)?;
+            rows = rows.saturating_sub(scan.cursor.seen_rows.saturating_sub(before.0).max(1));
+            bytes = bytes.saturating_sub(scan.cursor.seen_bytes.saturating_sub(before.1));
+            self.end_long_slice(scan, delay, store, context);
+        }
+        Ok(())
+    }
+
+    fn end_long_slice<E: Engine>(
+        &mut self,
+        scan: LongScan,
+        delay: Option<Delay>,
+        store: &Store<E>,
+        context: &mut Context,
+    ) {
         let (asker, is_due) = (scan.asker, context.now >= scan.due);
-        let delay = self.advance(asker, &mut scan.cursor, store)?;
         // A reduction that has had a whole slice, and goes on beyond the cache, is most likely the first page of a report.
         // One that has merely met the disk may be of a small table, and must not queue behind copies and exports.
         let is_uncached = scan.cursor.seen_rows >= self.config.long_scan_rows_per_turn
@@ -709,7 +739,6 @@ impl Reader {
         } else {
             self.long_scans.push_front(scan);
         }
-        Ok(())
     }
 
     /// Sends the pages that are done, and starts more.

@@ -11,7 +11,7 @@ mod long_snapshots;
 mod world;
 
 use protocol::message::probe::{Finding, LogPosition, Question};
-use protocol::message::read::{Answer, Lookup, Read, Scan};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
 use protocol::message::row_log::{ReadLog, Tables};
 use protocol::row::{Filter, Test};
 use protocol::{Epoch, KeyRange, KeySet, Message, Timeline};
@@ -168,6 +168,24 @@ fn a_long_scan_that_is_asked_for_again_is_done_once() {
     (0..3).for_each(|_| world.send(0, read.clone()));
     world.reply();
     assert_eq!(world.metric(0, "storage_long_scans_total"), 1);
+}
+
+#[test]
+fn a_crowd_of_scans_that_are_a_little_too_long_is_answered_in_short_turns() {
+    let mut world = World::new(&[(0, &[0], &[])]);
+    let usual = storage::Config::default();
+    world.config = storage::Config { cache_bytes: 1 << 20, ..usual };
+    world.start(0, Disk::default().open());
+    let snapshot = world.commit((0..100).map(|number| (number, Put(1))));
+    world.run_millis(50);
+    for id in 0..200 {
+        let lookup = Lookup::Scan(scan(0, 85));
+        world.send(0, Read { id, era: Default::default(), timeline: Default::default(), snapshot, lookup });
+    }
+    let turns = Vec::from_iter((0..10).map(|_| world.replies_after_a_turn()));
+    let is_whole = |reply: &Message| matches!(reply, Message::ReadReply(ReadReply { answer: Answer::Page(page), .. }) if page.rows.len() == 85);
+    assert_eq!(turns.iter().flatten().filter(|reply| is_whole(reply)).count(), 200);
+    assert!(turns.iter().all(|replies| replies.len() <= 50), "the stream has to wait for all of a turn");
 }
 
 #[test]

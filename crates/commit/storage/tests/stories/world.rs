@@ -425,6 +425,12 @@ impl World {
         self.in_flight.push((CLIENT, NodeId(number), message.into()));
     }
 
+    /// Lets one turn pass, and takes what clients have been told.
+    pub fn replies_after_a_turn(&mut self) -> Vec<Message> {
+        self.turn();
+        std::mem::take(&mut self.replies)
+    }
+
     pub fn reply(&mut self) -> Message {
         let deadline = self.now + Duration::from_secs(2);
         let mut real_deadline = None;
