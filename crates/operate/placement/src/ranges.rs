@@ -79,6 +79,7 @@ pub fn plan(
         false => TierEdges::default(),
     };
     let is_sorting = has_tiers && !is_repairing && tiers::sort(&mut draft, &topology.tier_edges);
+    memory.census.is_sorting = is_sorting;
     let tiers = &Tier::BOTH[..1 + usize::from(has_tiers)];
     for (tier, history) in tiers.iter().zip(&mut memory.by_tier) {
         draft.keep_to(Some(*tier));

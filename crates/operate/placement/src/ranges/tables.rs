@@ -21,6 +21,8 @@ const BUSY_SHARE: f64 = 1.0 / 64.0;
 /// Growth is measured over so many rounds, and expected to go on for so many times as long.
 const GROWTH_ROUNDS: usize = 10;
 const GROWTH_HORIZON: f64 = 12.0;
+/// A load may pause, so growth is also measured over as many of these rounds as are remembered.
+const REMEMBERED_ROUNDS: usize = 6 * GROWTH_ROUNDS;
 /// Each run of hot tables costs two ranges in every bucket. Beyond this many, the least read stay cold.
 const MOST_RUNS: usize = 8;
 /// A range's tables are measured again once its size has changed by this share.
@@ -44,6 +46,8 @@ pub struct Census {
     /// Their sums in the last rounds, oldest first.
     sizes: VecDeque<Sizes>,
     heats: BTreeMap<TableId, Heat>,
+    /// Whether ranges were on their way to the other tier in the last round.
+    pub is_sorting: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,7 +74,7 @@ impl Census {
         }
         self.count_reads(draft);
         let Some(sizes) = self.measure(draft) else { return edges.clone() };
-        self.sizes.drain(..self.sizes.len().saturating_sub(GROWTH_ROUNDS));
+        self.sizes.drain(..self.sizes.len().saturating_sub(REMEMBERED_ROUNDS));
         self.sizes.push_back(sizes);
         let mut tiers = self.tiers(draft, edges);
         let wanted = self.edges_of(&mut tiers, edges);
@@ -136,7 +140,8 @@ impl Census {
 
     /// Where each of the users' tables belongs that has rows or reads.
     fn tiers(&self, draft: &Draft, edges: &TierEdges) -> BTreeMap<TableId, Tier> {
-        let (now, before) = (&self.sizes[self.sizes.len() - 1], &self.sizes[0]);
+        let last = self.sizes.len() - 1;
+        let (now, before) = (&self.sizes[last], &self.sizes[last.saturating_sub(GROWTH_ROUNDS)]);
         let size = |sizes: &Sizes, table| sizes.get(&table).copied().unwrap_or(0.0);
         let heat = |table| self.heats.get(&table).copied().unwrap_or_default();
         let tables = now
@@ -159,7 +164,11 @@ impl Census {
         let (mut all_bytes, mut idle_bytes) = (0.0, 0.0);
         for table in order {
             let (bytes, busy_rounds) = (size(now, table), heat(table).busy_rounds);
-            let expected = bytes + GROWTH_HORIZON * (bytes - size(before, table)).max(0.0);
+            // Not from nothing, since a table that was loaded at one go would seem to be growing still.
+            let first = self.sizes.iter().map(|sizes| size(sizes, table)).find(|bytes| *bytes > 0.0);
+            let slow_growth =
+                (bytes - first.unwrap_or(bytes)) * GROWTH_ROUNDS as f64 / last.max(GROWTH_ROUNDS) as f64;
+            let expected = bytes + GROWTH_HORIZON * (bytes - size(before, table)).max(slow_growth).max(0.0);
             let is_small = idle_bytes + expected <= IDLE_SHARE * capacity;
             let is_earned = busy_rounds > 0 && bytes <= earned_each_round * f64::from(busy_rounds);
             let fits = match edges.tier_of(table) {
@@ -170,6 +179,8 @@ impl Census {
                 {
                     false
                 }
+                // Each change of an edge cuts every bucket, so tables that appear one by one go in batches.
+                Tier::Cold if self.is_sorting => false,
                 Tier::Cold => all_bytes + expected <= capacity && (is_small || is_earned),
             };
             if fits {

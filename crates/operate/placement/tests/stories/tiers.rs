@@ -67,6 +67,20 @@ fn the_small_tables_are_hot_when_a_restore_ends_and_a_sale_moves_nothing() {
 }
 
 #[test]
+fn a_pause_in_a_load_does_not_make_its_table_hot() {
+    let mut fleet = small_fleet(&[(0.1, 1.0), (30.0, 1.0), (0.0, 0.0)]);
+    fleet.run(30);
+    for tenths in 1..=10 {
+        fleet.tables.get_mut(&id(2)).unwrap().bytes = 0.1 * f64::from(tenths) * GB;
+        fleet.run(1);
+    }
+    fleet.run(20);
+    assert_eq!(tiers(&fleet), "hcc");
+    fleet.run(70);
+    assert_eq!(tiers(&fleet), "hch", "the load has ended");
+}
+
+#[test]
 fn a_table_that_outgrows_the_hot_machines_leaves_and_a_busy_one_earns_its_place() {
     let mut fleet = small_fleet(&[(0.1, 1.0), (30.0, 1.0), (0.2, 1.0), (0.1, 1.0)]);
     fleet.run(60);
