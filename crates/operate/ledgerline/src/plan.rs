@@ -222,14 +222,20 @@ fn plan(Arguments { mut hosts, demand, mut counts, ports, cluster }: Arguments) 
     Ok(file)
 }
 
-/// Gives the `cold` hosts their stores, takes those from the `counts`, and returns their number. One each costs the fewest
-/// packets, so there are more only where the `others` would have over two for each core.
+fn usual_cold_stores(cold: &[Host]) -> usize {
+    cold.iter().map(|host| host.cores / 2).min().unwrap_or(0).max(1)
+}
+
+/// Gives the `cold` hosts their stores, takes those from the `counts`, and returns their number. A store has one
+/// thread for its reads, so they get one for every two cores if that leaves as many for the `others`. They get more only
+/// where those would have over two for each core.
 fn fill_cold(cold: &mut [Host], others: &[Host], counts: &mut Counts) -> Result<usize> {
     let are_named = others.iter().any(|host| host.roles.contains(&Role::Storage));
     let hot = others.iter().filter(|host| host.may_store() && host.roles.is_empty() != are_named);
-    let surplus =
-        counts.subscribers.unwrap_or(0).saturating_sub(2 * hot.map(|host| host.cores).sum::<usize>());
-    let each = surplus.checked_div(cold.len()).unwrap_or(0).max(1);
+    let hot_cores: usize = hot.map(|host| host.cores).sum();
+    let each_beside =
+        |hot_stores| counts.subscribers.unwrap_or(0).saturating_sub(hot_stores) / cold.len().max(1);
+    let each = usual_cold_stores(cold).min(each_beside(hot_cores / 2)).max(each_beside(2 * hot_cores)).max(1);
     cold.iter_mut().for_each(|host| host.machine.run = [(Role::Storage, each)].into());
     let stores = each * cold.len();
     if let Some(subscribers) = &mut counts.subscribers {
@@ -295,6 +301,21 @@ mod tests {
         let storage = |hosts| machines_for(hosts, "cores=8,disk=100", 10_000, Some(1000), Counts::default());
         assert_eq!(storage(70).unwrap()[5], 3 + 48);
         assert!(storage(50).unwrap_err().to_string().contains("need 4286 GB"));
+    }
+
+    #[test]
+    fn a_cold_host_has_a_store_for_every_two_cores_if_the_count_allows() {
+        for (subscribers, expected) in [(None, 2), (Some(348), 2), (Some(300), 1)] {
+            let host = |index| {
+                format!("h{index},disk=25,cores={}", if index < 110 { 8 } else { 4 }).parse().unwrap()
+            };
+            let demand = Demand { rate: Some(150_000), reads: None, size: Some(727) };
+            let (hosts, counts) = ((0..239).map(host).collect(), Counts { subscribers, ..Counts::default() });
+            let file =
+                plan(Arguments { hosts, demand, counts, ports: Ports::DEFAULT, cluster: None }).unwrap();
+            let cold = file.machines.iter().filter(|it| it.tier == Tier::Cold);
+            assert_eq!(Vec::from_iter(cold.map(|it| it.count(Role::Storage))), [expected; 129]);
+        }
     }
 
     #[test]

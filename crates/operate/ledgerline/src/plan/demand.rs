@@ -7,7 +7,7 @@
 //! Invariant: a host that no role needs becomes a gateway or a spare of the sequencer. Any other role would give each
 //! gateway one more machine to talk to.
 
-use super::{Counts, Host};
+use super::{Counts, Host, usual_cold_stores};
 use anyhow::{Result, ensure};
 use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role, Tier};
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ const COMMITS_PER_PARTITION: f64 = 3_125.0;
 const COMMITS_PER_JOURNAL: f64 = 6_250.0;
 const COMMITS_PER_SHARD: f64 = 50_000.0;
 const READS_PER_COMMIT: u32 = 10;
-/// A router sends each cut to every storage machine of its shard. A cold one has one store, and so hears from only one of the two.
+/// A router sends each cut to every storage machine of its shard. A cold one has few stores, and hears from only one of the two.
 const STORAGE_MACHINES_PER_SHARD: usize = 25;
 const SUBSCRIBERS_PER_SHARD: usize = 100;
 /// The rest of a disk is for compaction, and for the replicas of a machine that is lost.
@@ -158,7 +158,7 @@ impl Demand {
         }
         let storage = supply(hosts, Role::Storage);
         let stores = storage.hosts.max(storage.cores / 2).next_multiple_of(REPLICAS).min(9_999);
-        counts.subscribers.get_or_insert(stores + cold.len());
+        counts.subscribers.get_or_insert(stores + cold.len() * usual_cold_stores(cold));
         counts.shards.get_or_insert(
             needs.shards(storage).min(supply(hosts, Role::Router).hosts.div_ceil(ROUTERS_PER_SHARD)).max(1),
         );
