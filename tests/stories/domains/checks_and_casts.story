@@ -164,8 +164,6 @@ SELECT count(*) - count(price) FROM orders;
 
 === a_validated_domain_has_no_old_value_that_an_open_copy_brought
 -- Fixed (S2): `ALTER DOMAIN … VALIDATE CONSTRAINT` and an open transaction that copies an old value both commit. The check is then valid, and a stored row breaks it.
-\except postgres: there, the `ALTER DOMAIN small` of session migrator has to wait
-\except rc-postgresql: there, the `ALTER DOMAIN small` of session migrator has to wait
 [archiver] \connect
 [migrator] CREATE DOMAIN small AS int;
 --> CREATE DOMAIN
@@ -185,13 +183,22 @@ SELECT count(*) - count(price) FROM orders;
 --> DELETE 1
 [migrator] ALTER DOMAIN small VALIDATE CONSTRAINT low;
 --> ALTER DOMAIN
+--[rc-postgresql]> waits
 [archiver] COMMIT;
 --> ERROR 40001
+--[rc-postgresql]> COMMIT
+[migrator] ...
+--> idle
+--[rc-postgresql]> ERROR 23514
 [migrator] SELECT convalidated FROM pg_constraint WHERE conname = 'low';
 --> convalidated:bool
 --> t
+--[rc-postgresql]> convalidated:bool
+--[rc-postgresql]> f
 [migrator] TABLE archive;
 --> n:int4
+--[rc-postgresql]> n:int4
+--[rc-postgresql]> 500
 
 === a_value_that_is_older_than_its_domains_check_can_be_read
 -- Fixed (S4): a row that is older than its domain's check fails routines that only read it, and every refresh of a materialized view, with 23514.

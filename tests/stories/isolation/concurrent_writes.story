@@ -39,8 +39,6 @@
 
 === deltas_leave_no_row_for_which_a_check_overflows
 -- Fixed (S2): two deltas that each pass `CHECK (sold + held >= 0)` both commit although the sum then overflows, so the row can no longer be updated or restored.
-\except postgres: there, the `UPDATE sections SET` of session b has to wait
-\except rc-postgresql: there, the `UPDATE sections SET` of session b has to wait
 [b] \connect
 [a] CREATE TABLE sections (id int PRIMARY KEY, name text, sold smallint, held smallint, CHECK (sold + held >= 0));
 --> CREATE TABLE
@@ -52,8 +50,13 @@
 --> UPDATE 1
 [b] UPDATE sections SET sold = sold + 10000 WHERE id = 1;
 --> UPDATE 1
+--[rc-postgresql]> waits
 [a] COMMIT;
 --> ERROR 40001
+--[rc-postgresql]> COMMIT
+[b] ...
+--> idle
+--[rc-postgresql]> ERROR 22003
 [a] UPDATE sections SET name = 'stalls' WHERE id = 1;
 --> UPDATE 1
 

@@ -1183,8 +1183,6 @@
 
 === a_foreign_key_added_in_a_transaction_leaves_no_orphan
 -- Fixed (S1): A foreign key that is added in a transaction block commits as valid, although a parent was deleted meanwhile.
-\except postgres: there, the `DELETE FROM fans` of session b has to wait
-\except rc-postgresql: there, the `DELETE FROM fans` of session b has to wait
 [b] \connect
 [a] CREATE TABLE fans (id int PRIMARY KEY);
 --> CREATE TABLE
@@ -1200,11 +1198,18 @@
 --> ALTER TABLE
 [b] DELETE FROM fans WHERE id = 1;
 --> DELETE 1
+--[rc-postgresql]> waits
 [a] COMMIT;
 --> ERROR 40001
+--[rc-postgresql]> COMMIT
+[b] ...
+--> idle
+--[rc-postgresql]> ERROR 23503
 [a] SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND convalidated;
 --> count:int8
 --> 0
+--[rc-postgresql]> count:int8
+--[rc-postgresql]> 1
 
 === a_found_index_holds_up_its_drop_but_no_rename
 -- Fixed (S5): `CREATE INDEX IF NOT EXISTS` must wait for an open drop of its index under any name, and for no rename.
@@ -1348,8 +1353,6 @@
 
 === a_migration_keeps_a_row_that_was_acknowledged_meanwhile
 -- Fixed (S1): A migration that alters a table, copies its rows and drops the old ones destroys a row that was inserted meanwhile.
-\except postgres: there, the `INSERT INTO orders` of session b has to wait
-\except rc-postgresql: there, the `INSERT INTO orders` of session b has to wait
 [b] \connect
 [a] CREATE TABLE orders (id int PRIMARY KEY, cents int);
 --> CREATE TABLE
@@ -1365,14 +1368,22 @@
 --> INSERT 0 1
 [b] INSERT INTO orders VALUES (2, 200);
 --> INSERT 0 1
+--[rc-postgresql]> waits
 [a] DROP TABLE old_orders;
 --> DROP TABLE
 [a] COMMIT;
 --> ERROR 40001
+--[rc-postgresql]> COMMIT
+[b] ...
+--> idle
+--[rc-postgresql]> INSERT 0 1
 [a] SELECT * FROM orders ORDER BY id;
 --> id:int4 | cents:int4
 --> 1 | 100
 --> 2 | 200
+--[rc-postgresql]> id:int8 | cents:int8
+--[rc-postgresql]> 1 | 100
+--[rc-postgresql]> 2 | 200
 
 === a_migration_loses_no_write_to_a_table_that_was_replaced_meanwhile
 -- Fixed (S1): Under PostgreSQL's READ COMMITTED, a migration that copies a table and then truncates or drops it commits, and wipes out acknowledged writes, if another migration has meanwhile replaced that table by a namesake.

@@ -391,7 +391,6 @@ ALTER TABLE orders VALIDATE CONSTRAINT known;
 
 === a_validation_of_the_transactions_own_constraint_sees_every_write
 -- Other writers do not know of that constraint, so one side has to fail.
-\except rc-postgresql: the writer waits there
 CREATE TABLE orders (id int PRIMARY KEY, total int);
 --> CREATE TABLE
 BEGIN; ALTER TABLE orders ADD CONSTRAINT paid CHECK (total > 0) NOT VALID; ALTER TABLE orders VALIDATE CONSTRAINT paid;
@@ -400,11 +399,15 @@ BEGIN; ALTER TABLE orders ADD CONSTRAINT paid CHECK (total > 0) NOT VALID; ALTER
 --> ALTER TABLE
 [buyer] INSERT INTO orders VALUES (1, 0);
 --> INSERT 0 1
+--[rc-postgresql]> waits
 COMMIT;
 --> ERROR 40001
+--[rc-postgresql]> COMMIT
+[buyer] ...
+--> idle
+--[rc-postgresql]> ERROR 23514
 
 === a_validation_after_a_change_of_the_parents_sees_every_write
-\except rc-postgresql: the writer waits there
 CREATE TABLE events (id int PRIMARY KEY); CREATE TABLE orders (id int PRIMARY KEY, event int); INSERT INTO events VALUES (1);
   ALTER TABLE orders ADD CONSTRAINT known FOREIGN KEY (event) REFERENCES events NOT VALID;
 --> ok
@@ -414,8 +417,13 @@ BEGIN; ALTER TABLE events ALTER id TYPE bigint USING id + 1; ALTER TABLE orders 
 --> ALTER TABLE
 [buyer] INSERT INTO orders VALUES (1, 1);
 --> INSERT 0 1
+--[rc-postgresql]> waits
 COMMIT;
 --> ERROR 40001
+--[rc-postgresql]> COMMIT
+[buyer] ...
+--> idle
+--[rc-postgresql]> ERROR 23503
 
 === a_concurrent_build_fails_no_writer_that_began_before_it
 CREATE TABLE orders (id int PRIMARY KEY, fan int); CREATE TABLE fans (id int PRIMARY KEY);

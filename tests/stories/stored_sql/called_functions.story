@@ -215,9 +215,9 @@ CREATE FUNCTION public.fee(numeric) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELEC
 --> CREATE FUNCTION
 CREATE FUNCTION billing.concat(text, text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT $1 || '-' || $2$$;
 --> CREATE FUNCTION
-CREATE TABLE billing.line (net int, tax int);
+CREATE TABLE billing.item (net int, tax int);
 --> CREATE TABLE
-CREATE TABLE public.line (tax int, net int);
+CREATE TABLE public.item (tax int, net int);
 --> CREATE TABLE
 SET search_path = billing, public;
 --> SET
@@ -241,18 +241,16 @@ DROP VIEW IF EXISTS public.stored;
 SELECT concat('a'::text, 'b'::text);
 --> concat:text
 --> a-b
-CREATE VIEW public.stored AS SELECT jsonb_populate_record(NULL::line, '{"net": 100, "tax": 19}')::text;
+CREATE VIEW public.stored AS SELECT jsonb_populate_record(NULL::item, '{"net": 100, "tax": 19}')::text;
 --> CREATE VIEW
 SELECT * FROM public.stored;
 --> jsonb_populate_record:text
 --> (100,19)
---[postgres]> ERROR 42804
 DROP VIEW IF EXISTS public.stored;
 --> DROP VIEW
-SELECT jsonb_populate_record(NULL::line, '{"net": 100, "tax": 19}')::text;
+SELECT jsonb_populate_record(NULL::item, '{"net": 100, "tax": 19}')::text;
 --> jsonb_populate_record:text
 --> (100,19)
---[postgres]> ERROR 42804
 
 === a_procedural_function_that_only_chooses_its_result_may_stand_in_a_table
 -- Fixed (S5): it was refused in an index, a check, a generated column and a change of type.
