@@ -118,3 +118,14 @@ No cure short of asking helps against a client that goes back in time together w
 
 **A clone of a disk** had its original's seat. The seat now also has the machine's name: the addresses of its network cards, or else the kernel's boot id.
 The first idea was any permanent address. But the first virtual machine that was looked at had `02:fc:00:00:00:01`, which is not one that a maker gives out. So only addresses without the local bit count.
+
+That left most virtual machines with the boot id, so after a loss of power their passes needed an operator. The seat now also takes the UUID from the firmware or the hypervisor, EC2's instance id, or a name that an operator gives.
+None of these has been tried on a real hypervisor. The tests plant the files.
+
+A machine with no name at all still needs the operator, and no protocol can mend that. After its reboot it has the same disk, the same address and a new boot id, and so has a clone whose original is only frozen.
+
+| option | why not |
+|---|---|
+| Go by the directory alone | A clone would release the passes of an original that may wake and use them after the `REVOKE` has returned |
+| The same, and let a pass lapse by the gateway's clock | A suspended machine wakes with its time unspent |
+| Take no pass on such a machine | It is safe and needs nobody. But every checkout of an ordinary role would pay three more round trips, to spare one statement after a loss of power |

@@ -788,6 +788,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An update through a view took the table's default](an-update-through-a-view-took-the-tables-default.md)
 - [An update was too large to write, and too small to rewrite](an-update-was-too-large-to-write-and-too-small-to-rewrite.md)
 - [An upgrade fired an owner's trigger as the superuser](an-upgrade-fired-an-owners-trigger-as-the-superuser.md)
+- [An upgrade left a machine behind](an-upgrade-left-a-machine-behind.md)
 - [An upgrade passed over unused domains, generated columns and partition keys](an-upgrade-passed-over-domains-columns-and-keys.md)
 - [An upgrade ran a function of a database's owner as the superuser](an-upgrade-ran-an-owners-function.md)
 - [An upgrade renewed a check's namesake](an-upgrade-renewed-a-checks-namesake.md)

@@ -1,9 +1,9 @@
-"""S5: After a gateway's virtual machine has lost power and come back with its own disk, a REVOKE of a busy role fails with 40003 until an operator steps in.
+"""S5: After a gateway's virtual machine has lost power and come back with its own disk, a REVOKE of a busy role fails with 40003 until an operator steps in, if neither its hypervisor nor `LEDGERLINE_MACHINE_NAME` gives the machine a name.
 
 Cause: `seat` (crates/operate/ledgerline/src/seat.rs) names a machine by the kernel's boot id unless a network card has an address from its maker, which most
 virtual machines and containers lack. So the gateway cannot tell that it is no clone, and leaves its predecessor's passes. The runbook says so.
 No right outlasts a REVOKE that has returned. The REVOKE is committed, and `status` names the statement that releases the passes.
-A possible fix is a name for the machine that an operator or a cloud vouches for, such as an instance id.
+A name that an operator or a hypervisor vouches for now does too. Without one, nothing tells a reboot from a clone: see journal/the-pass.md.
 
 Promises: D404, D417.
 """

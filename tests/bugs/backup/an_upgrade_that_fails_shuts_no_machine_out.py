@@ -5,7 +5,6 @@ Cause: the check of every process and the commit of the new version are two step
 A machine whose `run` is refused at once, as after any upgrade, is not the bug: here it starts, and its processes are refused or die again and again.
 Seen in 3 of 3 runs. LEDGERLINE_0_4_1 names the old binary. It holds with CONTROL=1, where the machine goes back before the command.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import _machines
 from _machines import *

@@ -251,6 +251,9 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, Message::Admin(Admin::GetTopology)) => {
                     context.send(from, Admin::Topology(node.topology()));
                 }
+                Event::Received(from, Message::Admin(Admin::Pledge(is_wanted))) => {
+                    context.send(from, Admin::Pledged(crate::pledge::ask(is_wanted)));
+                }
                 Event::Received(from, message @ Message::Admin(Admin::Stop)) => {
                     let travel = node.topology().distance.saturating_mul(HANDOVER_ROUND_TRIPS);
                     stop_by.get_or_insert(context.now + HANDOVER_TIME + travel);

@@ -7,6 +7,7 @@
 //! machine.json         which machine of many this is
 //! founder              only from `init` until the cluster is founded
 //! replaced             only once the cluster has gone on without this directory
+//! pledge               while `upgrade` has this machine refuse the older release
 //! removed-hosts        the machines whose keys are refused, once there are any
 //! running.json         what the supervisor runs, for its children and for the other commands
 //! running.spare        the same as of the last start, synced, in case a loss of power has emptied the other
@@ -20,6 +21,7 @@
 //! directory that has it is never bootstrapped again.
 
 mod ownership;
+mod pledge;
 mod topology_file;
 
 pub use self::topology_file::WAYS_TO_UPGRADE;
@@ -390,6 +392,7 @@ fn is_our_entry(name: &str) -> bool {
         "machine.json",
         "founder",
         "replaced",
+        pledge::FILE,
         "removed-hosts",
         "running.json",
         "running.spare",

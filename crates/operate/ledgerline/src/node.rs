@@ -59,6 +59,8 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let spec = seed.nodes.get(&me).context("it is not in the topology")?.clone();
     let listener = ports::listen(&access.route.locate(&spec.address))?;
     let data = directory.take_node(spec.role, me, seed.cluster)?;
+    let pledging = directory.clone();
+    runtime::keep_pledges(move |is_wanted| pledging.ask_for_pledge(is_wanted));
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, access).dialling_directly(runtime::direct_peers(spec.role));
     Ok(match spec.role {
@@ -89,7 +91,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 seat: match site.place {
                     // A copy of this directory is a cluster of its own.
                     Place::Loopback(_) => 0,
-                    _ => crate::seat::seat(&data, Path::new("/")),
+                    _ => crate::seat::seat(
+                        &data,
+                        Path::new("/"),
+                        std::env::var(crate::seat::NAME_VARIABLE).ok(),
+                    ),
                 },
                 guard: site
                     .credentials

@@ -5,14 +5,22 @@
 //!
 //! Invariant: two processes have one seat only if they have both the same directory and the same machine.
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+/// By this variable an operator vouches for a name that no other machine has.
+pub const NAME_VARIABLE: &str = "LEDGERLINE_MACHINE_NAME";
+
+/// Many boards have this where their makers were to put a number of their own.
+const PLACEHOLDER_UUID: &str = "03000200-0400-0500-0006-000700080009";
+
 /// `root` is where the kernel's `sys` and `proc` are. A seat that cannot be told is one that nobody else has.
-pub fn seat(data: &Path, root: &Path) -> u64 {
-    let Some(identity) = directory(data).zip(machine(root)) else { return rand::random() };
+pub fn seat(data: &Path, root: &Path, given_name: Option<String>) -> u64 {
+    let machine = given_name.filter(|name| !name.is_empty()).map(|name| vec![name]).or_else(|| machine(root));
+    let Some(identity) = directory(data).zip(machine) else { return rand::random() };
     let mut hasher = DefaultHasher::new();
     identity.hash(&mut hasher);
     hasher.finish()
@@ -36,10 +44,26 @@ fn machine(root: &Path) -> Option<Vec<String>> {
     let cards = root.join("sys/class/net").read_dir().into_iter().flatten().flatten();
     let mut names = Vec::from_iter(cards.filter_map(|card| maker_given_address(&card.path())));
     if names.is_empty() {
+        // Only root may read the first, unless the unit has changed that. EC2 has the instance's id in the last.
+        let uuids = ["sys/class/dmi/id/product_uuid", "sys/hypervisor/uuid"].map(|it| read(&root.join(it)));
+        let instance = read(&root.join("sys/class/dmi/id/board_asset_tag")).filter(|it| is_instance_id(it));
+        names.extend(uuids.into_iter().flatten().filter(|it| is_drawn_uuid(it)).chain(instance).next());
+    }
+    if names.is_empty() {
         names.push(read(&root.join("proc/sys/kernel/random/boot_id"))?);
     }
     names.sort();
     Some(names)
+}
+
+/// A made-up one, such as all zeros, has few different digits.
+fn is_drawn_uuid(text: &str) -> bool {
+    let digits = BTreeSet::from_iter(text.chars().filter(char::is_ascii_hexdigit));
+    text.len() == PLACEHOLDER_UUID.len() && text != PLACEHOLDER_UUID && digits.len() >= 8
+}
+
+fn is_instance_id(text: &str) -> bool {
+    text.strip_prefix("i-").is_some_and(|id| id.len() >= 8 && id.chars().all(|it| it.is_ascii_hexdigit()))
 }
 
 #[cfg(test)]
@@ -47,18 +71,46 @@ mod tests {
     use super::*;
 
     fn seat_on(data: &Path, boot: &str, address: &str) -> u64 {
+        seat_with(data, boot, address, ("sys/class/dmi/id/product_name", ""))
+    }
+
+    fn seat_with(data: &Path, boot: &str, address: &str, file: (&str, &str)) -> u64 {
         let root = tempfile::tempdir().unwrap();
         for (path, text) in [
             ("proc/sys/kernel/random/boot_id", boot),
             ("sys/class/net/eth0/address", address),
             ("sys/class/net/eth0/addr_assign_type", "0\n"),
             ("sys/class/net/eth0/device", ""),
+            file,
         ] {
             let path = root.path().join(path);
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();
             std::fs::write(path, text).unwrap();
         }
-        seat(data, root.path())
+        seat(data, root.path(), None)
+    }
+
+    #[test]
+    fn a_virtual_machine_keeps_its_seat_by_a_name_from_its_hypervisor() {
+        let disk = tempfile::tempdir().unwrap();
+        let has_births = directory(disk.path()).is_some();
+        let (uuid, tag) = ("sys/class/dmi/id/product_uuid", "sys/class/dmi/id/board_asset_tag");
+        let (own, other) = ("ec2f91c7-6b04-4d3a-85e1-7a90c4d2b6f3", "5b1d0e9a-27c3-4f86-b04d-e8a3917c62d5");
+        let zeros = "00000000-0000-0000-0000-000000000000";
+        for (path, first, second, is_same) in [
+            (uuid, own, own, has_births),
+            (uuid, own, other, false),
+            (uuid, zeros, zeros, false),
+            (uuid, PLACEHOLDER_UUID, PLACEHOLDER_UUID, false),
+            ("sys/hypervisor/uuid", own, own, has_births),
+            (tag, "i-0a1b2c3d4e5f60718", "i-0a1b2c3d4e5f60718", has_births),
+            (tag, "i-0a1b2c3d4e5f60718", "i-0a1b2c3d4e5f60719", false),
+            (tag, "Default string", "Default string", false),
+        ] {
+            let seats = [("a", first), ("b", second)]
+                .map(|(boot, name)| seat_with(disk.path(), boot, "02:fc:00:00:00:01", (path, name)));
+            assert_eq!(seats[0] == seats[1], is_same, "{first} and {second} in {path}");
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use console::Monitor;
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use protocol::{Fatal, Node, NodeId, Report, Role, Topology, timing};
+use protocol::{ClusterVersion, Fatal, Node, NodeId, Report, Role, Topology, timing};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
@@ -43,6 +43,8 @@ pub struct Supervisor {
     topology: Arc<Topology>,
     /// The directory has an older topology, or some of this one's nodes are not among the children.
     is_behind: bool,
+    /// The format that the directory's topology is known to have.
+    saved_format: Option<u16>,
     /// They are to be restarted, once the directory has the topology.
     has_stranded_children: bool,
     children: BTreeMap<NodeId, Child>,
@@ -87,7 +89,10 @@ impl Supervisor {
     ) -> Result<Supervisor> {
         let running = Running { site, console, pids: BTreeMap::new(), urls: BTreeMap::new(), audit };
         let topology = directory.topology()?;
+        let saved_format =
+            Some(topology.cluster_version.format()).filter(|&it| directory.has_only_format(it));
         let mut supervisor = Supervisor {
+            saved_format,
             directory,
             running,
             topology,
@@ -211,8 +216,16 @@ impl Supervisor {
             // First, because the disk may have no room for the topology until then.
             self.retire_unassigned();
         }
-        if self.is_behind {
-            self.directory.save_topology(&self.topology)?;
+        let is_pledged =
+            self.topology.cluster_version < ClusterVersion::NEWEST && self.directory.is_pledge_wanted();
+        let format = if is_pledged { ClusterVersion::NEWEST } else { self.topology.cluster_version }.format();
+        if self.is_behind || self.saved_format != Some(format) {
+            self.saved_format = None;
+            self.directory.save_topology_as(format, &self.topology)?;
+            self.saved_format = Some(format);
+            if self.topology.cluster_version == ClusterVersion::NEWEST && self.directory.is_pledge_wanted() {
+                self.directory.ask_for_pledge(false);
+            }
             if std::mem::take(&mut self.has_stranded_children) {
                 self.kill_children();
             }
@@ -314,6 +327,7 @@ impl Supervisor {
         }
         if self.directory.topology().is_err() {
             self.directory.save_topology(&self.topology)?;
+            self.saved_format = None;
         }
         for (&node, child) in self.children.iter_mut().filter(|(_, child)| is_due(child)) {
             let pid = child.spawn(node, &self.directory).with_context(|| format!("cannot start {node}"))?;

@@ -1,15 +1,15 @@
 //! `ledgerline upgrade`, the last step of a rolling upgrade, and the wait that guards an upgrade that cannot roll.
 //!
 //! Invariant: a rise of the cluster's version is proposed only when every node has said that it can follow, and that
-//! everybody who is connected to it can. An older release that starts in the meantime cannot decode the new topology,
-//! and is refused at its next greeting.
+//! everybody who is connected to it can, and when every machine has pledged not to start the older release.
 
 use crate::directory::{Directory, WAYS_TO_UPGRADE};
 use crate::{scale, status};
 use anyhow::{Context, Result, bail, ensure};
 use console::{Monitor, Process};
 use futures_util::{StreamExt, stream};
-use protocol::{ClusterVersion, Node, Report, Standing, Topology};
+use protocol::message::admin::Admin;
+use protocol::{ClusterVersion, Message, Node, Report, Standing, Topology};
 use runtime::{Access, Call, NoCommonProtocol};
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -22,6 +22,7 @@ const REVIEWED: ClusterVersion = ClusterVersion::V10;
 /// Long enough for a process that has just been restarted to answer, and for news to reach every node.
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PLEDGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIME: Duration = Duration::from_secs(2);
 const CALLS_AT_ONCE: usize = 256;
 
@@ -117,6 +118,15 @@ fn renew_outdated(cluster: &backup::Cluster) -> Result<()> {
 }
 
 async fn raise(monitor: &Monitor, access: &Access) -> Result<()> {
+    let raised = raise_under_pledges(monitor, access).await;
+    // Where the version has risen, a machine that has yet to hear of that must stay pledged.
+    if raised.is_err() && monitor.topology().cluster_version < TARGET {
+        ask_for_pledges(&monitor.topology(), false, access).await;
+    }
+    raised
+}
+
+async fn raise_under_pledges(monitor: &Monitor, access: &Access) -> Result<()> {
     let started = Instant::now();
     while monitor.topology().cluster_version < TARGET {
         require_all_to_follow(monitor).await?;
@@ -126,10 +136,42 @@ async fn raise(monitor: &Monitor, access: &Access) -> Result<()> {
         );
         // The proposal follows the very topology whose nodes have answered, so it fails if one has been added since.
         let current = monitor.topology();
+        if let Some(machine) = ask_for_pledges(&current, true, access).await {
+            bail!(
+                "cannot raise the cluster's version to {TARGET}: {machine} has stopped, has gone back to an older release, \
+                 or cannot write to its directory. Nothing has been changed"
+            );
+        }
         scale::propose(&current, Topology { cluster_version: TARGET, ..Topology::clone(&current) }, access)
             .await?;
     }
     Ok(())
+}
+
+/// Has every machine give its pledge, or take it back. Returns one that has not.
+async fn ask_for_pledges(topology: &Topology, is_wanted: bool, access: &Access) -> Option<String> {
+    let ask = async |node| {
+        let mut call = Call::dial(topology, node, access).await.ok()?;
+        let Message::Admin(Admin::Report { report, .. }) = call.ask(Admin::Inspect).await.ok()? else {
+            return None;
+        };
+        let is_new = |(name, value): &(String, u64)| {
+            name == Report::NEWEST_VERSION && *value >= TARGET.format().into()
+        };
+        report.metrics.iter().any(is_new).then_some(())?;
+        while !matches!(call.ask(Admin::Pledge(is_wanted)).await.ok()?, Message::Admin(Admin::Pledged(is)) if is == is_wanted)
+        {
+            sleep(PLEDGE_POLL_INTERVAL).await;
+        }
+        Some(())
+    };
+    let one_of_each: BTreeMap<_, _> =
+        topology.nodes.iter().map(|(node, spec)| (&*spec.machine, *node)).collect();
+    let unless_done = async |(machine, node): (&str, _)| {
+        timeout(SETTLING_TIME, ask(node)).await.ok().flatten().is_none().then(|| machine.to_owned())
+    };
+    let answers = stream::iter(one_of_each).map(unless_done).buffer_unordered(CALLS_AT_ONCE);
+    answers.filter_map(ready).collect::<BTreeSet<_>>().await.pop_first()
 }
 
 async fn require_all_to_follow(monitor: &Monitor) -> Result<()> {

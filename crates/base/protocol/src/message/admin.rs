@@ -61,6 +61,10 @@ pub enum Admin {
     SkipIfBefore(Epoch),
     /// The sequencer's leader is to end a start of the whole cluster without word from these nodes. From version 10 on.
     StopWaitingFor(Vec<NodeId>),
+    /// Whether the node's machine is to refuse the older release for a while. The driver answers whether it does by now.
+    /// It is sent only on a connection whose process has reported that it knows version 10.
+    Pledge(bool),
+    Pledged(bool),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].

@@ -91,7 +91,16 @@ impl Directory {
     }
 
     pub fn save_topology(&self, topology: &Topology) -> Result<()> {
-        let mut bytes = topology.cluster_version.format().to_le_bytes().to_vec();
+        self.save_topology_as(topology.cluster_version.format(), topology)
+    }
+
+    pub fn has_only_format(&self, format: u16) -> bool {
+        self.sound_copies().filter(|copy| copy.format == format).count() == TOPOLOGY_FILES.len()
+    }
+
+    /// The `format` may be later than the cluster's, for a [pledge](super::pledge).
+    pub fn save_topology_as(&self, format: u16, topology: &Topology) -> Result<()> {
+        let mut bytes = format.to_le_bytes().to_vec();
         bytes.extend(codec::named::encode(topology));
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         TOPOLOGY_FILES.iter().try_for_each(|name| self.replace(name, &bytes, File::sync_all))
