@@ -52,6 +52,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Inlining set-returning functions](inlining-set-functions.md): only where a row may be tested again
 - [What an upgrade leaves behind](what-an-upgrade-leaves-behind.md): a mark on SQL that keeps its old meaning, and a review of privileges
 - [One recheck, at the lock](one-recheck-at-the-lock.md): what a statement does with a row that changed while it waited
+- [Waiting behind a copy](waiting-behind-a-copy.md): how a statement keeps to its rows when a large transaction replaces their table
 - [Testing the recheck](testing-the-recheck.md): random histories beside PostgreSQL, and the four wrong answers that were found
 - [The order of deltas](the-order-of-deltas.md): a lock before a draw, and what `SKIP LOCKED` found absent
 - [Waiters that held up their row](waiters-that-held-up-their-row.md): a wrong forecast made a hot row ten times as slow

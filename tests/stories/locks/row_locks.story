@@ -1313,7 +1313,6 @@
 
 === moves_that_were_rolled_back_leave_room_for_others
 -- Fixed (S2): under PostgreSQL's READ COMMITTED, a statement that had waited took a new row after a single change of a key, if its rival had rolled back many others.
-\except tiny: it would show the open bug of a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved
 \except rc-snapshot: it is about PostgreSQL's READ COMMITTED
 [b] \connect
 [a] CREATE TABLE carts (id int, padding text, n int, PRIMARY KEY (id, padding));

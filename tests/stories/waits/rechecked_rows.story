@@ -829,10 +829,8 @@
 --> waits
 [a] COMMIT;
 --> COMMIT
--- S5: under PostgreSQL's READ COMMITTED, an `UPDATE` starts again if it has waited for a transaction so large that it rewrote the table. So it also updates the rows that this transaction inserted.
 [b] ...
 --> UPDATE 100
---[bug,tiny]> UPDATE 101
 
 === a_waiting_update_computes_and_finds_as_postgresql_does
 -- Fixed (S2): at READ COMMITTED, a subquery in the SET of an UPDATE that has waited sees the rival's commit, and a lone update of a counter changes a row that the rival has deleted and inserted again.

@@ -53,6 +53,8 @@ pub use state::buffer::Addition;
 pub use state::change_list::{
     ChangeList, ChangeListReader, Following, Found, MOST_OPTIONAL_STEP_BYTES, Step,
 };
+pub use state::copies::Succession;
+pub use state::departures::WrittenRows;
 pub use state::found_rows::{FirstRun, FoundRows};
 pub use state::gaps::Clashes;
 pub use state::moves::{Crossing, Departures};

@@ -7,7 +7,8 @@
 mod absence;
 pub(crate) mod buffer;
 pub(crate) mod change_list;
-mod departures;
+pub(crate) mod copies;
+pub(crate) mod departures;
 mod few_rows;
 mod following;
 pub(crate) mod found_rows;
@@ -178,6 +179,7 @@ pub(crate) struct State {
     pub queue_entries: QueueEntries,
     pub skipping: Skipping,
     pub staged: Staged,
+    pub copies: copies::Copies,
     pub intentions: Intentions,
     pub membership: crate::group::Membership,
     pub retry: Option<Box<crate::locks::turn::Retry>>,
@@ -977,8 +979,11 @@ impl Transaction {
             let inflow_time_before = self.state().inflow.borrow().time;
             let pending: SmallVec<[_; 2]> = {
                 let blocks_others = self.state().may_block_others();
-                let State { nearby, waited, staged, inflow, .. } = &mut *self.state();
-                let mut read = |lookup| {
+                let State { nearby, waited, staged, copies, inflow, .. } = &mut *self.state();
+                let mut read = |mut lookup| {
+                    if let Some(earlier) = earlier.filter(|_| !copies.is_empty()) {
+                        lookup = copies.redirect(lookup, earlier);
+                    }
                     let known = match &lookup {
                         Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS && earlier.is_none() => {
                             nearby.take(key)
@@ -1009,6 +1014,13 @@ impl Transaction {
             }
             // A cursor may have been left waiting here while later statements ran.
             let mut state = self.state();
+            if let Some(earlier) = earlier.filter(|_| !state.copies.is_empty()) {
+                for (item, answer) in items.iter().zip(&mut answers) {
+                    if let Some((lookup, answer)) = lookup(&state, item).zip(answer.as_mut()) {
+                        state.copies.restore(&lookup, earlier, answer);
+                    }
+                }
+            }
             if asked > 0 {
                 let arriving = state.inflow.borrow().time - inflow_time_before;
                 state.count_exchange(began..self.database.now(), arriving, short_read::rows_in(&answers));

@@ -8,6 +8,7 @@
 
 mod commit;
 mod narrow;
+mod newcomers;
 mod rewrite;
 mod spill;
 
@@ -23,8 +24,8 @@ use executor::{
 };
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
-use protocol::TableId;
-use transaction::{Isolation, Reading, Transaction, Wait};
+use protocol::{Key, TableId};
+use transaction::{Departures, Isolation, Reading, Transaction, Wait};
 use types::{Error, Value, code};
 
 pub use self::commit::{check_fit, commit, may_catch_up};
@@ -386,7 +387,9 @@ impl<'a> Load<'a> {
         }
         stage.finish().await?;
         let are_new_rows_known = copied_after.is_some() || old_rows == Some(OldRows::None);
-        ddl::adopt_new_storage(context, transaction, catalog, are_new_rows_known)?;
+        // No row has this key, so it only says that the table has new ones.
+        transaction.note_new_row(&Key::new(0, old_storage, &[]))?;
+        adopt_copy(context, transaction, (catalog, are_new_rows_known), layout, Departures::default())?;
         change_list::note_load(context, transaction, layout.table.oid, self.count, copied_after);
         // The parents of rows that were only copied must stay free.
         let locks_parents =
@@ -394,6 +397,22 @@ impl<'a> Load<'a> {
         ddl::check_loaded_rows(context, transaction, layout.table.oid, self.wait().filter(|_| locks_parents))
             .await
     }
+}
+
+/// As [`ddl::adopt_new_storage`], for a table that had the layout `old`. Its commit tells those who wait what has become of their rows.
+fn adopt_copy(
+    context: &Context,
+    transaction: &Transaction,
+    (catalog, are_new_rows_known): (Catalog, bool),
+    old: &Layout,
+    departures: Departures,
+) -> Outcome<()> {
+    let copy = TableId(catalog.table(old.table.oid).indexes[0].storage);
+    ddl::adopt_new_storage(context, transaction, catalog, are_new_rows_known)?;
+    if context.locks_keys() {
+        transaction.note_departures(departures.with_handover(old.indexes[0].storage, copy));
+    }
+    Ok(())
 }
 
 /// Gives `stage` every row that the transaction sees in the storage of `old`.

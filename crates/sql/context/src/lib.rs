@@ -11,6 +11,7 @@ pub mod audit;
 pub mod catalog_store;
 pub mod client;
 mod context;
+pub mod copies;
 mod environment;
 pub mod failure;
 pub mod misread;

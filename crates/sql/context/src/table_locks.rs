@@ -36,6 +36,8 @@ enum Users {
     RowLockers,
     Writers,
     Maintainers,
+    /// Nobody shares it. It tells a lock that a client has asked for from [that of a copy](lock_for_copy).
+    Askers,
 }
 
 fn key(table: Oid, users: Users, stripe: u8) -> Key {
@@ -47,6 +49,11 @@ fn key(table: Oid, users: Users, stripe: u8) -> Key {
 pub(crate) fn table_of(key: &Key) -> Option<Oid> {
     let columns = key.table().filter(|&table| table == TABLE_LOCKS).map(|_| key.columns())?;
     Some(Oid::from_be_bytes(*columns.first_chunk()?))
+}
+
+/// Whoever has kept the writers of `table` out at a client's wish leaves a mark at this key.
+pub(crate) fn key_of_askers(table: Oid) -> Key {
+    key(table, Users::Askers, 0)
 }
 
 fn own_stripe(context: &Context) -> u8 {
@@ -176,7 +183,16 @@ pub async fn lock(
     lock_all(context, transaction, &[table], mode, wait).await
 }
 
-/// The same for one table after another, with a single rerun for all.
+/// Keeps out all who write or lock rows of `table`, while a copy is made that will take its place. They wait
+/// [as they would for its rows](crate::copies).
+pub async fn lock_for_copy(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+    if take_lock(context, transaction, table, (Mode::ExclusiveLock, false), context.lock_wait()).await? {
+        return Err(transaction.catch_up_with_sharers().await.into());
+    }
+    Ok(())
+}
+
+/// As [`lock`] for one table after another, with a single rerun for all.
 pub async fn lock_all(
     context: &Context,
     transaction: &Transaction,
@@ -186,7 +202,7 @@ pub async fn lock_all(
 ) -> Outcome<()> {
     let mut is_behind = false;
     for &table in tables {
-        is_behind |= take_lock(context, transaction, table, mode, wait).await?;
+        is_behind |= take_lock(context, transaction, table, (mode, true), wait).await?;
     }
     if is_behind {
         return Err(transaction.catch_up_with_sharers().await.into());
@@ -199,7 +215,7 @@ async fn take_lock(
     context: &Context,
     transaction: &Transaction,
     table: Oid,
-    mode: Mode,
+    (mode, is_asked_for): (Mode, bool),
     wait: Wait,
 ) -> Outcome<bool> {
     context.activity.relations.note(table, mode);
@@ -222,6 +238,7 @@ async fn take_lock(
             (upkeep, [all(Users::RowLockers), all(Users::Writers)].concat(), LockMode::Update)
         }
     };
+    others.extend((is_asked_for && mode >= Mode::ShareLock).then(|| key_of_askers(table)));
     transaction.lock_stripes(&first, &others, how, wait).await?;
     others.push(first);
     Ok(transaction.may_have_missed_sharers(&others))

@@ -208,6 +208,11 @@ impl<'a> Execution<'a> {
         self.evaluate_all(&self.program.outputs, row).await
     }
 
+    /// Only those from the place `first` on, for a query that is not resumed.
+    pub async fn outputs_from(&self, first: usize, row: &mut Vec<Value>) -> Outcome<()> {
+        self.evaluate_all(&self.program.outputs[first..], row).await
+    }
+
     /// Makes the statement's writes, once all its rows have been taken.
     pub async fn finish(&self) -> Outcome<()> {
         if self.program.ctes.iter().any(|cte| cte.writes)

@@ -81,7 +81,9 @@ pub struct Session {
     history: Option<History>,
     /// Under READ COMMITTED: when the present request's lone statement found the rows for its deltas.
     run_with_deltas: Option<transaction::FirstRun>,
-    /// That statement has left the level for their sake.
+    /// Under READ COMMITTED: the snapshot to which the statement keeps, although it has been planned again.
+    run_before_plan: std::cell::Cell<Option<transaction::FirstRun>>,
+    /// The lone statement has left the level for their sake.
     has_left_level: bool,
     /// That of the checkers when its latest transaction began.
     first_generation: protocol::Generation,
@@ -257,6 +259,7 @@ impl Session {
             open,
             history,
             run_with_deltas: None,
+            run_before_plan: Default::default(),
             has_left_level: false,
             first_generation: Default::default(),
             prepared,

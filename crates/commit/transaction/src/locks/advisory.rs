@@ -114,6 +114,8 @@ impl Transaction {
         let give_up = self.database.now() + self.database.config().read_timeout;
         if from >= to || keys.is_empty() {
             return Ok(Some(false));
+        } else if self.state().copies.have_any_of(keys, from, to) {
+            return Ok(Some(true));
         }
         loop {
             let topology = self.database.assigned_topology().await?;

@@ -2,14 +2,16 @@
 //!
 //! A replica walks its log for each question, however few keys that is about. So a statement keeps what it has read.
 
+use super::buffer::{Read, Target};
 use super::existence_key;
+use super::staged::buckets_of;
 use crate::{Error, Result, Transaction};
 use protocol::message::check::{Access, Fate};
 use protocol::message::probe::LogPosition;
 use protocol::message::read::{Answer, Departure, DepartureQuery, Lookup};
 use protocol::row::Columns;
 use protocol::{ClusterVersion, Epoch, Key, KeyRange, Node, TableId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A statement asks about this many rows one by one, and then about whole ranges. One that is about a few rows thus
 /// never has to hold the keys of a rival's huge deletion.
@@ -39,6 +41,54 @@ impl LogExcerpt {
             && key.table() == Some(self.table)
             && self.keys.contains(key)
             && self.after <= from
+    }
+}
+
+/// The keys in one table at which others may have put or deleted a row, between an earlier snapshot and the present one.
+pub struct WrittenRows {
+    /// `None` if that could be any.
+    keys: Option<BTreeSet<Key>>,
+}
+
+impl WrittenRows {
+    pub async fn since(transaction: &Transaction, table: TableId, from: Epoch) -> Result<WrittenRows> {
+        let (database, to) = (&transaction.database, transaction.snapshot().await?);
+        let (topology, mut keys) = (database.assigned_topology().await?, BTreeSet::new());
+        if transaction.state().copies.have_any_of(&[Key::new(0, table, &[])], from, to) {
+            return Ok(WrittenRows { keys: None });
+        }
+        let reads =
+            Vec::from_iter(buckets_of(table).map(|it| Read::new(Target::Range(it), Columns::ALL, true)));
+        let read_write_sets = transaction.state().read_write_sets_since(from, Vec::new(), &reads, &topology);
+        if from >= to || database.confirm_read_write_sets(read_write_sets, to).await.is_ok() {
+            return Ok(WrittenRows { keys: Some(keys) });
+        } else if database.cluster_version() < ClusterVersion::V10 {
+            return Ok(WrittenRows { keys: None });
+        }
+        let mut reached = Key::default();
+        for bucket in buckets_of(table) {
+            while reached < bucket.end {
+                let range = database.topology().ranges.get((&reached).max(&bucket.start)).0.clone();
+                reached = range.end.clone();
+                let (subject, departures) = (Subject::Writes, BTreeMap::new());
+                let mut excerpt =
+                    LogExcerpt { subject, table, keys: range, after: from, through: from, departures };
+                match transaction.extend_excerpt(&mut excerpt, to).await {
+                    Err(Error::RowsUntraceable) => return Ok(WrittenRows { keys: None }),
+                    extended => extended?,
+                }
+                keys.extend(excerpt.departures.into_keys().map(|(key, _)| key));
+            }
+        }
+        Ok(WrittenRows { keys: Some(keys) })
+    }
+
+    pub fn are_none(&self) -> bool {
+        self.keys.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    pub fn may_have(&self, key: &Key) -> bool {
+        self.keys.as_ref().is_none_or(|keys| keys.contains(key))
     }
 }
 

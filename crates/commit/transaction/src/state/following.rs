@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What has become of some rows, if every move was told.
-struct Traced {
-    keys: Vec<Option<Key>>,
+pub(super) struct Traced {
+    pub keys: Vec<Option<Key>>,
     /// The [markers](marker_of_untold) of the tables in which a deletion may have been a move.
     markers: BTreeSet<Key>,
 }
@@ -24,9 +24,22 @@ struct Traced {
 impl Transaction {
     /// The present key of each row that was at one of these at `from`, unless it has been deleted.
     pub async fn follow_rows(&self, rows: &[Key], from: Epoch) -> Result<Vec<Option<Key>>> {
-        let Traced { keys, markers } = self.trace_rows(rows, from).await?;
+        let to = self.snapshot().await?;
+        if self.state().copies.is_empty() {
+            return self.follow_between(rows, from, to).await;
+        }
+        Box::pin(self.follow_through_copies(rows, (from, to))).await
+    }
+
+    pub(super) async fn follow_between(
+        &self,
+        rows: &[Key],
+        from: Epoch,
+        to: Epoch,
+    ) -> Result<Vec<Option<Key>>> {
+        let Traced { keys, markers } = self.trace_rows(rows, from, to).await?;
         let markers = Vec::from_iter(markers);
-        let traced = self.trace_rows(&markers, from).await?.keys;
+        let traced = self.trace_rows(&markers, from, to).await?.keys;
         if traced.iter().flatten().eq(&markers) { Ok(keys) } else { Err(Error::RowsUntraceable) }
     }
 
@@ -35,7 +48,7 @@ impl Transaction {
         let may_be_beside = |key: &&Key| key.columns().last() == Some(&0);
         let rows =
             Vec::from_iter(keys.iter().cloned().chain(keys.iter().filter(may_be_beside).map(row_beside)));
-        let traced = self.trace_rows(&rows, from).await?.keys;
+        let traced = self.trace_rows(&rows, from, self.snapshot().await?).await?.keys;
         let (own, mut of_rows_beside) = (&traced[..keys.len()], rows.iter().zip(&traced).skip(keys.len()));
         let now = Vec::from_iter(keys.iter().zip(own).filter_map(|(key, own)| {
             match may_be_beside(&key).then(|| of_rows_beside.next()).flatten() {
@@ -47,8 +60,8 @@ impl Transaction {
         Ok(has_moved.then_some(now))
     }
 
-    async fn trace_rows(&self, rows: &[Key], from: Epoch) -> Result<Traced> {
-        let (to, mut markers) = (self.snapshot().await?, BTreeSet::new());
+    pub(super) async fn trace_rows(&self, rows: &[Key], from: Epoch, to: Epoch) -> Result<Traced> {
+        let mut markers = BTreeSet::new();
         let mut keys = Vec::from_iter(rows.iter().cloned().map(Some));
         // Each row that may have gone further: where it was, when, and its index among `rows`.
         let mut open = Vec::from_iter(rows.iter().enumerate().map(|(index, key)| (key.clone(), from, index)));

@@ -51,6 +51,7 @@ impl FoundRows {
 impl Transaction {
     /// Must come before a new row is put at `key`, which would hide from those who wait that its last was deleted.
     pub fn note_new_row(&self, key: &Key) -> Result<()> {
+        self.state().writes.moves.note_new_row(key);
         let is_deleted = matches!(self.state().writes.get(key), Some(Write::Delete));
         if is_deleted { self.retire(key) } else { Ok(()) }
     }

@@ -4,12 +4,16 @@
 //! Checkers remember the notes, and storage keeps them in its change log. A commit with no room for all of its notes
 //! has one at a [marker](marker_of_untold) of the table.
 //!
+//! A transaction may put a [copy](super::copies) in the place of a table. It then tells of that as of a move, from the
+//! [handover](handover_of) of the one to that of the other, and names all rows by their keys in the original.
+//!
 //! Invariant: a row that has moved is never taken for one that was deleted.
 
 use super::buffer::{Write, Writes};
+use super::copies::key_in;
 use super::existence_key;
 use crate::Transaction;
-use protocol::Key;
+use protocol::{Key, TableId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A transaction's further moves go untold. This bounds its memory, and is enough for about 300,000 integer keys.
@@ -26,6 +30,8 @@ pub struct Departures {
     bytes: usize,
     /// Those of the tables in which the rows began whose moves go untold.
     markers: BTreeSet<Key>,
+    /// The storage that the rows were in, and the copy that takes its place.
+    handover: Option<[TableId; 2]>,
 }
 
 struct Departure {
@@ -48,6 +54,11 @@ impl Departures {
     pub fn has_moves(&self) -> bool {
         self.bytes > 0
     }
+
+    /// The rows that remain in `original` are from now on in `copy`.
+    pub fn with_handover(self, original: TableId, copy: TableId) -> Departures {
+        Departures { handover: Some([original, copy]), ..self }
+    }
 }
 
 /// A transaction's own.
@@ -61,11 +72,20 @@ pub(crate) struct Moves {
     told_bytes: usize,
     /// The earlier values of that, with marks as in `undo`.
     told_before: Vec<(usize, usize)>,
+    /// The tables from which it has deleted rows, and those in which it has given rows new keys. No undo takes one out.
+    thinned: BTreeSet<TableId>,
+    filled: BTreeSet<TableId>,
 }
 
 impl protocol::Vacant for Moves {
-    const VACANT: &'static Moves =
-        &Moves { origins: BTreeMap::new(), undo: Vec::new(), told_bytes: 0, told_before: Vec::new() };
+    const VACANT: &'static Moves = &Moves {
+        origins: BTreeMap::new(),
+        undo: Vec::new(),
+        told_bytes: 0,
+        told_before: Vec::new(),
+        thinned: BTreeSet::new(),
+        filled: BTreeSet::new(),
+    };
 }
 
 impl Moves {
@@ -76,6 +96,17 @@ impl Moves {
     fn set(&mut self, mark: usize, key: &Key, origin: Option<Key>) {
         let previous = self.origins.insert(key.clone(), origin);
         self.undo.push((mark, key.clone(), previous));
+    }
+
+    /// The key by which others know the row that is at `key`, which may be in a copy.
+    fn in_original(&self, key: &Key) -> Key {
+        let handover = key.table().filter(|_| !self.origins.is_empty()).map(handover_of);
+        let original = handover.and_then(|it| self.origins.get(&it)?.as_ref()?.table());
+        original.map_or_else(|| key.clone(), |original| key_in(original, key))
+    }
+
+    pub(super) fn note_new_row(&mut self, key: &Key) {
+        self.filled.extend(self.in_original(key).table());
     }
 
     fn count(&mut self, mark: usize, bytes: usize) {
@@ -107,12 +138,29 @@ impl Moves {
     /// `spare_bytes` of the entry, the markers of their tables take their place.
     pub fn notes(&self, spare_bytes: usize) -> Vec<(Key, Key)> {
         let told = self.origins.iter().filter_map(|(now, origin)| Some((origin.clone()?, now.clone())));
-        if self.told_bytes.min(MOST_TOLD_BYTES) <= RESERVED_BYTES + spare_bytes {
-            return told.collect();
+        let has_room = self.told_bytes.min(MOST_TOLD_BYTES) <= RESERVED_BYTES + spare_bytes;
+        let (mut notes, mut markers) = (Vec::new(), BTreeSet::new());
+        for (origin, now) in told {
+            let table = origin.table().expect("a row is in a table");
+            let is_handover = origin == handover_of(table);
+            // In a copy, nothing shows that a row has taken the key of one that was deleted.
+            let hides_rows = is_handover && self.thinned.contains(&table) && self.filled.contains(&table);
+            if hides_rows || origin == marker_of_untold(&origin) || !has_room && !is_handover {
+                markers.insert(marker_of_untold(&origin));
+            } else if !is_handover {
+                notes.push((origin, now));
+                continue;
+            }
+            notes.extend(is_handover.then_some((origin, now)));
         }
-        let markers = BTreeSet::from_iter(told.map(|(origin, _)| marker_of_untold(&origin)));
-        markers.into_iter().map(|marker| (marker.clone(), marker.successor())).collect()
+        notes.extend(markers.into_iter().map(|marker| (marker.clone(), marker.successor())));
+        notes
     }
+}
+
+/// Another key of `storage` that no row has.
+pub(super) fn handover_of(storage: TableId) -> Key {
+    Key::new(1, storage, &[])
 }
 
 /// A key in the table of `row` that no row has. A commit tells of a move from it if it leaves real moves untold.
@@ -129,13 +177,18 @@ fn note_bytes(origin: &Key, to: &Key) -> usize {
 /// The [origin](Departure::origin) of the row that is at `key`.
 fn origin_of(writes: &Writes, key: &Key) -> Option<Key> {
     let is_replaced = || matches!(writes.get(&existence_key(key)), Some(Write::Delete));
-    writes.moves.origins.get(key).cloned().unwrap_or_else(|| (!is_replaced()).then(|| key.clone()))
+    let key = writes.moves.in_original(key);
+    writes.moves.origins.get(&key).cloned().unwrap_or_else(|| (!is_replaced()).then_some(key))
 }
 
 impl Transaction {
     /// Must come before a row is deleted at `from`, be it to be put at another key.
     pub fn add_departure(&self, departures: &mut Departures, from: &Key, to: Option<&Key>) {
-        let writes = &self.state().writes;
+        let writes = &mut self.state().writes;
+        let (present, from) = (from, &writes.moves.in_original(from));
+        let to = to.map(|to| writes.moves.in_original(to));
+        let (moves, to) = (&mut *writes.moves, to.as_ref());
+        if to.is_some() { &mut moves.filled } else { &mut moves.thinned }.extend(from.table());
         let first = writes.moves.origins.get(from).and_then(Option::as_ref);
         departures.bytes += to.map_or(0, |to| note_bytes(first.unwrap_or(from), to));
         let has_room = writes.moves.told_bytes + departures.bytes <= MOST_TOLD_BYTES;
@@ -144,13 +197,13 @@ impl Transaction {
         }
         let to = to.filter(|_| has_room).cloned();
         if to.is_some() || first.is_some() {
-            departures.rows.push(Departure { from: from.clone(), to, origin: origin_of(writes, from) });
+            departures.rows.push(Departure { from: from.clone(), to, origin: origin_of(writes, present) });
         }
     }
 
     /// Must come after all the writes of those rows, or an undo of the writes would leave the notes.
-    pub fn note_departures(&self, Departures { rows, bytes, markers }: Departures) {
-        if rows.is_empty() && bytes == 0 {
+    pub fn note_departures(&self, Departures { rows, bytes, markers, handover }: Departures) {
+        if rows.is_empty() && bytes == 0 && handover.is_none() {
             return;
         }
         let writes = &mut self.state().writes;
@@ -161,6 +214,11 @@ impl Transaction {
         }
         moves.count(mark, bytes);
         markers.into_iter().for_each(|marker| moves.leave_untold(mark, marker));
+        if let Some([from, to]) = handover.map(|storages| storages.map(handover_of)) {
+            let origin = moves.in_original(&from);
+            moves.set(mark, &from, None);
+            moves.set(mark, &to, Some(origin));
+        }
     }
 
     /// Must come before either table is written, since another row may then take the place of this one.
@@ -172,6 +230,7 @@ impl Transaction {
     /// It leaves its old table as a deleted row does.
     pub fn end_crossing(&self, Crossing { from, to, origin }: Crossing) {
         let writes = &mut self.state().writes;
+        let [from, to] = [from, to].map(|key| writes.moves.in_original(&key));
         let (mark, moves, first) = (writes.mark(), &mut *writes.moves, origin.as_ref().unwrap_or(&from));
         moves.count(mark, note_bytes(first, &to));
         if moves.told_bytes <= MOST_TOLD_BYTES {

@@ -65,6 +65,12 @@ impl SchemaLog {
         last.map_or(self.start.min(snapshot), |change| change.epoch)
     }
 
+    /// The epochs after `from` and no later than `to` at which `table` is known to have changed, oldest first.
+    pub fn changes_of(&self, table: TableId, from: Epoch, to: Epoch) -> BTreeSet<Epoch> {
+        let since = self.changes.iter().rev().take_while(|change| change.epoch > from);
+        since.filter(|change| change.epoch <= to && change.table == Some(table)).map(|it| it.epoch).collect()
+    }
+
     /// Whether `table` changed after `from` and no later than `to`. Also true if the log cannot tell.
     pub fn may_have_changed(&self, table: TableId, from: Epoch, to: Epoch) -> bool {
         let mut since = self.changes.iter().rev().take_while(|change| change.epoch > from);

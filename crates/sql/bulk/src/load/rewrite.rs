@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use context::Context;
 use context::failure::Outcome;
-use context::table_locks::{self, Mode};
+use context::table_locks;
 use ddl::stage::{Stage, StagedSteps};
 use executor::change_list::{is_watched, may_stage_steps, split_updates, unique_keys};
 use executor::{Execution, complete_update, lock_rows_to_write};
@@ -16,10 +16,13 @@ use parser::Syntax;
 use planner::bind;
 use planner::plan::{Action, Layout, Node, Program};
 use protocol::{Key, KeyRange, TableId, limits};
-use transaction::{Error, LockMode, MOST_LOCKS_OF_BULK_WORK, Reading, Step, Transaction};
+use transaction::{
+    Departures, Error, Isolation, LockMode, MOST_LOCKS_OF_BULK_WORK, Reading, Step, Transaction,
+};
 use types::Value;
 
-use super::with_new_storage;
+use super::newcomers::Newcomers;
+use super::{adopt_copy, with_new_storage};
 
 /// A statement that may be about a small part of a table rewrites no larger table than this.
 const LARGEST_TABLE_BYTES: u64 = 16 << 30;
@@ -55,27 +58,44 @@ pub async fn rewrite_table(
     }
     // It may have found out only while it wrote its rows.
     transaction.restart_statement();
-    // The copy rechecks no row, so it must read them all as they are.
-    transaction.set_first_run(None);
+    let (earlier_run, snapshot) = (transaction.first_run(), transaction.snapshot().await?);
     if context.locks_keys() {
-        table_locks::lock(context, transaction, table, Mode::ExclusiveLock, context.lock_wait()).await?;
+        if earlier_run.is_none() && transaction.isolation() == Isolation::ReadCommitted {
+            // That is for the run after the wait.
+            transaction.set_first_run(Some(transaction.first_run_at(snapshot)));
+        }
+        table_locks::lock_for_copy(context, transaction, table).await?;
     }
-    transaction.snapshot().await?;
     transaction.guard_schema(TableId(table));
     transaction.require_table(old_storage);
 
     executor::settle_keys(context, transaction, &write.layout).await?;
     let mut old = vec![Value::Null; write.layout.table.columns.len()];
-    let old_places = if is_told { Vec::from_iter(0..old.len()) } else { write.layout.key.to_vec() };
+    let old_places = if is_told || earlier_run.is_some() {
+        Vec::from_iter(0..old.len())
+    } else {
+        write.layout.key.to_vec()
+    };
     let query = bind::compile_rewrite(statement, &program.parameters, &old_places, context)?;
+    let execution = Execution::new(context, transaction, &query, parameters);
+    let mut newcomers = None;
+    if let Some(first_run) = &earlier_run {
+        newcomers = Box::pin(Newcomers::since(
+            first_run,
+            (context, transaction),
+            (&query, parameters),
+            &write.layout,
+        ))
+        .await?;
+        execution.keep_subqueries_to(first_run).await?;
+    }
     let (catalog, layout) = with_new_storage(context, table).await?;
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
     stage.watch(old_storage);
     stage.frees_room = matches!(write.action, Action::Delete);
-    let execution = Execution::new(context, transaction, &query, parameters);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     let (assigned, mut keys, mut scratch) = (write.assigned(), Vec::new(), Vec::new());
-    let mut telling = None;
+    let (mut telling, mut departures) = (None, Departures::default());
     if is_told {
         telling = Some(Box::new(Telling::begin(context, transaction, &write.layout).await?));
     }
@@ -94,7 +114,10 @@ pub async fn rewrite_table(
         let applies = row.pop() == Some(Value::Bool(true));
         let old_values = row.drain(old.len()..);
         old_places.iter().zip(old_values).for_each(|(&place, value)| old[place] = value);
-        if applies {
+        let is_new = |it: &Newcomers| it.have(&write.layout.row_key(&old, &mut scratch));
+        if applies && newcomers.as_ref().is_some_and(is_new) {
+            row.clone_from(&old);
+        } else if applies {
             count += 1;
             // Otherwise it has the table's own lock.
             keys.extend((!context.locks_keys()).then(|| write.layout.row_key(&old, &mut scratch)));
@@ -106,6 +129,13 @@ pub async fn rewrite_table(
                 let is_in_domain =
                     |column| write.update().is_some_and(|it| it.is_in_domain(&layout.table, column));
                 complete_update(&layout, &mut row, context, |place| assigned.contains(&place), is_in_domain)?;
+            }
+            if context.locks_keys() {
+                let from = write.layout.row_key(&old, &mut scratch);
+                let to = remains.then(|| write.layout.row_key(&row, &mut scratch));
+                if to.as_ref() != Some(&from) {
+                    transaction.add_departure(&mut departures, &from, to.as_ref());
+                }
             }
             if let Some(telling) = &mut telling {
                 stage.alongside(telling.add(&old, remains.then_some(&row), &mut scratch)).await?;
@@ -124,7 +154,7 @@ pub async fn rewrite_table(
         None => Vec::new(),
     };
     transaction.note_copy(layout.indexes[0].storage, old_storage);
-    ddl::adopt_new_storage(context, transaction, catalog, is_told)?;
+    adopt_copy(context, transaction, (catalog, is_told), &write.layout, departures)?;
     steps.iter().for_each(|step| transaction.add_step_after_write(TableId(table), step));
     Ok(count)
 }

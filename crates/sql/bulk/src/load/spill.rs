@@ -15,15 +15,15 @@ use catalog::Table;
 use context::Context;
 use context::failure::Outcome;
 use context::services::leases::Lease;
-use context::table_locks::{self, Mode};
+use context::table_locks;
 use ddl::stage::{Stage, StagedSteps, store_writes};
 use executor::change_list::{is_rewritten_reluctantly, is_watched, may_stage_steps};
 use planner::bind::Binder;
 use protocol::TableId;
-use transaction::{Error, Reading, Transaction};
+use transaction::{Departures, Error, Reading, Transaction};
 
 use super::rewrite::is_worth_copying;
-use super::{copy_into, is_empty, replace_empty, with_new_storage};
+use super::{adopt_copy, copy_into, is_empty, replace_empty, with_new_storage};
 
 /// A reason to move a transaction's writes to staged storage. Afterwards they cannot be undone one by one.
 #[derive(Clone, Copy, PartialEq)]
@@ -87,13 +87,7 @@ impl Spill {
         let stages_steps = !leaving.is_empty() || !told.is_empty() && self == Spill::Overflow;
         if !leases.is_empty() || !copies.is_empty() || stages_steps {
             for Copied { table, .. } in copies.iter().filter(|_| context.locks_keys()) {
-                let lock = table_locks::lock(
-                    context,
-                    transaction,
-                    table.oid,
-                    Mode::ExclusiveLock,
-                    context.lock_wait(),
-                );
+                let lock = table_locks::lock_for_copy(context, transaction, table.oid);
                 match self {
                     // No statement follows, and the commit fails if the table has been written.
                     Spill::FailedCommit => transaction.lock_unseen(lock).await?,
@@ -194,7 +188,7 @@ impl Copied {
         if self.is_empty {
             replace_empty(context, &mut catalog, &old);
         }
-        ddl::adopt_new_storage(context, transaction, catalog, self.is_empty || is_told)
+        adopt_copy(context, transaction, (catalog, self.is_empty || is_told), &old, Departures::default())
     }
 }
 

@@ -11,8 +11,11 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use context::failure::{Failure, Outcome};
+use context::{Context, copies};
+use planner::expression::Slot;
+use planner::plan::{Node, Program};
 use protocol::{Epoch, Key, TableId};
-use transaction::{FirstRun, Isolation, Reading};
+use transaction::{FirstRun, Isolation, Reading, Transaction};
 
 use crate::Execution;
 use crate::query::reader::Reader;
@@ -32,10 +35,28 @@ pub(crate) struct Runs {
     pub can_be_undone_alone: bool,
     /// It has to be run again by itself, and keep to nothing that it has found.
     pub must_start_afresh: Cell<bool>,
+    /// The first slot of a scan that reads at the transaction's snapshot all the same.
+    pub present_scan: Cell<Option<Slot>>,
     /// The last snapshot at which it is known to have held all the rows that it had locked.
     pub(super) locks_known_at: Cell<Option<Epoch>>,
     /// The locked rows for which its loops were given values from before a rival's change.
     pub(super) rows_with_old_values: RefCell<BTreeSet<Key>>,
+}
+
+/// For a routine's statement that began at `first`, and whose wait calls for a newer catalog. The routine would start
+/// again, so behind a mere copy it would find rows that PostgreSQL's does not.
+pub(crate) async fn fail_behind_copy(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+    first: Epoch,
+) -> Outcome<()> {
+    let finds_rows =
+        transaction.isolation() == Isolation::ReadCommitted && !program.nesting.targets.is_empty();
+    if finds_rows && copies::has_awaited_copy(context, transaction, program, first).await? {
+        return Err(transaction::Error::RowsUntraceable.into());
+    }
+    Ok(())
 }
 
 impl Execution<'_> {
@@ -55,8 +76,21 @@ impl Execution<'_> {
             self.runs.must_repeat.set(Some(snapshot));
         } else if is_rerun && transaction.first_run().is_none() {
             transaction.set_first_run(Some(transaction.first_run_at(snapshot)));
+        } else if locked.as_ref().is_err_and(Failure::is_schema_change) {
+            Box::pin(self.keep_to_rows_in_next_plan(snapshot)).await?;
         }
         locked
+    }
+
+    /// For a statement that has found rows at `found_at`, and whose wait has met a change of schema. That may be a mere copy.
+    pub(super) async fn keep_to_rows_in_next_plan(&self, found_at: Epoch) -> Outcome<()> {
+        let first = self.snapshot_kept_to().unwrap_or(found_at);
+        if self.caller.is_some() {
+            return fail_behind_copy(self.context, self.transaction, self.program, first).await;
+        } else if self.transaction.first_run().is_none() {
+            self.transaction.set_first_run(Some(self.transaction.first_run_at(first)));
+        }
+        Ok(())
     }
 
     /// The same for the waits of a client's write for keys and parents, which are a part of `writing`.
@@ -69,7 +103,7 @@ impl Execution<'_> {
         };
         let written = writing.await;
         if let Some((snapshot, fresh_starts)) = start
-            && written.as_ref().is_err_and(Failure::is_rerun)
+            && written.as_ref().is_err_and(|failure| failure.is_rerun() || failure.is_schema_change())
             && transaction.first_run().is_none()
             && transaction.fresh_starts() == fresh_starts
         {
@@ -99,6 +133,16 @@ impl Execution<'_> {
             assert_eq!(first.snapshot, first_run.snapshot, "a statement has one first run");
         }
         Ok(is_kept)
+    }
+
+    /// For a query that has no join: its own table is read as it is now, and all else as `first_run` did if it can be.
+    pub async fn keep_subqueries_to(&self, first_run: &FirstRun) -> Outcome<()> {
+        let bottom = std::iter::successors(Some(&self.program.plan), |plan| plan.inputs.first()).last();
+        let Some(Node::Scan(scan)) = bottom.map(|plan| &plan.node) else {
+            unreachable!("it scans its table")
+        };
+        self.runs.present_scan.set(Some(scan.first));
+        self.try_to_keep_to(first_run).await.map(drop)
     }
 
     /// Must follow any move of the snapshot in the middle of a statement that has found rows at `found_at`.
@@ -139,16 +183,20 @@ impl Execution<'_> {
         let (context, nesting) = (self.context, &self.program.nesting);
         let (database, now) = (&context.services.database, self.transaction.snapshot().await?);
         let earlier = context.services.catalog(&database.begin_reading_at(first), context.database).await?;
-        let (catalog, state) = (context.catalog(), context.state.borrow());
-        let is_same = |definition: TableId| {
-            (earlier.exists(definition.0) || state.staged.own_objects.contains(&definition.0))
-                && !database.may_have_changed(definition, first, now)
+        let catalog = context.catalog();
+        let is_own = |oid| context.state.borrow().staged.own_objects.contains(&oid);
+        let is_same = |definition: &TableId| {
+            (earlier.exists(definition.0) || is_own(definition.0))
+                && !database.may_have_changed(*definition, first, now)
         };
         let is_in_reach = |schema| !catalog.is_temporary(schema) || catalog.temporary_schema == Some(schema);
         let may_read_any = nesting.calls_stable || nesting.fires_stable;
         let others = catalog.tables().filter(|table| may_read_any && is_in_reach(table.schema));
         let named = nesting.tables.iter().flat_map(|layout| layout.definitions.iter().copied());
-        Ok(named.chain(others.map(|table| TableId(table.oid))).all(is_same))
+        let all = named.chain(others.map(|table| TableId(table.oid)));
+        let changed = Vec::from_iter(BTreeSet::from_iter(all.filter(|it| !is_same(it)).map(|it| it.0)));
+        Ok(changed.is_empty()
+            || copies::are_only_copied(context, self.transaction, (&earlier, first), &changed).await?)
     }
 
     /// The statement whose view of the rows this one has, if that has waited.

@@ -176,6 +176,9 @@ impl Execution<'_> {
         let snapshot = self.transaction.snapshot().await?;
         match Box::pin(self.transaction.lock_apart(locking)).await {
             Ok(locked) if self.transaction.snapshot().await? == snapshot => return Ok(Some(locked)),
+            Err(failure) if failure.is_schema_change() => {
+                return Box::pin(self.keep_to_rows_in_next_plan(found_at)).await.and(Err(failure));
+            }
             Err(failure) if !failure.is_rerun() => return Err(failure),
             _ => Box::pin(self.go_on_reading_at(found_at)).await?,
         }

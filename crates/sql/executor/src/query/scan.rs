@@ -178,7 +178,9 @@ impl Execution<'_> {
             self.add_bounds(scan, access.index, bounds, &mut keys).await?;
         }
         keys.give_to(&mut reader);
-        self.read_as_at_first(&mut reader).await?;
+        if self.runs.present_scan.get() != Some(scan.first) {
+            self.read_as_at_first(&mut reader).await?;
+        }
         if !reader.ranges.is_empty() && self.rejects_every_row(scan) {
             reader.ranges.clear();
         }

@@ -19,6 +19,7 @@ use super::activation::{Activation, Origin, Typed, convert};
 use super::code::{Planned, check_final_columns, is_planned};
 use super::fetch::UnfinishedSet;
 use crate::Execution;
+use crate::locking::first_run::fail_behind_copy;
 use crate::routine::nesting::Caller;
 
 /// What a statement gave.
@@ -431,7 +432,12 @@ impl<'a> Activation<'a> {
     {
         let Execution { context, transaction, .. } = *self.caller;
         if table_locks::are_due(context, program) {
-            rarely(|| table_locks::lock_for_statement(context, transaction, program)).await?;
+            let first = transaction.working_snapshot().await?;
+            let locked = rarely(|| table_locks::lock_for_statement(context, transaction, program)).await;
+            if locked.as_ref().is_err_and(|failure| failure.is_rerun() || failure.is_schema_change()) {
+                rarely(|| fail_behind_copy(context, transaction, program, first)).await?;
+            }
+            locked?;
         }
         let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
         let views = program.nesting.views.iter().chain(&program.nesting.guarded_views);

@@ -385,7 +385,7 @@ pub(crate) async fn write_part(
                 {
                     transaction.add_departure(&mut departures, old, new.as_ref().filter(|_| locks_keys));
                 }
-                if let (true, [None, Some(new)]) = (locks_keys, &row_keys) {
+                if let (true, [None, Some(new)]) = (context.locks_keys(), &row_keys) {
                     transaction.note_new_row(new)?;
                 }
             }

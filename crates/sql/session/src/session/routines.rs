@@ -141,6 +141,7 @@ impl Session {
         let run = async |session: &Session, transaction: &Transaction| {
             // What a routine does under a stale catalog, or with stale rows, might not be confined to its transaction.
             transaction.confirm_snapshot().await?;
+            session.keep_to_run_before_plan(transaction);
             let context = &*session.context;
             let program = part.map_or_else(|| session.program(call), |part| Ok(part.program.clone()))?;
             *planned = Some(program.clone());

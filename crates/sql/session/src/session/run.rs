@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bulk::load;
 use context::failure::{Failure, Outcome};
-use context::{Context, table_locks};
+use context::{Context, copies, table_locks};
 use executor::{Execution, Lookout};
 use governor::boxed;
 use parser::Syntax;
@@ -138,6 +138,7 @@ impl Session {
             Ok(completion)
         };
         let done = done.await;
+        self.run_before_plan.take();
         let done = self.mind_group(done, None);
         self.context.settle_numbers_unless_followed(done.is_ok()).await;
         if !self.context.locks.are_none() {
@@ -193,9 +194,21 @@ impl Session {
 
     /// Plans the statement anew whenever it has had to wait for a table.
     async fn plan_under_table_locks(&mut self, call: Call<'_>) -> Outcome<Rc<Program>> {
+        let mut first_run = None;
         let plan = async |session: &Session, transaction: &Transaction| {
-            let program = session.program(call)?;
-            table_locks::lock_for_statement(&session.context, transaction, &program).await?;
+            let (context, program) = (&session.context, session.program(call)?);
+            let snapshot = transaction.working_snapshot().await?;
+            let locked = table_locks::lock_for_statement(context, transaction, &program).await;
+            if locked.is_err() && transaction.isolation() == Isolation::ReadCommitted {
+                first_run.get_or_insert_with(|| transaction.first_run_at(snapshot));
+            }
+            locked?;
+            if let Some(first_run) = first_run.take()
+                && transaction.schema_version().await? > first_run.snapshot
+                && copies::has_awaited_copy(context, transaction, &program, first_run.snapshot).await?
+            {
+                session.run_before_plan.set(Some(first_run));
+            }
             Ok((program, transaction.waited()))
         };
         let (program, waited) = self.edit_catalog(plan).await?;
@@ -251,6 +264,8 @@ impl Session {
                     self.context.go_back_to(&mark)
                 }
                 (Err(Failure::PlanOutdated), _) if plans < MOST_PLANS => {
+                    let first_run = self.begin().transaction.first_run();
+                    self.run_before_plan.set(first_run);
                     (plans, self.begin().is_snapshot_spent) = (plans + 1, true)
                 }
                 (done, _) => return done,
@@ -271,7 +286,13 @@ impl Session {
         let may_pass = is_alone && program.without_deltas.is_some() && program.nesting.targets.len() <= 1;
         let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         let mut first_run = self.run_with_deltas.clone().filter(|_| may_pass && is_read_committed);
-        if may_pass && is_read_committed && first_run.is_none() && !self.may_run_routines(&program) {
+        let has_waited = self.run_before_plan.get_mut().is_some();
+        if may_pass
+            && is_read_committed
+            && first_run.is_none()
+            && !has_waited
+            && !self.may_run_routines(&program)
+        {
             // With one statement the levels are alike until it has to wait. If its deltas are refused at commit, it is
             // tried again unseen, and then keeps to the rows that it has found or read now.
             self.run_with_deltas = Some(transaction.first_run_at(transaction.snapshot().await?));
@@ -361,6 +382,7 @@ impl Session {
         let mark = self.context.mark();
         // Pinned here, or its callee would hold a second copy. Every statement's future is copied several times.
         let work = pin!(async {
+            self.keep_to_run_before_plan(transaction);
             loop {
                 let mut done = run(program).await;
                 if !matches!(done, Err(Failure::Transaction(_))) {
@@ -404,6 +426,14 @@ impl Session {
             }
         });
         self.within_statement(transaction, work).await
+    }
+
+    /// Due as a statement begins to run.
+    #[inline]
+    pub(super) fn keep_to_run_before_plan(&self, transaction: &Transaction) {
+        if let Some(first_run) = self.run_before_plan.take() {
+            transaction.set_first_run(Some(first_run));
+        }
     }
 
     /// Fails with [`Failure::PlanOutdated`] if the run that began at `mark` has met a change of schema, and could be undone.
