@@ -22,8 +22,8 @@ const HAND_OVER_TIME: Duration =
     timing::STALL.saturating_add(timing::FAILURE_TIMEOUT).saturating_add(timing::HEARTBEAT);
 
 /// While checkers are behind with their work, a silent one is probably only busy, and its successor would meet the same crowd
-/// and all the retries. So each has this much longer, and a dead one is replaced that much later.
-const PATIENCE_IN_A_CROWD: Duration = timing::STEP_TIMEOUT;
+/// and all the retries. So each has this much longer, and a dead one is replaced that much later, but still within a second.
+const PATIENCE_IN_A_CROWD: Duration = timing::FAILURE_TIMEOUT.saturating_mul(2);
 
 struct Checker {
     incarnation: u64,
@@ -396,7 +396,7 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_checker_keeps_its_partition_a_second_longer_while_another_is_behind() {
+    fn a_silent_checker_keeps_its_partition_half_a_second_longer_while_another_is_behind() {
         let millis_kept = |is_crowded| {
             let (mut topology, config) = (Topology::empty(1), Config::default());
             let [silent, busy] = ["a", "b"].map(|it| PartitionOwner {
@@ -415,7 +415,7 @@ mod tests {
                 assignment.review(&topology, now).is_some()
             })
         };
-        assert_eq!([false, true].map(millis_kept), [Some(251), Some(1_251)]);
+        assert_eq!([false, true].map(millis_kept), [Some(251), Some(751)]);
     }
 
     #[test]
