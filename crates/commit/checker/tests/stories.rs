@@ -904,6 +904,21 @@ fn a_late_waiter_that_has_been_promised_the_row_is_not_passed() {
 }
 
 #[test]
+fn a_checker_that_is_behind_asks_for_no_previews() {
+    let mut world = World::new(Config::default());
+    (world.context.last_turn, world.context.processor_time) =
+        (Duration::from_millis(60), Duration::from_millis(60));
+    world.tell(
+        "
+        claim a@10 x    => a turn
+        claim b@10 x    =>
+        release a       => b turn
+        A story that speaks of a preview shows the requests for them.
+    ",
+    );
+}
+
+#[test]
 fn a_holder_is_asked_for_previews_only_on_behalf_of_the_first_in_a_long_queue() {
     check(
         "
