@@ -6,7 +6,8 @@
 //!
 //! One kind of [`Limiter`] does this in two places. A transaction needs a permit of its thread before its first
 //! snapshot, and keeps it to its end, or until its client pauses. And it needs a permit of a checker before its first row lock, and keeps that until
-//! the checker has read the request. So a crowd for one checker's rows holds up nobody else.
+//! the checker has read the request. So a crowd for one checker's rows holds up nobody else. While a checker is behind, a transaction
+//! that locks nothing needs such a permit for its checks.
 //!
 //! Long work is the exception: it waits before each of its steps, in the [`background`].
 

@@ -15,7 +15,9 @@ pub(crate) mod outcome;
 pub(crate) mod read_write_set;
 mod room;
 mod unacknowledged;
+mod window;
 
+use crate::admission::limiter::Permit;
 use crate::commit::attempts::{Attempt, Fate, Void};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
@@ -206,6 +208,10 @@ impl Transaction {
             rarely(|| unless_stopped(stop, self.pay_for_commit().map(Ok))).await?;
         }
         loop {
+            let permit = match self.checker_to_wait_for().filter(|_| lanes.is_empty()) {
+                Some(checker) => rarely(|| unless_stopped(stop, self.await_permit_of(checker))).await?,
+                None => None,
+            };
             self.database.ensure_unsealed()?;
             if !self.state().loaded_parents.is_empty() {
                 self.state().touch_guards_of_unheld_parents();
@@ -220,7 +226,7 @@ impl Transaction {
                     .for_each(|time: &mut protocol::Time| *time = *time + waited);
             }
             let may_hurry = hurry_until.is_none_or(|time| self.database.now() < time);
-            let fate = self.attempt_in_lanes(&lanes, &machine, may_hurry).await?;
+            let fate = self.attempt_in_lanes(&lanes, &machine, may_hurry, permit).await?;
             let Void { was_cut_short, rests_on } =
                 if let Fate::Void(void) = fate { void } else { Void::default() };
             *voided_by = rests_on.max(*voided_by);
@@ -270,7 +276,13 @@ impl Transaction {
         }
     }
 
-    async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {
+    async fn attempt(
+        &self,
+        validated: bool,
+        voids: u32,
+        may_hurry: bool,
+        permit: Option<Permit>,
+    ) -> Result<Fate> {
         let topology = self.database.assigned_topology().await?;
         if self.state().last_generation.is_some_and(|last| last < topology.generation) {
             return Err(Error::Conflict(Key::default()));
@@ -318,6 +330,7 @@ impl Transaction {
                     changes,
                     voids,
                     may_hurry,
+                    permit,
                     is_urgent: state.is_internal || state.queue_entries.holds_contested_row,
                     trace: state.trace.clone(),
                 }),

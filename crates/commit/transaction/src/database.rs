@@ -594,9 +594,16 @@ impl Database {
     /// Waits until `checker` may be sent a transaction's first lock request. False if the checker has been silent for too
     /// long, or may have been replaced.
     pub(crate) async fn admit_to(&self, checker: NodeId) -> bool {
-        let admitted =
-            self.request(|parts, sender| parts.checkers.backlog(checker).limiter.wait(sender)).await;
-        admitted.map(|(permit, _)| self.backlog(checker, |it| it.hold_for_next_question(permit))).is_some()
+        let permit = self.permit_of(checker).await;
+        permit.map(|permit| self.backlog(checker, |it| it.hold_for_next_question(permit))).is_some()
+    }
+
+    pub(crate) async fn permit_of(&self, checker: NodeId) -> Option<Permit> {
+        Some(self.request(|parts, sender| parts.checkers.backlog(checker).limiter.wait(sender)).await?.0)
+    }
+
+    pub(crate) fn is_any_checker_behind(&self) -> bool {
+        self.parts().checkers.is_any_behind
     }
 
     /// It goes out with the next renewal, so no turn is asked for.
@@ -818,7 +825,7 @@ impl Node for Database {
             parts.admission.tick(&config.admission, context.now),
             parts.background.tick(parts.stream.topology(), context),
             parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),
-            parts.attempts.tick(&parts.stream, &parts.checkers, &mut parts.journals, config, context),
+            parts.attempts.tick(&parts.stream, &mut parts.checkers, &mut parts.journals, config, context),
             parts.tick_cache_and_single_reads(config, context),
             parts.far_reads.tick(&mut parts.reads, config, context.now),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),

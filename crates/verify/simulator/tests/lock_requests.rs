@@ -173,6 +173,39 @@ fn short_turns_keep_a_checker_in_its_place_in_a_crowd_of_checks() {
 }
 
 #[test]
+fn inserts_wait_in_their_gateway_for_a_checker_that_is_behind() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    cluster.world.checker_message_cost = Duration::from_micros(250);
+    let (end, inserted) = (clock.now() + Duration::from_secs(6), Cell::new(0_u32));
+    let insert = async |_| {
+        while clock.now() < end {
+            let (transaction, number) =
+                (database.begin(Isolation::Snapshot), inserted.replace(inserted.get() + 1));
+            transaction.put(Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes()), Bytes::new())?;
+            transaction.commit().await?;
+        }
+        Ok::<_, Error>(())
+    };
+    // It holds a row, and so never waits for a permit. Each further lock takes it a round trip.
+    let holder = async {
+        let transaction = database.begin(Isolation::Snapshot);
+        write(&transaction, 1).await.unwrap();
+        clock.sleep(Duration::from_secs(2)).await;
+        let began = clock.now();
+        for number in 2..42 {
+            let keys = [Key::new(0, TableId::FIRST_FOR_SQL, &[number; 5])];
+            transaction.lock(&keys, LockMode::Write, Wait::Forever).await.unwrap();
+        }
+        (clock.now() - began) / 40
+    };
+    let (round_trip, inserts) = cluster.block_on(join(holder, try_join_all((0..1_000).map(insert))));
+    inserts.unwrap();
+    assert!(round_trip < Duration::from_millis(25), "a lock takes {round_trip:?}");
+    assert!(inserted.get() > 10_000, "{} inserts, where the checker could make 12,000", inserted.get());
+}
+
+#[test]
 fn a_lost_lock_is_a_conflict_and_no_deadlock() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());

@@ -17,7 +17,7 @@ use std::time::Duration;
 /// So many first lock requests may be unread, however few have been read lately, unless the checker is behind.
 const LEAST_PERMITS: usize = 8;
 /// A contested row is held for a round trip to its checker at least. Its queue grows once that takes much longer than this.
-const LONG_UNREAD: Duration = timing::RETRY_INTERVAL;
+pub const LONG_UNREAD: Duration = timing::RETRY_INTERVAL;
 
 /// The least time from one ping to the next, with waiters for a permit and without.
 struct Gaps {
@@ -48,6 +48,8 @@ pub struct Backlog {
     first_after_delay: Option<u64>,
     /// One question at a time is timed: its number, and when it was sent.
     timed: (u64, Time),
+    /// A check has waited for long. It is worth a ping.
+    pub is_slow: bool,
 }
 
 impl Backlog {
@@ -63,6 +65,7 @@ impl Backlog {
             missed_pings: 0,
             first_after_delay: None,
             timed: (0, Time::ZERO),
+            is_slow: false,
         }
     }
 
@@ -125,9 +128,12 @@ impl Backlog {
                 self.limiter.turn_away(|_| true, now);
                 self.missed_pings = 0;
             }
-        } else if self.has_read(self.timed.0) {
+        }
+        if self.has_read(self.timed.0) {
             self.timed = (self.permits.back().map_or(0, |(number, _)| *number), now);
-        } else if now - self.timed.1 >= LONG_UNREAD && now - pinged_at >= gaps.without {
+        }
+        let is_slow = std::mem::take(&mut self.is_slow) || now - self.timed.1 >= LONG_UNREAD;
+        if is_slow && !self.limiter.has_waiters() && now - pinged_at >= gaps.without {
             (self.ping, self.timed) = ((self.next_question(), now), (0, now));
             context.send(checker, ToChecker::Ask { id: self.ping.0, question: Question::Ping });
         }

@@ -7,6 +7,8 @@
 //! From version 10 on, a start of the whole cluster may commit an entry whose verdict the sequencer has forgotten. So each
 //! entry names its [`Basis`], and whatever follows from a void names the cut that made it so.
 
+use crate::admission::backlog::LONG_UNREAD;
+use crate::admission::limiter::Permit;
 use crate::commit::grants::{Grants, LeaseIds, Progress};
 use crate::commit::journals::Journals;
 use crate::commit::unacknowledged::Unacknowledged;
@@ -43,6 +45,8 @@ pub struct Attempt {
     pub voids: u32,
     /// The commit is young enough for [`OrderingTime`] to cut this attempt short.
     pub may_hurry: bool,
+    /// That of a checker which is behind. It is kept until all have granted.
+    pub permit: Option<Permit>,
     /// Others are likely to wait for it, whether or not a checker has said so.
     pub is_urgent: bool,
     pub trace: Trace,
@@ -160,6 +164,7 @@ struct Live {
     doublings: u32,
     commits_before: u64,
     grants: Grants,
+    permit: Option<Permit>,
     transaction: TransactionId,
     changes: Changes,
     /// A checker may have moved it beyond all that this thread has heard.
@@ -247,6 +252,7 @@ impl Attempts {
             }
             Progress::Refused(refusal) => self.end(id, Fate::Refused(refusal), context),
             Progress::AllGranted => {
+                live.permit = None;
                 self.checking.add(context.now - std::mem::replace(&mut live.stage_began, context.now));
                 self.granted.push_back(id);
             }
@@ -429,7 +435,7 @@ impl Attempts {
     pub fn tick(
         &mut self,
         stream: &Stream,
-        checkers: &Checkers,
+        checkers: &mut Checkers,
         journals: &mut Journals,
         config: &Config,
         context: &mut Context,
@@ -464,6 +470,9 @@ impl Attempts {
             self.end_where(|live| live.give_up < time_awake, Live::without_verdict, context);
             self.unknowns += self.unacknowledged.give_up_overdue(time_awake);
             self.placed.retain(|(id, ..)| self.live.contains_key(id));
+            for live in self.live.values().filter(|live| now - live.stage_began >= LONG_UNREAD) {
+                live.grants.awaited().for_each(|checker| checkers.backlog(checker).is_slow = true);
+            }
             self.next_review = now + REVIEW_INTERVAL;
         }
         self.append_granted(journals, stream, checkers, config, context);
@@ -507,6 +516,7 @@ impl Attempts {
             changes,
             voids,
             may_hurry,
+            permit,
             is_urgent,
             trace,
         } = attempt;
@@ -551,6 +561,7 @@ impl Attempts {
                 give_up,
                 doublings,
                 commits_before: self.commits,
+                permit: permit.filter(|_| !grants.are_complete()),
                 grants,
                 transaction,
                 changes,
@@ -685,6 +696,7 @@ mod tests {
             changes: [Change { key: &key, attempt: id, operation: Operation::Touch }].into_iter().collect(),
             voids: 0,
             may_hurry: true,
+            permit: None,
             is_urgent: false,
             trace: Trace::default(),
         };

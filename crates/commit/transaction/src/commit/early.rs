@@ -49,6 +49,9 @@ impl Transaction {
             self.database.config(),
             &governor::Pace::default(),
         );
+        if read_write_sets.keys().any(|checker| self.needs_permit_of(state, *checker)) {
+            return;
+        }
         self.database.filtered_tables(|it| it.show_images(state, expected, &mut read_write_sets));
         state.ask_lock_checkers(&state.holdings(&topology), &topology, &mut read_write_sets);
         for (checker, read_write_set) in read_write_sets {

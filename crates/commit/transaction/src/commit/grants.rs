@@ -81,6 +81,11 @@ impl Grants {
         self.parts.iter().map(|part| part.checker)
     }
 
+    /// Those that have yet to answer.
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.parts.iter().filter(|part| part.answer == Answer::Awaited).map(|part| part.checker)
+    }
+
     /// Whether `checker` has been asked about all of `read_write_set`, and has not refused.
     pub fn expects(&self, checker: NodeId, read_write_set: &ReadWriteSet) -> bool {
         self.parts.iter().any(|part| part.checker == checker && part.may_serve(read_write_set))

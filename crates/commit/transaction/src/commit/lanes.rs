@@ -8,6 +8,7 @@
 
 use super::attempts::Fate;
 use super::machine::Machine;
+use crate::admission::limiter::Permit;
 use crate::{Cost, Result, Transaction, Wait};
 use protocol::message::check::{QueueMode, Refusal};
 use protocol::{Key, Node, Role, TableId};
@@ -99,8 +100,9 @@ impl Transaction {
         lanes: &[Key],
         machine: &Machine,
         may_hurry: bool,
+        permit: Option<Permit>,
     ) -> Result<Fate> {
-        let fate = self.attempt(machine.validation.covers_reads(), machine.voids, may_hurry).await?;
+        let fate = self.attempt(machine.validation.covers_reads(), machine.voids, may_hurry, permit).await?;
         if let Fate::Refused(Refusal::Changed(key) | Refusal::Locked(key) | Refusal::Pending(key)) = &fate {
             self.database.note_contention(key);
         }

@@ -31,6 +31,8 @@ const FEW_BYTES_GIVEN_BACK: usize = limits::IDLE_BUFFER_BYTES;
 pub struct Checkers {
     outbox: Vec<(NodeId, ToChecker)>,
     backlogs: BTreeMap<NodeId, Backlog>,
+    /// Whether any of those is cut back, as of the last turn.
+    pub is_any_behind: bool,
     admission: admission::Config,
     /// Each with the time at which it was sent. It is kept for as long as anybody wants the reply.
     asked: HashMap<Asked, (Time, Sender<Reply>)>,
@@ -117,7 +119,7 @@ impl Checkers {
         self.backlogs.entry(checker).or_insert_with(|| Backlog::new(&self.admission))
     }
 
-    /// How many first lock requests have had to wait for a permit.
+    /// How many first requests have had to wait for a permit.
     pub fn admission_waits(&self) -> u64 {
         self.backlogs.values().map(|backlog| backlog.limiter.waits).sum()
     }
@@ -433,8 +435,10 @@ impl Checkers {
             self.previews.keep_only(|question| self.asked.contains_key(question));
         }
         let mut next = self.renew(config, context).min(next_lapse);
+        self.is_any_behind = false;
         for (&checker, backlog) in &mut self.backlogs {
             next = next.min(backlog.tick(checker, config.read_timeout, context));
+            self.is_any_behind |= backlog.limiter.is_cut_back();
         }
         next
     }
