@@ -261,6 +261,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 ## Testing and measuring
 
 - [The simulator](the-simulator.md): and what it found
+- [A newcomer's reading](a-newcomers-reading.md): what could not be followed in the manual, and a second tenth of the stories beside their originals
 - [All mutants in one build](all-mutants-in-one-build.md): and the ten that had survived
 - [The mutants that survived 0.4.1](the-mutants-that-survived-0.4.1.md): why each did, and the test that now catches it
 - [A replica that is behind must gain on the writes](a-laggard-that-never-caught-up.md): one stall with six causes

@@ -38,6 +38,8 @@ The recorder refused any reproduction that reads a message, a notice or a clock,
 
 For the other 321 this was not shown. Their bugs came and went between releases, or before the oldest binary, or that binary lacks what they set up. For them there is only the argument above.
 
+[A second reader](a-newcomers-reading.md#the-stories) repeated this for a random tenth.
+
 On PostgreSQL 15, 453 of them give exactly the recorded answers. 53 have variants for it, and 15 are exempt, mostly because PostgreSQL waits where Ledgerline does not.
 A model read the first differences of each. In most, PostgreSQL commits where Ledgerline gives 40001, or has another SQLSTATE, or runs what Ledgerline refuses.
 37 need a superuser, 60 are only for PostgreSQL's READ COMMITTED and 11 only for the default, and 3 are exempt from tiny sizes. None is exempt from `prepared`, `general` or `together`.
