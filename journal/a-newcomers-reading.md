@@ -68,9 +68,9 @@ Not followed were the package, systemd, Kubernetes, S3, Prometheus, HAProxy and 
 | 0.4.1 (da644a2b) | 0 | | 0 |
 
 The stories ran on a real cluster, with each meaning of READ COMMITTED. Of the two others, one demands a wait that its original only allowed, and one needs a feature that 0.4.0 lacks.
-The bugs of the remaining 39 are in neither release, so for them there is only the comparison of the texts. Older releases were not tried.
+The other 41 originals show their bug on neither release, so for them there is only the comparison of the texts. Older releases were not tried.
 
-The 84 files that were renamed from the SQL scripts lost 24 lines in that commit. The reader looked at most of those, and each had only gained the marks for its last spaces.
+The 84 files that were renamed from the SQL scripts lost 24 lines in that commit. Each of those had only gained the marks for its last spaces.
 
 ### On PostgreSQL
 
