@@ -186,10 +186,11 @@ pub trait Engine: Sized + 'static {
     /// Whether it has fallen so far behind with its own upkeep that commits would soon block.
     fn is_congested(&mut self) -> Result<bool>;
 
+    /// Whether the files of one more attachment might congest it. Its own upkeep ends that.
+    fn is_crowded(&self) -> Result<bool>;
+
     /// Whether a file that it ingests now may be kept from the last level, and so be written again.
-    fn is_compacting(&self) -> Result<bool> {
-        Ok(false)
-    }
+    fn is_compacting(&self) -> Result<bool>;
 
     /// A hint that these are about to be read, one after another.
     fn prefetch<'a>(&self, _keys: impl Iterator<Item = &'a [u8]>) {}

@@ -47,7 +47,7 @@ const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
 const MOST_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(3);
 /// The waits of attachments that follow each other add up. They end here, well before builders give up.
 const MOST_LAG_FOR_COMPACTION: Duration = Duration::from_secs(10);
-/// They end much sooner if others are writing too.
+/// They end much sooner if others are writing too, or a read is waiting.
 const MOST_LAG_BESIDE_CLIENTS: Duration = timing::STALL;
 const LEAST_RESERVE_BYTES: u64 = reserve_bytes(0);
 /// Old versions may always take this much, so that transactions can go on reading from a full disk.
@@ -61,6 +61,10 @@ enum Pending {
 }
 
 impl Pending {
+    fn attaches(&self) -> bool {
+        matches!(self, Pending::Epoch(it) if !it.attachments.is_empty())
+    }
+
     /// The next subscription brings the stream again. Everything else is said only once.
     fn outlives_subscription(&self) -> bool {
         match self {
@@ -361,9 +365,7 @@ impl<E: Engine> Storage<E> {
                         );
                     }
                     // Their builders are waiting to hear that the rows are safe. The next attachment's flush will do.
-                    let attaches =
-                        |it: &Pending| matches!(it, Pending::Epoch(it) if !it.attachments.is_empty());
-                    if self.attaching_since.take().is_some() && !self.backlog.iter().any(attaches) {
+                    if self.attaching_since.take().is_some() && !self.backlog.iter().any(Pending::attaches) {
                         self.flusher.needed_commits = self.store.commits();
                     }
                     self.copier.note_applied(pending.epoch, pending.changes);
@@ -399,7 +401,8 @@ impl<E: Engine> Storage<E> {
         let Some(attaching) = &self.store.attaching else { return Ok(true) };
         self.flusher.needed_commits = self.flusher.needed_commits.max(attaching.commits);
         let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION)
-            && self.newest_known < pending.epoch.after(MOST_LAG_FOR_COMPACTION);
+            && self.newest_known < pending.epoch.after(MOST_LAG_FOR_COMPACTION)
+            && !self.reader.has_awaited_stream_for(MOST_LAG_BESIDE_CLIENTS, now);
         let is_yet_to_ingest = attaching.commits > 0 && !self.store.index.is_ingesting();
         // Once it is a second behind, the sequencer would hold back their writes.
         let has_clients = |pending: &Pending| {
@@ -420,6 +423,16 @@ impl<E: Engine> Storage<E> {
         self.flusher.reconsider(&self.store);
         self.next_report = Time::ZERO;
         Ok(true)
+    }
+
+    /// Whether a builder whose last attachment was at `epoch` should wait with its next. An attachment needs a flush, and
+    /// a congested engine takes none, so the stream would stand still until a compaction had ended.
+    fn is_crowded_after(&self, epoch: Epoch) -> bool {
+        self.store.applied() < epoch
+            || self.attaching_since.is_some()
+            || self.backlog.iter().any(Pending::attaches)
+            // The next turn meets any error again.
+            || self.store.engine.is_crowded().unwrap_or(false)
     }
 
     /// Returns false if the backlog begins with an epoch that has to wait: for its long rows, or until a flush has
@@ -830,6 +843,10 @@ impl<E: Engine> Node for Storage<E> {
                 if finding.is_none() {
                     self.flusher.hurry(context.now);
                 }
+                context.send(from, ProbeReply { id, finding });
+            }
+            Message::Probe(Probe { id, snapshot, question: Question::Crowded, .. }) => {
+                let finding = Some(Finding::Crowded(self.is_crowded_after(snapshot)));
                 context.send(from, ProbeReply { id, finding });
             }
             Message::Probe(Probe { id, snapshot, question: Question::Room, .. }) => {

@@ -240,6 +240,12 @@ impl Reader {
         self.waiting_count > 0
     }
 
+    /// Whether one of those has done so for longer than `time`.
+    pub fn has_awaited_stream_for(&self, time: Duration, now: Time) -> bool {
+        let is_old = |it: &Waiting| !it.requests.is_empty() && it.until + time < now + self.config.most_lag;
+        self.waiting.values().any(is_old)
+    }
+
     pub fn receive(&mut self, asker: Asker, subject: Subject) {
         self.counters.reads += 1;
         self.arrived.push((asker, subject));
@@ -424,7 +430,11 @@ impl Reader {
             (Subject::Probe(_), None)
             | (
                 Subject::Probe(
-                    Question::Durable | Question::Room | Question::TakeFile(_) | Question::Holds(_),
+                    Question::Durable
+                    | Question::Room
+                    | Question::TakeFile(_)
+                    | Question::Holds(_)
+                    | Question::Crowded,
                 ),
                 _,
             ) => asker.tell(None, context),

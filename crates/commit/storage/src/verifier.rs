@@ -389,7 +389,7 @@ impl Node for Verifier {
                     .then_some(context.now);
                 self.last_progress = progress.or(self.last_progress);
             }
-            (Message::Traffic(Traffic::Tell(Clients::Prompt | Clients::Late)), _) => {
+            (Message::Traffic(Traffic::Tell(clients)), _) if clients != Clients::Absent => {
                 self.has_clients_until = context.now + timing::MAX_DELAY;
             }
             _ => {}

@@ -12,14 +12,14 @@ use protocol::{
     timing,
 };
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 const PIECE_BYTES: usize = 512 << 10;
 /// The last piece is answered only once the whole file is on the disk.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
-/// For how long replicas may take to flush attached rows, or to copy them from each other.
+/// For how long replicas may take to make room for files, to flush attached rows, or to copy them from each other.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(30);
 
 enum Safety {
@@ -81,6 +81,33 @@ impl<'a> FileSender<'a> {
             return Err(STORAGE_IS_SLOW);
         }
         Ok(Attachment { keys: keys.clone(), file: Some(file) })
+    }
+
+    /// Waits until the replicas can take `attachments` without holding up their streams, so that the builder waits and not
+    /// the clients. Readers go around one replica of a range, so one is not waited for. The builder's last were attached at `after`.
+    pub async fn await_room_for(&self, attachments: &[Attachment], after: Epoch) {
+        let database = self.database;
+        let (give_up, timeout) = (database.now() + SETTLING_TIMEOUT, timing::STALL + 2 * database.distance());
+        while database.now() < give_up {
+            let ranges = Vec::from_iter(attachments.iter().flat_map(|it| database.ranges_among(&it.keys)));
+            let nodes =
+                BTreeSet::from_iter(ranges.iter().flat_map(|(_, range)| range.replicas.iter().copied()));
+            let nodes = Vec::from_iter(nodes.difference(&self.silent.borrow()).copied());
+            let findings = nodes.iter().map(|node| database.probe(*node, after, Question::Crowded, timeout));
+            let findings = BTreeMap::from_iter(nodes.iter().zip(join_all(findings).await));
+            let has_room = |range: &RangeSpec| {
+                let count = |is_crowded| {
+                    let says_so =
+                        |node: &&NodeId| findings.get(node) == Some(&Some(Finding::Crowded(is_crowded)));
+                    range.replicas.iter().filter(says_so).count()
+                };
+                count(true) == 0 || 2 * count(false) > range.replicas.len()
+            };
+            if ranges.iter().all(|(_, range)| has_room(range)) {
+                return;
+            }
+            database.sleep(timing::RETRY_INTERVAL).await;
+        }
     }
 
     async fn send_pieces(&self, node: NodeId, file: FileId, packed: &Bytes, checksum: u64) -> bool {

@@ -60,6 +60,21 @@ fn work_goes_at_full_speed_without_clients_and_never_stops_beside_late_ones() {
 }
 
 #[test]
+fn work_goes_at_full_speed_beside_a_few_clients_unless_they_are_late() {
+    let [prompt, late] = [false, true].map(|are_late| Some(Clients::Few { are_late }));
+    let [beside_few, beside_late, again, beside_crowd] =
+        work_beside(1, &[prompt, late, prompt, Some(Clients::Late)])[..]
+    else {
+        unreachable!()
+    };
+    assert_eq!([beside_few, again], [5_000; 2]);
+    assert!(
+        [beside_late, beside_crowd].iter().all(|it| (45..=55).contains(it)),
+        "{beside_late}, {beside_crowd}"
+    );
+}
+
+#[test]
 fn twenty_workers_get_no_more_than_one() {
     let work = work_beside(20, &[Some(Clients::Late)])[0];
     assert!((45..=55).contains(&work), "{work}");

@@ -100,6 +100,7 @@ impl Guard {
 pub fn run(mut config: Config) -> Fatal {
     governor::set_process_limit(config.memory_bytes, runtime::resident_bytes);
     governor::allow_helper_threads(HELPER_THREADS);
+    config.transactions.traffic = transaction::Traffic::of_threads(config.workers);
     let cache_report = caching::Published::default();
     let cache_failure = match caching::start(&mut config, cache_report.clone()) {
         Ok(failure) => failure,

@@ -111,6 +111,22 @@ fn a_load_is_attached_and_seen_all_at_once() {
 }
 
 #[test]
+fn a_load_attaches_nothing_while_most_replicas_are_crowded() {
+    let (mut world, mut loader, mut other) = start();
+    let disks = Vec::from_iter(stores(&world).into_iter().map(|node| world.cluster.rows_of(node)));
+    disks.iter().for_each(|disk| disk.set_crowded(true));
+    let (database, mut loading) = (loader.database.clone(), pin!(loader.ask(LOAD)));
+    let pause = pin!(database.sleep(Duration::from_secs(3)));
+    assert!(matches!(world.cluster.block_on(select(loading.as_mut(), pause)), Either::Right(_)));
+    assert_eq!(files(&world), 0);
+    disks[1..].iter().for_each(|disk| disk.set_crowded(false));
+    let began = database.now();
+    assert_eq!(world.cluster.block_on(loading), "INSERT 0 200");
+    assert!(database.now() - began < Duration::from_secs(10), "one replica is not waited for");
+    assert_eq!(world.ask(&mut other, SUMS), LOADED);
+}
+
+#[test]
 fn no_file_is_sent_until_the_cluster_has_been_upgraded() {
     let (mut world, mut loader, _) = start_on(Cluster::start_at(ClusterVersion::V9));
     assert_eq!(

@@ -49,6 +49,8 @@ pub enum Question {
     },
     /// As `Contents`, but the store may take a quarter of a second over it. From version 10 on.
     Sweep(KeyRange),
+    /// Whether another attachment would hold up its stream. The asker's last one was at `snapshot`. From version 10 on.
+    Crowded,
 }
 
 /// The next part of a file that is to be [attached](crate::Attachment).
@@ -100,6 +102,7 @@ pub enum Finding {
     /// The rows up to this key have to be read as rows.
     NoLoan(Key),
     Piece(Bytes),
+    Crowded(bool),
 }
 
 /// Some of a store's table files, which have all the rows of `keys`, and no others.

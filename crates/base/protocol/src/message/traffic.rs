@@ -20,4 +20,8 @@ pub enum Clients {
     Prompt,
     /// They take clearly longer than usual.
     Late,
+    /// They are so few that they leave nearly all of the machines.
+    Few {
+        are_late: bool,
+    },
 }

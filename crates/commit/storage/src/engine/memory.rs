@@ -29,6 +29,8 @@ struct Platter {
     range_deleted: u64,
     flushing: Option<u64>,
     flushes_held: bool,
+    is_compacting: bool,
+    is_crowded: bool,
     /// How often a writer is found still at work, and how often the latest has been.
     writer_polls: (u32, u32),
     full: bool,
@@ -146,6 +148,16 @@ impl Disk {
     /// While flushes are held, none finishes.
     pub fn hold_flushes(&self, held: bool) {
         self.lock().flushes_held = held;
+    }
+
+    /// Has its engine say that it is compacting.
+    pub fn set_compacting(&self, is_compacting: bool) {
+        self.lock().is_compacting = is_compacting;
+    }
+
+    /// Has its engine say that it is crowded.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.lock().is_crowded = is_crowded;
     }
 
     /// From now on a flush frees the index's write buffer only after it has been asked so many times.
@@ -346,6 +358,14 @@ impl Engine for Memory {
             return Err(Error::corrupt("checksum mismatch in a compaction"));
         }
         Ok(false)
+    }
+
+    fn is_crowded(&self) -> Result<bool> {
+        Ok(self.disk.lock().is_crowded)
+    }
+
+    fn is_compacting(&self) -> Result<bool> {
+        Ok(self.disk.lock().is_compacting)
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {

@@ -567,6 +567,11 @@ impl Engine for Rocks {
         Ok(self.is_congested)
     }
 
+    /// So many files have set off a compaction, and beside that every further file lands in level 0 too.
+    fn is_crowded(&self) -> Result<bool> {
+        Ok(self.is_congested || !self.has_damaged_file && self.level_zero_files()? >= compaction::MANY_FILES)
+    }
+
     /// RocksDB ingests no file below a compaction that spans its keys, and one from level 0 spans them all.
     fn is_compacting(&self) -> Result<bool> {
         Ok(self.property(properties::NUM_RUNNING_COMPACTIONS)?

@@ -135,6 +135,38 @@ fn other_keys_are_read_while_a_file_waits_for_its_flush() {
 }
 
 #[test]
+fn a_store_is_crowded_until_it_has_taken_in_every_file_and_its_engine_has_room() {
+    let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
+    let is_crowded = |world: &mut World, epoch| match world.probe(0, epoch, Question::Crowded) {
+        Some(Finding::Crowded(is_crowded)) => is_crowded,
+        other => panic!("{other:?}"),
+    };
+    let to_come = Epoch(world.epoch.0 + 1_000_000);
+    assert!(!is_crowded(&mut world, Epoch(0)) && is_crowded(&mut world, to_come));
+    file.send(&mut world, &[0, 1, 2]);
+    disks[0].hold_flushes(true);
+    let epoch = file.attach(&mut world, &[]);
+    world.run_millis(200);
+    assert!(is_crowded(&mut world, Epoch(0)), "another builder waits too");
+    disks[0].hold_flushes(false);
+    world.run_millis(200);
+    assert!(!is_crowded(&mut world, epoch));
+    disks[0].set_crowded(true);
+    assert!(is_crowded(&mut world, epoch));
+}
+
+#[test]
+fn a_file_waits_for_compaction_only_while_no_read_waits_for_it() {
+    let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
+    file.send(&mut world, &[0, 1, 2]);
+    disks[0].set_compacting(true);
+    file.attach(&mut world, &[]);
+    world.run_millis(1_000);
+    assert_eq!(world.metric(0, "storage_attached_files_total"), 0);
+    assert_eq!(scan_now(&mut world, 0), model(&world));
+}
+
+#[test]
 fn all_replicas_may_lose_power_at_any_moment_after_they_have_taken_a_file() {
     for millis in 0..40 {
         let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));

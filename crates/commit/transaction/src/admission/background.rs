@@ -6,6 +6,7 @@
 //!
 //! While a thread has such work, it asks some gateways how their [clients](super::traffic) are. With none, nothing waits.
 //! Otherwise the thread's *share* grows while they are answered promptly, and shrinks faster when they are late.
+//! Beside only a few it grows as fast as it shrinks, until it holds nothing back.
 //!
 //! Invariant: the share never falls below [`LEAST_SHARE`], and no step waits while somebody waits for its session.
 
@@ -26,8 +27,10 @@ use std::time::Duration;
 const LEAST_SHARE: u64 = 50_000;
 const FIRST_SHARE: u64 = 100_000;
 const MOST_SHARE: u64 = 2_000_000;
+const MOST_SHARE_BESIDE_FEW: u64 = 16_000_000;
 /// What a period does to the share, in percent.
 const GROWTH: u64 = 105;
+const GROWTH_BESIDE_FEW: u64 = 200;
 const SHRINKAGE: u64 = 50;
 /// So many gateways stand in for all. Those that have clients are asked again, and the others replaced at random.
 const GATEWAYS_ASKED: usize = 4;
@@ -107,6 +110,8 @@ pub(crate) struct Background {
     share: u64,
     /// The bucket has run dry in this period. A share that is not used up must not grow.
     is_share_used: bool,
+    /// Whether some gateway has said that its clients are more than a few. `None` until any has spoken of clients.
+    is_beside_crowd: Option<bool>,
     is_wanted_until: Time,
     next_review: Time,
     /// What gateways have said in this period.
@@ -128,6 +133,7 @@ impl Background {
             bucket: TokenBucket::new(FIRST_SHARE),
             share: FIRST_SHARE,
             is_share_used: false,
+            is_beside_crowd: None,
             is_wanted_until: Time::ZERO,
             next_review: Time::ZERO,
             heard: Vec::new(),
@@ -143,6 +149,9 @@ impl Background {
     fn has_clients(&mut self, topology: &Topology, now: Time) -> bool {
         if now >= std::mem::replace(&mut self.is_wanted_until, now + MEMORY) {
             self.next_review = now;
+            if self.is_beside_crowd.take_if(|it| !*it).is_some() {
+                self.share = FIRST_SHARE;
+            }
             let has_own = self.traffic.clients(false, now) != Clients::Absent;
             self.has_clients_until = if has_own { now + PERIOD } else { Time::ZERO };
             if gateways(topology).next().is_some() {
@@ -207,19 +216,31 @@ impl Background {
         let takes_more = self.share > 2 * LEAST_SHARE;
         let own = Some(self.traffic.clients(takes_more, now)).filter(|it| *it != Clients::Absent);
         let verdicts = || heard.iter().map(|(_, clients)| *clients).chain(own);
-        let (all, late) = (verdicts().count(), verdicts().filter(|it| *it == Clients::Late).count());
+        let is_late = |it: &Clients| matches!(it, Clients::Late | Clients::Few { are_late: true });
+        let (all, late) = (verdicts().count(), verdicts().filter(is_late).count());
         if all > 0 {
             self.has_clients_until = now + MEMORY;
+            let is_crowd = verdicts().any(|it| !matches!(it, Clients::Few { .. }));
+            // What a few clients have left says nothing of what a crowd will, nor the other way round.
+            if self.is_beside_crowd.replace(is_crowd) != Some(is_crowd) {
+                self.share = if is_crowd { FIRST_SHARE } else { MOST_SHARE };
+            }
         } else if self.unanswered == 0 {
             self.has_clients_until = Time::ZERO;
         }
+        if !self.is_pacing(now) {
+            (self.share, self.is_beside_crowd) = (FIRST_SHARE, None);
+        }
+        let (growth, most) = match self.is_beside_crowd {
+            Some(false) => (GROWTH_BESIDE_FEW, MOST_SHARE_BESIDE_FEW),
+            Some(true) | None => (GROWTH, MOST_SHARE),
+        };
         let percent = match std::mem::take(&mut self.is_share_used) {
             _ if late > 0 && 3 * late >= all => SHRINKAGE,
-            true if all > 0 => GROWTH,
+            true if all > 0 => growth,
             _ => 100,
         };
-        let share = if self.is_pacing(now) { self.share * percent / 100 } else { FIRST_SHARE };
-        self.share = share.clamp(LEAST_SHARE, MOST_SHARE);
+        self.share = (self.share * percent / 100).clamp(LEAST_SHARE, most);
         self.bucket.set_rate(self.share, now);
 
         let kept = Vec::from_iter(heard.iter().map(|(gateway, _)| *gateway).take(GATEWAYS_ASKED - 1));

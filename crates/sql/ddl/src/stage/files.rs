@@ -45,13 +45,14 @@ pub struct Builder<'a, 'b> {
     sender: FileSender<'a>,
     /// A commit may be on its way, which must not replace the rows of a later one.
     is_in_doubt: bool,
+    last_attached_at: Epoch,
 }
 
 impl<'a, 'b> Builder<'a, 'b> {
     pub fn new(context: &'a Context, pipeline: &'b mut Pipeline<'a>, spool: Spool) -> Builder<'a, 'b> {
         let pack = context.services.host.file_packer().expect("only then is there a spool");
         let sender = FileSender::new(&context.services.database);
-        Builder { context, pipeline, spool, pack, sender, is_in_doubt: false }
+        Builder { context, pipeline, spool, pack, sender, is_in_doubt: false, last_attached_at: Epoch(0) }
     }
 
     pub async fn run(mut self) -> Result<(), Fault> {
@@ -145,6 +146,7 @@ impl<'a, 'b> Builder<'a, 'b> {
 
     /// It is not repeated once it may have committed, since the stores may have let go of the files.
     async fn attach(&mut self, attachments: &[Attachment]) -> Outcome<Epoch> {
+        self.sender.await_room_for(attachments, self.last_attached_at).await;
         let (services, lease) = (&self.context.services, &self.pipeline.lease);
         let attach = async |transaction: &Transaction| {
             transaction.expect_writes();
@@ -152,7 +154,8 @@ impl<'a, 'b> Builder<'a, 'b> {
             Ok(attachments.iter().try_for_each(|attachment| transaction.delete(attachment.key()))?)
         };
         let ((), epoch) = services.aside_noting_doubt(attach, &mut self.is_in_doubt).await?;
-        Ok(epoch.expect("it has written"))
+        self.last_attached_at = epoch.expect("it has written");
+        Ok(self.last_attached_at)
     }
 
     async fn confirm(&self, wave: &Wave) -> Outcome<()> {
