@@ -19,6 +19,8 @@ const MICROS_WITHOUT_RESTS: u64 = 100_000;
 /// Beyond those, its rests together may last some hundred times as long as its work.
 const REST_MICROS_PER_ROW: u64 = 400;
 const REST_MICROS_PER_MICRO: u64 = 100;
+/// So a read that takes under [`MICROS_WITHOUT_RESTS`] is still answered within two seconds, however many rows it has.
+const MOST_REST_MICROS_BY_ROWS: u64 = 1_000_000;
 
 /// What a statement has cost so far, here and in other processes, but for any last part of a slice.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +37,7 @@ impl Effort {
 
     fn rest_left(self) -> Duration {
         let by_rows = REST_MICROS_PER_ROW * self.rows.saturating_sub(ROWS_WITHOUT_RESTS);
+        let by_rows = by_rows.min(MOST_REST_MICROS_BY_ROWS);
         let by_time = REST_MICROS_PER_MICRO * self.micros.saturating_sub(MICROS_WITHOUT_RESTS);
         Duration::from_micros(by_rows.max(by_time).saturating_sub(self.rested_micros))
     }

@@ -427,12 +427,12 @@ impl<E: Engine> Storage<E> {
 
     /// Whether a builder whose last attachment was at `epoch` should wait with its next. An attachment needs a flush, and
     /// a congested engine takes none, so the stream would stand still until a compaction had ended.
-    fn is_crowded_after(&self, epoch: Epoch) -> bool {
-        self.store.applied() < epoch
-            || self.attaching_since.is_some()
-            || self.backlog.iter().any(Pending::attaches)
-            // The next turn meets any error again.
-            || self.store.engine.is_crowded().unwrap_or(false)
+    /// `None` while files are on their way in, which may yet crowd it.
+    fn is_crowded_after(&self, epoch: Epoch) -> Option<bool> {
+        let has_taken_all = self.store.applied() >= epoch
+            && self.attaching_since.is_none()
+            && !self.backlog.iter().any(Pending::attaches);
+        self.store.engine.is_crowded().ok().filter(|is_crowded| *is_crowded || has_taken_all)
     }
 
     /// Returns false if the backlog begins with an epoch that has to wait: for its long rows, or until a flush has
@@ -846,7 +846,7 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, ProbeReply { id, finding });
             }
             Message::Probe(Probe { id, snapshot, question: Question::Crowded, .. }) => {
-                let finding = Some(Finding::Crowded(self.is_crowded_after(snapshot)));
+                let finding = self.is_crowded_after(snapshot).map(Finding::Crowded);
                 context.send(from, ProbeReply { id, finding });
             }
             Message::Probe(Probe { id, snapshot, question: Question::Room, .. }) => {

@@ -12,7 +12,7 @@ use protocol::{
     timing,
 };
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,7 +39,9 @@ pub struct FileSender<'a> {
     database: &'a Database,
     /// The replicas that did not answer for the last file. They get little time, or each file would wait for them.
     silent: RefCell<BTreeSet<NodeId>>,
-    /// How long those have to show that they are there, and how long the others have.
+    /// Those that have stayed crowded for too long. They are not waited for again until they have had room.
+    outwaited: RefCell<BTreeSet<NodeId>>,
+    /// How long the silent ones have to show that they are there, and how long the others have.
     patience: (Duration, Duration),
 }
 
@@ -48,6 +50,7 @@ impl<'a> FileSender<'a> {
         FileSender {
             database,
             silent: RefCell::default(),
+            outwaited: RefCell::default(),
             patience: (timing::JITTER, timing::FAILURE_TIMEOUT),
         }
     }
@@ -73,10 +76,7 @@ impl<'a> FileSender<'a> {
         let nodes = BTreeSet::from_iter(ranges.iter().flat_map(|(_, range)| range.all_replicas()));
         let sent = join_all(nodes.iter().map(|node| self.send_pieces(*node, file, packed, checksum))).await;
         let have_it = BTreeSet::from_iter(nodes.into_iter().zip(sent).filter(|it| it.1).map(|it| it.0));
-        let is_enough = |range: &RangeSpec| {
-            2 * range.replicas.iter().filter(|it| have_it.contains(it)).count() > range.replicas.len()
-        };
-        if !ranges.iter().all(|(_, range)| is_enough(range)) {
+        if !ranges.iter().all(|(_, range)| has_most(&have_it, range)) {
             self.silent.take();
             return Err(STORAGE_IS_SLOW);
         }
@@ -84,27 +84,28 @@ impl<'a> FileSender<'a> {
     }
 
     /// Waits until the replicas can take `attachments` without holding up their streams, so that the builder waits and not
-    /// the clients. Readers go around one replica of a range, so one is not waited for. The builder's last were attached at `after`.
+    /// the clients. None may be crowded, and most must have taken in the builder's last, which were attached at `after`.
     pub async fn await_room_for(&self, attachments: &[Attachment], after: Epoch) {
         let database = self.database;
         let (give_up, timeout) = (database.now() + SETTLING_TIMEOUT, timing::STALL + 2 * database.distance());
-        while database.now() < give_up {
+        loop {
             let ranges = Vec::from_iter(attachments.iter().flat_map(|it| database.ranges_among(&it.keys)));
-            let nodes =
-                BTreeSet::from_iter(ranges.iter().flat_map(|(_, range)| range.replicas.iter().copied()));
+            let nodes = BTreeSet::from_iter(ranges.iter().flat_map(|(_, it)| it.replicas.iter().copied()));
             let nodes = Vec::from_iter(nodes.difference(&self.silent.borrow()).copied());
             let findings = nodes.iter().map(|node| database.probe(*node, after, Question::Crowded, timeout));
-            let findings = BTreeMap::from_iter(nodes.iter().zip(join_all(findings).await));
-            let has_room = |range: &RangeSpec| {
-                let count = |is_crowded| {
-                    let says_so =
-                        |node: &&NodeId| findings.get(node) == Some(&Some(Finding::Crowded(is_crowded)));
-                    range.replicas.iter().filter(says_so).count()
-                };
-                count(true) == 0 || 2 * count(false) > range.replicas.len()
-            };
-            if ranges.iter().all(|(_, range)| has_room(range)) {
+            let findings = join_all(findings).await;
+            let [crowded, ready] = [true, false].map(|is_crowded| {
+                let saying =
+                    nodes.iter().zip(&findings).filter(|it| *it.1 == Some(Finding::Crowded(is_crowded)));
+                BTreeSet::from_iter(saying.map(|(node, _)| *node))
+            });
+            self.outwaited.borrow_mut().retain(|node| !ready.contains(node));
+            if crowded.is_subset(&self.outwaited.borrow())
+                && ranges.iter().all(|(_, it)| has_most(&ready, it))
+            {
                 return;
+            } else if database.now() >= give_up {
+                return self.outwaited.borrow_mut().extend(crowded);
             }
             database.sleep(timing::RETRY_INTERVAL).await;
         }
@@ -132,6 +133,11 @@ impl<'a> FileSender<'a> {
         }
         true
     }
+}
+
+/// Whether most of a range's replicas are among `nodes`.
+fn has_most(nodes: &BTreeSet<NodeId>, range: &RangeSpec) -> bool {
+    2 * range.replicas.iter().filter(|it| nodes.contains(it)).count() > range.replicas.len()
 }
 
 impl Database {

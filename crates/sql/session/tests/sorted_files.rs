@@ -111,7 +111,7 @@ fn a_load_is_attached_and_seen_all_at_once() {
 }
 
 #[test]
-fn a_load_attaches_nothing_while_most_replicas_are_crowded() {
+fn a_load_waits_for_a_crowded_replica_but_not_for_ever() {
     let (mut world, mut loader, mut other) = start();
     let disks = Vec::from_iter(stores(&world).into_iter().map(|node| world.cluster.rows_of(node)));
     disks.iter().for_each(|disk| disk.set_crowded(true));
@@ -122,7 +122,8 @@ fn a_load_attaches_nothing_while_most_replicas_are_crowded() {
     disks[1..].iter().for_each(|disk| disk.set_crowded(false));
     let began = database.now();
     assert_eq!(world.cluster.block_on(loading), "INSERT 0 200");
-    assert!(database.now() - began < Duration::from_secs(10), "one replica is not waited for");
+    let waited = database.now() - began;
+    assert!((20..40).contains(&waited.as_secs()), "{waited:?}");
     assert_eq!(world.ask(&mut other, SUMS), LOADED);
 }
 

@@ -49,7 +49,7 @@ pub enum Question {
     },
     /// As `Contents`, but the store may take a quarter of a second over it. From version 10 on.
     Sweep(KeyRange),
-    /// Whether another attachment would hold up its stream. The asker's last one was at `snapshot`. From version 10 on.
+    /// Whether another attachment would hold up its stream, once it has taken in those up to `snapshot`. From version 10 on.
     Crowded,
 }
 

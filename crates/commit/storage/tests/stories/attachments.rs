@@ -135,24 +135,21 @@ fn other_keys_are_read_while_a_file_waits_for_its_flush() {
 }
 
 #[test]
-fn a_store_is_crowded_until_it_has_taken_in_every_file_and_its_engine_has_room() {
+fn a_store_has_room_only_once_it_has_taken_in_every_file() {
     let ((mut world, disks), file) = (stocked(), File::of(0..40, 2));
-    let is_crowded = |world: &mut World, epoch| match world.probe(0, epoch, Question::Crowded) {
-        Some(Finding::Crowded(is_crowded)) => is_crowded,
-        other => panic!("{other:?}"),
-    };
     let to_come = Epoch(world.epoch.0 + 1_000_000);
-    assert!(!is_crowded(&mut world, Epoch(0)) && is_crowded(&mut world, to_come));
+    assert_eq!(world.probe(0, Epoch(0), Question::Crowded), Some(Finding::Crowded(false)));
+    assert_eq!(world.probe(0, to_come, Question::Crowded), None);
     file.send(&mut world, &[0, 1, 2]);
     disks[0].hold_flushes(true);
     let epoch = file.attach(&mut world, &[]);
     world.run_millis(200);
-    assert!(is_crowded(&mut world, Epoch(0)), "another builder waits too");
+    assert_eq!(world.probe(0, Epoch(0), Question::Crowded), None, "another builder waits too");
     disks[0].hold_flushes(false);
     world.run_millis(200);
-    assert!(!is_crowded(&mut world, epoch));
+    assert_eq!(world.probe(0, epoch, Question::Crowded), Some(Finding::Crowded(false)));
     disks[0].set_crowded(true);
-    assert!(is_crowded(&mut world, epoch));
+    assert_eq!(world.probe(0, epoch, Question::Crowded), Some(Finding::Crowded(true)));
 }
 
 #[test]
