@@ -88,7 +88,7 @@ pub struct BulkSizes {
     pub gentle_stride: Stride,
     /// How much a load gathers, in order to make each batch of keys that lie close together.
     pub buffer_bytes: usize,
-    /// A load that has gathered this much when it first sends any makes sorted files.
+    /// A load that has gathered this much when it first sends any is sorted, and makes files if it grows to several times that.
     pub least_bytes_for_files: usize,
     /// How many threads may sort its rows and make those files.
     pub threads: usize,

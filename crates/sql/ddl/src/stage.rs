@@ -41,13 +41,19 @@ use self::files::Builder;
 pub use self::files::keys_of;
 pub use self::loss::{LONGEST_REPEATED, age, explain_loss};
 use self::pipeline::{Fault, Pipeline};
-use self::spool::Spool;
+use self::spool::{Merge, Spool};
 pub use self::steps::StagedSteps;
 
 /// While rows keep coming, the commits in flight take their next steps after this many.
 const ROWS_BETWEEN_STEPS: u64 = 16;
 /// The buffer takes one of these at most. The rest is for its growth, the commits in flight and the filter of keys.
 const SHARES_OF_MEMORY: usize = 8;
+
+/// A load has at least 256 files, and each store's stream waits while it takes some in. So a spool that ends with
+/// less than this many times the least for files is committed as rows after all…
+const BUFFERS_WORTH_FILES: usize = 6;
+/// …for which each row counts this much more.
+const BYTES_OF_A_ROWS_WORK: usize = 256;
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
@@ -214,7 +220,15 @@ impl<'a> Stage<'a> {
     /// The same, and it is for the caller to end the lease.
     pub async fn finish_leased(mut self) -> Outcome<Rc<Lease>> {
         self.send_all_but(0).await?;
-        self.attach_spooled().await?;
+        let least = self.context.services.bulk.least_bytes_for_files;
+        let is_small = |spool: &mut Spool| {
+            spool.bytes() + self.rows as usize * BYTES_OF_A_ROWS_WORK
+                < least.saturating_mul(BUFFERS_WORTH_FILES)
+        };
+        match self.spool.take_if(is_small) {
+            Some(spool) => Box::pin(self.send_as_rows(spool)).await.map_err(|fault| self.explain(fault))?,
+            None => self.attach_spooled().await?,
+        }
         let pipeline = self.pipeline.take().expect("something has been staged");
         pipeline.finish(self.transaction).await.map_err(|fault| self.explain(fault))
     }
@@ -235,6 +249,26 @@ impl<'a> Stage<'a> {
         let Some((spool, pipeline)) = self.spool.take().zip(self.pipeline.as_mut()) else { return Ok(()) };
         let attached = Box::pin(Builder::new(self.context, pipeline, spool).run()).await;
         attached.map_err(|fault| self.explain(fault))
+    }
+
+    async fn send_as_rows(&mut self, spool: Spool) -> Result<(), Fault> {
+        let (services, pipeline) =
+            (&*self.context.services, self.pipeline.as_mut().expect("a spool has one"));
+        for runs in spool.runs {
+            let mut merge = Merge::of(runs)?;
+            while let Some(head) = merge.next()? {
+                pace(1);
+                // The merge has seen any duplicate, so storage need not be asked.
+                self.buffer.push(Record { is_unique: false, ..head.record() });
+                if self.buffer.bytes() >= services.stride().batch_bytes {
+                    pipeline.send(self.buffer.take_batch(usize::MAX).map_err(Fault::Duplicate)?).await?;
+                }
+            }
+        }
+        if self.buffer.bytes() > 0 {
+            pipeline.send(self.buffer.take_batch(usize::MAX).map_err(Fault::Duplicate)?).await?;
+        }
+        Ok(())
     }
 
     /// Spools the buffer or starts to commit batches, until no more than `kept_bytes` are left in the buffer.

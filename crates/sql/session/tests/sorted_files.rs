@@ -128,6 +128,19 @@ fn a_load_waits_for_a_crowded_replica_but_not_for_ever() {
 }
 
 #[test]
+fn a_sorted_load_that_stays_small_is_committed_as_rows() {
+    let mut world = World::on(Cluster::start_wide(|_| {}));
+    world.bulk_sizes = BulkSizes { buffer_bytes: 16 << 10, least_bytes_for_files: 16 << 10, ..FILES };
+    let mut loader = world.set_up(TABLE);
+    let twice = world.ask(&mut loader, &format!("{LOAD} UNION ALL SELECT 1, 1, 5000"));
+    assert!(twice.contains("23505"), "{twice}");
+    assert_eq!(world.ask(&mut loader, LOAD), "INSERT 0 200");
+    assert_eq!((world.ask(&mut loader, SUMS), files(&world)), (LOADED.into(), 0));
+    world.ask(&mut loader, "CREATE TABLE many AS SELECT n FROM generate_series(1, 1000) n");
+    assert!(files(&world) > 0);
+}
+
+#[test]
 fn no_file_is_sent_until_the_cluster_has_been_upgraded() {
     let (mut world, mut loader, _) = start_on(Cluster::start_at(ClusterVersion::V9));
     assert_eq!(

@@ -142,6 +142,11 @@ impl Spool {
         Spool { scratch: Scratch::new(context), runs: vec![Vec::new(); BUCKETS] }
     }
 
+    /// Of its records, unpacked.
+    pub fn bytes(&self) -> usize {
+        self.runs.iter().flatten().map(|run| run.bytes).sum()
+    }
+
     /// Whether more runs would stay in memory.
     pub fn is_full(&self) -> bool {
         self.scratch.file().is_none()
