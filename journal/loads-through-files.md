@@ -118,4 +118,4 @@ All three replicas stop at an attachment. Beside other writers, a `COPY` of 46 M
 A store now waits only 0.1 s if a later epoch writes a user's row. Reads then waited 0.4 s at most, in place of 2.5. **But commits still stopped, for 6 s,** in one run of eight loads.
 
 Another run stayed under a second. In it level 0 reached 40 to 52 files four times, since files that do not wait land there, sixteen at a time. That is the likely cause. At 36 the engine counts as congested, no flush begins, and the next attachment waits for one.
-The builder should then ask its replicas whether they are congested before each commit, so that the load waits and not the stream. [A patch](patches/small-loads-as-rows.patch) would spare small loads the files altogether.
+The builder should then ask its replicas whether they are congested before each commit, so that the load waits and not the stream. That guess was right, as the next section shows.

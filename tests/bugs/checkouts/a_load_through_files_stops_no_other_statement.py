@@ -8,7 +8,6 @@ Cause: all three replicas stop at an attachment's epoch until they have flushed,
 
 Promises: B6, D36.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 import base64
 

@@ -6,7 +6,6 @@ thousand (`rest_left` in crates/base/governor/src/priority.rs). A possible fix i
 
 Promises: B6.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from _machines import *
 

@@ -134,8 +134,12 @@ fn a_sorted_load_that_stays_small_is_committed_as_rows() {
     let mut loader = world.set_up(TABLE);
     let twice = world.ask(&mut loader, &format!("{LOAD} UNION ALL SELECT 1, 1, 5000"));
     assert!(twice.contains("23505"), "{twice}");
+    world.ask(&mut loader, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')");
     assert_eq!(world.ask(&mut loader, LOAD), "INSERT 0 200");
     assert_eq!((world.ask(&mut loader, SUMS), files(&world)), (LOADED.into(), 0));
+    let insert = |id| format!("t: INSERT: hall:{} id:{id} code:{} note[text]:null", id % 3, 1000 - id);
+    let expected = ["BEGIN".into()].into_iter().chain((1..=200).map(insert)).chain(["COMMIT".into()]);
+    assert_eq!(consume(&mut world).unwrap(), Vec::from_iter(expected));
     world.ask(&mut loader, "CREATE TABLE many AS SELECT n FROM generate_series(1, 1000) n");
     assert!(files(&world) > 0);
 }
