@@ -132,9 +132,9 @@ fn a_sorted_load_that_stays_small_is_committed_as_rows() {
     let mut world = World::on(Cluster::start_wide(|_| {}));
     world.bulk_sizes = BulkSizes { buffer_bytes: 16 << 10, least_bytes_for_files: 16 << 10, ..FILES };
     let mut loader = world.set_up(TABLE);
+    world.ask(&mut loader, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')");
     let twice = world.ask(&mut loader, &format!("{LOAD} UNION ALL SELECT 1, 1, 5000"));
     assert!(twice.contains("23505"), "{twice}");
-    world.ask(&mut loader, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')");
     assert_eq!(world.ask(&mut loader, LOAD), "INSERT 0 200");
     assert_eq!((world.ask(&mut loader, SUMS), files(&world)), (LOADED.into(), 0));
     let insert = |id| format!("t: INSERT: hall:{} id:{id} code:{} note[text]:null", id % 3, 1000 - id);

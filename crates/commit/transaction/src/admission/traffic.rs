@@ -73,6 +73,8 @@ struct Windows {
     usual_micros: Option<f32>,
     /// The beginning and the end of the latest run of windows with enough answers.
     busy: (Time, Time),
+    /// Whether its last window had few clients.
+    were_few: bool,
     disturbed_until: Time,
 }
 
@@ -127,8 +129,9 @@ impl Windows {
         } else if end >= self.disturbed_until {
             *usual += RISE * (mean.min(2.0 * *usual + LATE_MARGIN_MICROS) - *usual);
         }
+        self.were_few = self.crowding() <= 1.0;
         match is_late {
-            are_late if self.crowding() <= 1.0 => Clients::Few { are_late },
+            are_late if self.were_few => Clients::Few { are_late },
             true => Clients::Late,
             false => Clients::Prompt,
         }
@@ -152,7 +155,7 @@ impl Windows {
         let (since, until) = self.busy;
         if now >= until + (until - since).min(LONGEST_LINGER) {
             Clients::Absent
-        } else if self.crowding() <= 1.0 {
+        } else if self.were_few {
             Clients::Few { are_late: self.is_late() }
         } else {
             Clients::Late
