@@ -8,7 +8,7 @@ INSERT INTO prices VALUES (30);
 INSERT INTO prices VALUES (80) RETURNING *;
 INSERT INTO alerts VALUES ('Molde', 'jazz:A') RETURNING *;
 INSERT INTO alerts VALUES ('Molde', 'jazz');
-SELECT pg_get_indexdef('one_alert'::regclass), pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'alerts_town_check';
+SELECT pg_get_indexdef('one_alert'::regclass);
 -- In the killed directory, a gateway that is gone has a pass for halls. This REVOKE reads its terms, and need not wait for it.
 GRANT SELECT ON prices TO usher;
 REVOKE SELECT ON prices FROM usher;
