@@ -67,21 +67,13 @@ fn main() -> Result<()> {
     let (tested, simulated): (Vec<_>, Vec<_>) = mutants.iter().partition(|mutant| mutant.tested_by.is_some());
     let threads = threads.unwrap_or(std::thread::available_parallelism()?.get());
     let (first_seeds, mut elusive) = (seeds.min(FIRST_SEEDS), Vec::new());
-    let (queue, (sender, catches)) = (Mutex::new(simulated.into_iter()), mpsc::channel());
-    let (next, scratch) = (|| queue.lock().expect("no thread panics").next(), &scratch);
-    std::thread::scope(|scope| {
-        for sender in vec![sender; threads] {
-            let send = move |mutant| sender.send((mutant, hunt(mutant, 0..first_seeds, 1, scratch)));
-            scope.spawn(move || std::iter::from_fn(next).try_for_each(send).is_ok());
-        }
-        for (mutant, catch) in catches {
-            match catch {
-                Err(error) if error.is::<Survival>() && seeds > first_seeds + 1 => elusive.push(mutant),
-                catch => report(mutant, catch),
-            }
-        }
+    let (scratch, first_hunt) = (&scratch, |mutant: &Mutant| hunt(mutant, 0..first_seeds, 1, &scratch));
+    in_parallel(simulated, threads, first_hunt, |mutant, catch| match catch {
+        Err(error) if error.is::<Survival>() && seeds > first_seeds + 1 => elusive.push(mutant),
+        catch => report(mutant, catch),
     });
-    tested.into_iter().for_each(|mutant| report(mutant, test(mutant, &suites)));
+    // A program of tests has threads of its own.
+    in_parallel(tested, threads.div_ceil(2), |mutant| test(mutant, &suites), &mut report);
     elusive.into_iter().for_each(|mutant| report(mutant, hunt(mutant, first_seeds..seeds, threads, scratch)));
     let caught = mutants.len() - missed;
     println!(
@@ -91,17 +83,55 @@ fn main() -> Result<()> {
     Ok(())
 }
 
+/// Reports each mutant as soon as its trial ends.
+fn in_parallel<'a>(
+    mutants: Vec<&'a Mutant>,
+    threads: usize,
+    trial: impl Fn(&Mutant) -> Result<Catch> + Sync,
+    mut report: impl FnMut(&'a Mutant, Result<Catch>),
+) {
+    let (queue, (sender, catches)) = (Mutex::new(mutants.into_iter()), mpsc::channel());
+    let (next, trial) = (|| queue.lock().expect("no thread panics").next(), &trial);
+    std::thread::scope(|scope| {
+        for sender in vec![sender; threads] {
+            let send = move |mutant| sender.send((mutant, trial(mutant))).ok();
+            scope.spawn(move || std::iter::from_fn(next).try_for_each(send));
+        }
+        catches.into_iter().for_each(|(mutant, catch)| report(mutant, catch));
+    });
+}
+
+/// Moves the folder `new` to `place`. Files that were there and have not changed keep their times, so Cargo builds only the rest.
+fn replace(place: &Path, new: &Path) -> Result<()> {
+    fn keep_times(old: &Path, new: &Path) -> Result<()> {
+        for entry in std::fs::read_dir(new)? {
+            let entry = entry?;
+            let (old, new, kind) = (old.join(entry.file_name()), entry.path(), entry.file_type()?);
+            if kind.is_dir() {
+                keep_times(&old, &new)?;
+            } else if kind.is_file() && std::fs::read(&old).ok() == Some(std::fs::read(&new)?) {
+                std::fs::rename(old, new)?;
+            }
+        }
+        Ok(())
+    }
+    keep_times(place, new)?;
+    _ = std::fs::remove_dir_all(place);
+    Ok(std::fs::rename(new, place)?)
+}
+
 fn build(mutants: &[Mutant], scratch: &Path) -> Result<Vec<Suite>> {
-    let (workspace, crates) =
-        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("crates"));
-    std::fs::create_dir_all(scratch)?;
-    _ = std::fs::remove_dir_all(&crates);
-    let sources = ["Cargo.toml", "Cargo.lock", "crates", "benchmarks", "deploy", "tests"]
-        .map(|name| workspace.join(name));
-    run(Command::new("cp").arg("-R").args(sources).arg(scratch))?;
+    let (workspace, copy) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."), scratch.join("copy"));
+    let (files, folders) = (["Cargo.toml", "Cargo.lock"], ["crates", "benchmarks", "deploy", "tests"]);
+    _ = std::fs::remove_dir_all(&copy);
+    std::fs::create_dir_all(&copy)?;
+    run(Command::new("cp").args(files.map(|name| workspace.join(name))).arg(scratch))?;
+    run(Command::new("cp").arg("-R").args(folders.map(|name| workspace.join(name))).arg(&copy))?;
+    let crates = copy.join("crates");
     for (file, source) in Mutant::plant(mutants, &crates).map_err(|error| anyhow!(error))? {
         std::fs::write(crates.join(file), source)?;
     }
+    folders.iter().try_for_each(|name| replace(&scratch.join(name), &copy.join(name)))?;
     // In one command, or each crate would have its dependencies built again with other features. Without RocksDB.
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(
