@@ -23,6 +23,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 
 - [Version 0.1](version-0.1.md): the textbook rules, beside PostgreSQL
 - [Earlier figures](earlier-figures.md): every published run of 0.2 and 0.3
+- [The figures of 0.4](figures-of-0.4.md): what its manual gave for one machine
 - [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
 - [The release of 0.4](the-release-of-0.4.md): its recordings, the last runs of the suite, and what was left out
 - [The release of 0.4.1](the-release-of-0.4.1.md): its last checks, and each run that failed

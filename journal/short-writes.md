@@ -21,7 +21,7 @@ Each figure is of one run, before (`8d6fb8a7`) and after. *Statements* is all th
 
 The worker's total depends on how many requests share a turn. With 48 clients the first column began 316, 339, 258, 106, 82, 88 and 854.
 The last row had only some 60 transactions, and its share of lessons for predictions was not the same in both runs.
-Time was not measured apart from the other changes: see [the budget](../docs/budget.md).
+Time was not measured apart from the other changes: see [the budget](figures-of-0.4.md#instructions).
 
 The changes were built in two batches, and not one by one. So each one's gain is read from the functions that it replaced, in thousands of a checkout's instructions.
 
