@@ -85,3 +85,5 @@ with scratch() as folder:
                    ("a rule of a spoilt file", enters("web"), "no pg_hba.conf entry"), ("an old rule meanwhile", enters("shop"), "shop"))
         change_rules("hostssl all web all md5\n")
         expect_all(("a new rule", enters("web"), "web"), ("a rule that is gone", enters("shop"), "no pg_hba.conf entry"))
+        refusals = [line for line in c.log.read_text().splitlines() if "refused a login" in line]
+        expect(any("Revoked" in line for line in refusals), True, what="whether the log has the revoked certificate")

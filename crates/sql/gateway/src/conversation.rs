@@ -42,6 +42,10 @@ pub fn attend(
     governor::pinned(|| async move {
         let (address, _assignment) = (caller.address(), assignment);
         let is_local = matches!(caller, Caller::Local(_));
+        // It has been reset already, as a health check's is, and must not pass for one of this machine.
+        if address.is_none() && !is_local {
+            return;
+        }
         let Ok(port) = caller.into_port() else { return };
         // A panic has been logged, and ends only this connection.
         let _ = AssertUnwindSafe(serve(&port, (address, is_local), slot, (eviction, permit), &worker))

@@ -48,7 +48,7 @@ pub enum Caller {
 }
 
 impl Caller {
-    /// None for a Unix socket.
+    /// None for a Unix socket, and for a connection that has been reset.
     pub fn address(&self) -> Option<std::net::SocketAddr> {
         match self {
             Caller::Remote(socket) => socket.peer_addr().ok(),
@@ -120,6 +120,16 @@ fn lost(error: io::Error) -> Error {
     Error::new(code::CONNECTION_FAILURE, format!("connection to client lost: {error}"))
 }
 
+/// A bad certificate makes a refused login, and anything else only a lost connection.
+fn failed_handshake(error: io::Error) -> Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(cause @ tokio_rustls::rustls::Error::InvalidCertificate(_)) => {
+            Error::new(code::INVALID_AUTHORIZATION_SPECIFICATION, cause.to_string())
+        }
+        _ => lost(error),
+    }
+}
+
 impl Socket {
     pub fn new(port: Port, is_local: bool, unfinished: Rc<Unfinished>) -> Socket {
         Socket::over(Stream::Plain(port), is_local, unfinished)
@@ -148,7 +158,7 @@ impl Socket {
         let Stream::Plain(port) = self.stream else {
             unreachable!("a private connection is not encrypted again")
         };
-        let stream = handshakes.accept(port, acceptor).await.map_err(lost)?;
+        let stream = handshakes.accept(port, acceptor).await.map_err(failed_handshake)?;
         Ok(Socket::over(Stream::Encrypted(Rc::new(stream.into())), true, self.unfinished))
     }
 

@@ -53,7 +53,8 @@ pub async fn greet(
                 socket.output.push(b'S');
                 socket.flush().await.ok()?;
                 let tls = guard.certificates.current();
-                socket = socket.encrypt(&worker.handshakes, &tls.from_clients).await.ok()?;
+                let encrypted = socket.encrypt(&worker.handshakes, &tls.from_clients).await;
+                socket = encrypted.inspect_err(|error| log_refusal(&[], address, error)).ok()?;
                 binding.clone_from(&tls.channel_binding);
             }
             (Ok(TLS_REQUEST | GSS_REQUEST), _) => socket.output.push(b'N'),
