@@ -3,7 +3,6 @@
 Seen on da644a2b: 88 ms for 40,000 bookings, against 0.7 ms on PostgreSQL. exclusion.md says that the constraint's index does not serve `&&`, and schema.md refuses other GiST indexes.
 The constraint's own check reads just two neighbours, so the index has what is needed.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import re
 

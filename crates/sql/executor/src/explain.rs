@@ -332,6 +332,10 @@ impl<'a> Printer<'a> {
                     .map(|(comparison, value)| format!("{key} {} {}", comparison.symbol(), self.expr(value))),
             );
             parts.extend(range.pattern.iter().map(|pattern| format!("{key} LIKE {}", self.expr(pattern))));
+            for given in range.overlapped.iter() {
+                let operator = if given.ty.subtype().is_some() { "&&" } else { "@>" };
+                parts.push(format!("{key} {operator} {}", self.expr(given)));
+            }
             for (place, comparison, value) in &access.later_limits {
                 let column = scan.layout.indexes[access.index].keys[*place].as_slot();
                 let key = column.map_or("expression", |place| &table.columns[place].name);

@@ -12,6 +12,7 @@ pub(crate) mod inverted;
 mod join;
 pub(crate) mod memory;
 mod operators;
+mod overlap;
 mod partitions;
 mod pushdown;
 pub(crate) mod reader;

@@ -15,6 +15,7 @@ mod lists;
 mod liveness;
 mod order;
 mod outer_join;
+mod overlap;
 mod own_changes;
 mod partition;
 mod partners;

@@ -404,6 +404,9 @@ pub struct KeyBounds {
     pub limits: Vec<(Comparison, Expr)>,
     /// What that column must be LIKE.
     pub pattern: Option<Expr>,
+    /// The range, multirange or element that this column must overlap. Present only if it is the last of an exclusion
+    /// constraint, so that no two of its ranges with the same prefix overlap each other.
+    pub overlapped: Option<Expr>,
 }
 
 #[derive(Clone, Debug)]

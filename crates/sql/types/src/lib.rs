@@ -55,7 +55,7 @@ pub use large::{check_length, stopped};
 pub use lsn::Lsn;
 pub use measures::{Measures, nameconcatoid};
 pub use numeric::Numeric;
-pub use range::extent_of_range;
+pub use range::{Hull, extent_of_range};
 pub use search::Configuration as SearchMapping;
 pub use terms::{Terms, Wanted};
 pub use text::{parse_text, quote_identifier, quote_literal, to_text, utf8, write_text};

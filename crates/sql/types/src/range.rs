@@ -105,6 +105,31 @@ pub fn extent_of_range(value: &Value) -> Option<std::ops::RangeInclusive<i64>> {
     }
 }
 
+/// All from the first member of a range or a multirange to its last, or else a single element.
+pub struct Hull(Span);
+
+impl Hull {
+    /// `None` if `value`, which is of this type, is NULL or empty.
+    pub fn of(value: &Value, ty: Type) -> Option<Hull> {
+        if ty.subtype().is_none() {
+            return value.non_null().map(|element| Hull(Span::of_one(element)));
+        }
+        let spans = spans(value.non_null()?);
+        Some(Hull(Span { start: spans.first()?.start.clone(), end: spans.last()?.end.clone() }))
+    }
+
+    /// In the order of the ranges of this type, none that overlaps it comes after this one. `None` if it has no end.
+    pub fn last_overlapping(&self, ty: Type) -> Option<Value> {
+        let start = Edge::At { value: self.0.end.value().non_null()?.clone(), is_after: false };
+        Some(from_spans(ty, [Span { start, end: Edge::Top }]))
+    }
+
+    /// Whether it begins after all members of `range`. Empty ranges sort first, and count. NULL does not.
+    pub fn comes_after(&self, range: &Value) -> bool {
+        !range.is_null() && spans(range).iter().all(|span| span.end <= self.0.start)
+    }
+}
+
 /// The spans of a range or a multirange.
 pub(crate) fn spans(value: &Value) -> Vec<Span> {
     match value.record() {

@@ -27,6 +27,7 @@ use types::Value;
 
 use self::gentle::GENTLE_WAVE_ROWS;
 use super::first_rows::FirstRows;
+use super::overlap::{self, Overlap};
 use super::skip::EntryFilter;
 use crate::locking::first_run::FirstSnapshot;
 
@@ -72,6 +73,8 @@ pub struct Reader {
     /// Of the rows. The transaction does not depend on a row that fails one.
     pub filters: Vec<Filter>,
     pub(super) entry_filter: Option<Box<EntryFilter>>,
+    /// Present in a search for overlapping ranges, which has no order.
+    pub(super) overlap: Option<Box<Overlap>>,
     pub reduction: Option<Arc<Reduction>>,
     /// What storage has folded rows into, if the reduction asks for that.
     pub groups: Vec<Group>,
@@ -128,6 +131,7 @@ impl Reader {
             ranges,
             filters,
             entry_filter: None,
+            overlap: None,
             order: None,
             indirect: false,
             covering: None,
@@ -204,6 +208,13 @@ impl Reader {
             // A scan skips only between its pages, and a merge not at all.
             (self.page, self.first_rows) = (self.page.clamp(4, 64), None);
         }
+        if self.overlap.is_some() {
+            self.page = overlap::FIRST_PAGE;
+        }
+    }
+
+    fn scans_backwards(&self) -> bool {
+        self.order == Some(true) || self.overlap.is_some()
     }
 
     #[inline]
@@ -353,7 +364,7 @@ impl Reader {
 
     /// The scans of the next wave. A range that is far ahead of the others sits it out.
     fn take_scans(&mut self, enough_bytes: usize) -> impl Iterator<Item = Scan> {
-        let reverse = self.order == Some(true);
+        let reverse = self.scans_backwards();
         let horizon = self.waiting.get(self.lookahead.min(self.wave_rows / 4)).map(|row| row.0.columns());
         // In order, the rows that wait may be far wider than those that are due. The pages' bytes bound such a wave.
         let most_rows = if self.order.is_some() { WAVE_ROWS } else { self.wave_rows };
@@ -476,7 +487,10 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         for mut page in pages.by_ref().take(scans) {
             is_short &= page.rest.is_none() || page.rows.iter().map(size).sum::<usize>() >= enough_bytes;
             if let Some(filter) = &reader.entry_filter {
-                filter.apply(&mut page, reader.order == Some(true))?;
+                filter.apply(&mut page, reader.scans_backwards())?;
+            }
+            if let Some(overlap) = &reader.overlap {
+                overlap.apply(&mut page)?;
             }
             if reader.waiting.is_empty() {
                 reader.waiting = page.rows;

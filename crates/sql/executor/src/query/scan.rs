@@ -15,8 +15,8 @@ use protocol::row::{Filter, Test};
 use protocol::{Key, KeyRange, Spread};
 use smallvec::SmallVec;
 use transaction::LockMode;
-use types::Value;
 use types::key::Order;
+use types::{Hull, Value};
 
 use super::reader::{MOST_REQUESTED_AHEAD, Reader, WIDE_RANGES, request_locks_beside_read};
 use super::term::LONGEST_CONSTANT_BYTES;
@@ -187,6 +187,9 @@ impl Execution<'_> {
         if !access.later_limits.is_empty() {
             reader.entry_filter = Some(Box::pin(self.entry_filter(scan, access)).await);
         }
+        if !reader.ranges.is_empty() && access.overlapped().is_some() {
+            reader.overlap = Box::pin(self.overlap(scan, access)).await?;
+        }
         let may_be_long = reader.ranges.len() >= WIDE_RANGES
             || scan.layout.indexes[access.index].spread.common_home().is_some();
         if may_be_long && access.index == scan.access.index {
@@ -338,6 +341,12 @@ pub(crate) trait Bounding {
             let start = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
             tighten(&mut lower, true, start.into(), false);
             after_all_with(start).into_iter().for_each(|end| tighten(&mut upper, false, end.into(), true));
+        }
+        if let Some(given) = bounds.overlapped.as_ref().filter(|_| prefixes.columns == bounds.prefix.len()) {
+            let Some(sought) = Hull::of(&self.evaluate(given).await?, given.ty) else { return Ok(()) };
+            if let Some(last) = sought.last_overlapping(index.keys[prefixes.columns].ty) {
+                tighten(&mut upper, false, last, false);
+            }
         }
         let locks_rows = scan.locks.is_some() && scan.access.index == 0 && scan.limit.is_none();
         let most = match prefixes.columns {

@@ -4,7 +4,7 @@
 
 use types::Collation;
 
-use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, implied, rivals, thinned};
+use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, implied, overlap, rivals, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::implication::follows;
 use crate::plan::{Access, IndexLayout, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
@@ -79,7 +79,9 @@ fn is_ensured(scan: &Scan, access: &Access, conjunct: &Expr) -> bool {
 
 /// How many of the `rows` that are read will pass the conditions that did not narrow the ranges.
 pub fn passing(access: &Access, rows: f64, conjuncts: &[Expr]) -> f64 {
-    let used = access.ranges.first().map_or(0, |range| range.prefix.len() + range.limits.len());
+    let used =
+        |range: &KeyBounds| range.prefix.len() + range.limits.len() + usize::from(range.overlapped.is_some());
+    let used = access.ranges.first().map_or(0, used);
     if conjuncts.len() > used { thinned(rows) } else { rows }
 }
 
@@ -129,9 +131,7 @@ pub fn stops_early(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> bool {
 
 /// How many of the index's leading keys have bounds.
 pub fn narrowed_keys(access: &Access) -> usize {
-    let of = |range: &KeyBounds| {
-        range.prefix.len() + usize::from(!range.limits.is_empty() || range.pattern.is_some())
-    };
+    let of = |range: &KeyBounds| range.prefix.len() + usize::from(range.bounds_next_key());
     access.ranges.iter().map(of).max().unwrap_or(0)
 }
 
@@ -144,11 +144,11 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     let pairs = || conjuncts.iter().flat_map(|conjunct| keys.iter().map(move |key| (conjunct, key)));
     let truths = Vec::from_iter(pairs().filter_map(|(conjunct, key)| implied::truth(conjunct, key)));
     let plain = Vec::from_iter(conjuncts.iter().filter(|conjunct| conjunct.op != Op::Or).chain(&truths));
-    let mut ranges = vec![bounds(scan, layout, &keys, &plain)];
+    let mut ranges = vec![bounds(scan, index, &keys, &plain)];
     for choice in conjuncts.iter().filter(|conjunct| conjunct.op == Op::Or) {
         let range = |alternative: &Expr| {
             let own = alternative.clone().into_conjuncts();
-            bounds(scan, layout, &keys, &own.iter().chain(plain.iter().copied()).collect::<Vec<_>>())
+            bounds(scan, index, &keys, &own.iter().chain(plain.iter().copied()).collect::<Vec<_>>())
         };
         let alternatives: Vec<_> = choice.arguments.iter().map(range).collect();
         let is_narrower =
@@ -162,7 +162,9 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     }
     let rows = rows_in(&ranges).min(TABLE_ROWS) / if layout.predicate.is_empty() { 1.0 } else { 10.0 };
     let asks_all = ranges.iter().any(|range| range.prefix.is_empty());
-    let direction = direction(scan, layout, &keys, &ranges, &wish.order).filter(|_| !wish.order.is_empty());
+    // A search for overlaps runs backwards, and finds few rows to sort.
+    let may_give_order = !wish.order.is_empty() && ranges.iter().all(|range| range.overlapped.is_none());
+    let direction = direction(scan, layout, &keys, &ranges, &wish.order).filter(|_| may_give_order);
     let stops_early = wish.limit.is_some() && direction.is_some();
     let read = if stops_early { rows.sqrt() } else { rows };
     let cost = (read + if asks_all { ALL_BUCKETS } else { 0.0 }) * if index == 0 { 1.0 } else { 2.0 };
@@ -228,8 +230,8 @@ fn later_limits(
     limits
 }
 
-fn bounds(scan: &Scan, index: &IndexLayout, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
-    let is_known = |value: &Expr| is_known(scan, value);
+fn bounds(scan: &Scan, number: usize, keys: &[Expr], conjuncts: &[&Expr]) -> KeyBounds {
+    let (index, is_known) = (&scan.layout.indexes[number], |value: &Expr| is_known(scan, value));
     let mut bounds = KeyBounds::default();
     for (place, key) in keys.iter().enumerate() {
         let comparisons = |collation| comparisons(scan, key, collation, conjuncts);
@@ -261,6 +263,10 @@ fn bounds(scan: &Scan, index: &IndexLayout, keys: &[Expr], conjuncts: &[&Expr]) 
                 .find_map(|conjunct| pattern_for(key, conjunct))
                 .filter(|pattern| is_known(pattern) && index.collation(place).is_none())
                 .cloned();
+            if overlap::names_disjoint_ranges(scan, number, &bounds.prefix) {
+                let mut met = conjuncts.iter().filter_map(|conjunct| overlap::met_by(key, conjunct));
+                bounds.overlapped = met.find(|value| is_known(value)).cloned();
+            }
             break;
         };
         bounds.prefix.push(values);
@@ -298,8 +304,10 @@ fn guess_rows(range: &KeyBounds, key_length: usize, unique: bool) -> f64 {
         // One more column must outweigh the detour through a secondary index.
         length => (300.0 / 3f64.powi(length as i32)).max(2.0),
     };
-    range.prefix.iter().map(spread).product::<f64>() * each
-        / [1.0, 3.0, 9.0][(range.limits.len() + usize::from(range.pattern.is_some())).min(2)]
+    let ends = range.limits.len()
+        + usize::from(range.pattern.is_some())
+        + 2 * usize::from(range.overlapped.is_some());
+    range.prefix.iter().map(spread).product::<f64>() * each / [1.0, 3.0, 9.0][ends.min(2)]
 }
 
 /// Whether the index gives `order` when read backwards, or `None` if it does not give it at all.

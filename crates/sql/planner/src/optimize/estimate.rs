@@ -6,7 +6,7 @@
 
 use types::{Fixed, Value, Volatility};
 
-use super::{access, rivals};
+use super::{access, overlap, rivals};
 use crate::plan::expression::{Comparison, Expr, Op, Slot};
 use crate::plan::{Access, Node, Plan, Scan, Slots, Statistics};
 
@@ -148,6 +148,9 @@ fn share(scan: &Scan, conjunct: &Expr) -> f64 {
                 _ => UNKNOWN_LIST,
             };
             distinct(value).map_or(UNKNOWN_SHARE, |distinct| (length / distinct).min(1.0))
+        }
+        _ if overlap::is_search(conjunct, |side| side.reads(|slot| scan.slots().contains(&slot))) => {
+            UNKNOWN_RANGE_SHARE
         }
         (Op::And, parts) => parts.iter().map(|part| share(scan, part)).product(),
         (Op::Or, parts) => parts.iter().map(|part| share(scan, part)).sum::<f64>().min(1.0),

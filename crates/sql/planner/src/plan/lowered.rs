@@ -300,11 +300,13 @@ fn is_short(scan: &Scan) -> bool {
 }
 
 /// Whether they may well keep to a few buckets.
-fn is_narrow(KeyBounds { prefix, limits, pattern }: &KeyBounds) -> bool {
+fn is_narrow(KeyBounds { prefix, limits, pattern, overlapped }: &KeyBounds) -> bool {
     let equals = prefix.iter().filter_map(|values| match values {
         KeyValues::One(value) | KeyValues::Any(value) => Some(value),
         KeyValues::Null => None,
     });
-    (!prefix.is_empty() || limits.len() > 1)
+    // Only a reader knows where a search for overlaps ends.
+    overlapped.is_none()
+        && (!prefix.is_empty() || limits.len() > 1)
         && are_calm(equals.chain(limits.iter().map(|limit| &limit.1)).chain(pattern))
 }

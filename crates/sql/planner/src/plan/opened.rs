@@ -135,7 +135,7 @@ impl PlainConditions {
             for (comparison, value) in &range.limits {
                 self.add(key(range.prefix.len())?, *comparison, value)?;
             }
-            if range.pattern.is_some() {
+            if range.pattern.is_some() || range.overlapped.is_some() {
                 return None;
             }
         }

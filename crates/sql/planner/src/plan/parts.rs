@@ -155,7 +155,12 @@ impl Node {
 
 impl KeyBounds {
     pub(crate) fn is_open(&self) -> bool {
-        self.prefix.is_empty() && self.limits.is_empty() && self.pattern.is_none()
+        self.prefix.is_empty() && !self.bounds_next_key()
+    }
+
+    /// Whether it says anything about the column after its prefix.
+    pub(crate) fn bounds_next_key(&self) -> bool {
+        !self.limits.is_empty() || self.pattern.is_some() || self.overlapped.is_some()
     }
 
     pub fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
@@ -163,7 +168,8 @@ impl KeyBounds {
             KeyValues::One(expr) | KeyValues::Any(expr) => Some(expr),
             KeyValues::Null => None,
         });
-        prefix.chain(self.limits.iter_mut().map(|limit| &mut limit.1)).chain(&mut self.pattern)
+        let limits = self.limits.iter_mut().map(|limit| &mut limit.1);
+        prefix.chain(limits).chain(&mut self.pattern).chain(&mut self.overlapped)
     }
 }
 

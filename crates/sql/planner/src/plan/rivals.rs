@@ -80,6 +80,13 @@ impl Access {
         (self.ordered, self.reverse) = (false, false);
     }
 
+    /// What all of its rows must [overlap](KeyBounds::overlapped), if it is free to read them backwards.
+    #[inline]
+    pub fn overlapped(&self) -> Option<&Expr> {
+        let first = self.ranges.first()?.overlapped.as_ref().filter(|_| !self.ordered)?;
+        self.ranges.iter().all(|range| range.overlapped.as_ref() == Some(first)).then_some(first)
+    }
+
     /// A range of integers with two ends is taken to be short, and so to be read value by value.
     pub fn asks_every_bucket(&self, scan: &Scan) -> bool {
         if scan.layout.indexes[self.index].spread.common_home().is_some() {

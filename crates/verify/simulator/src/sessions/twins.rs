@@ -4,6 +4,7 @@
 //! wrapped so that no rewrite can see into it. Both get the same writes, often still uncommitted.
 
 mod alternatives;
+mod bookings;
 mod shapes;
 
 use super::{Connection, Rows, engine};
@@ -301,6 +302,7 @@ impl Run {
             }
             author.question_alternatives(&mut connection, stage).await;
             author.question_shapes(&mut connection, stage).await;
+            author.question_bookings(&mut connection, stage).await;
         });
     }
 }
