@@ -370,6 +370,9 @@ pub struct ForeignKey {
     #[serde(default, skip_serializing_if = "is_default")]
     pub initially_deferred: bool,
     pub validity: Validity,
+    /// The places among `columns` of the strings that refer to a `char(n)`, and so are compared without trailing spaces.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub padded: Vec<usize>,
 }
 
 /// What is known of the rows that are older than a foreign key. Newer rows always satisfy it.

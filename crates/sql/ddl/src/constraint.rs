@@ -15,7 +15,8 @@ use introspection::expression_label;
 use parser::{Name, Syntax, ast, refuse, required, strings, unpack, unsupported};
 use planner::bind::{check_distinct, column_name, nulls_first};
 use planner::plan::Slots;
-use types::{Cast, Coercion, Error, Result, code};
+use protocol::ClusterVersion;
+use types::{Cast, Coercion, Error, Result, Type, code};
 
 use super::Editor;
 use super::options::with_parameters;
@@ -338,7 +339,13 @@ impl Editor<'_> {
             "d" => ReferentialAction::SetDefault,
             _ => ReferentialAction::NoAction,
         };
+        let has_padding = self.context.services.database.cluster_version() >= ClusterVersion::V10;
+        let is_padded = |&part: &usize| {
+            has_padding
+                && needs_padding(table.columns[columns[part]].ty, parent.columns[parent_columns[part]].ty)
+        };
         let key = ForeignKey {
+            padded: (0..columns.len()).filter(is_padded).collect(),
             oid: 0,
             name: String::new(),
             columns,
@@ -369,9 +376,13 @@ pub fn add_check(table: &mut Table, check: Check) {
     table.checks.insert(place, check);
 }
 
-/// A child's values are used as they are to find the parent.
+fn needs_padding(child: Type, parent: Type) -> bool {
+    matches!(child, Type::TEXT | Type::VARCHAR) && parent == Type::BPCHAR
+}
+
+/// A child's values are used as they are to find the parent, unless the key has [padded](ForeignKey::padded) them from the start.
 pub fn check_key_types(child: &Table, key: &ForeignKey, parent: &Table) -> Result<()> {
-    for (&own, &other) in key.columns.iter().zip(&key.parent_columns) {
+    for (part, (&own, &other)) in key.columns.iter().zip(&key.parent_columns).enumerate() {
         let (own, other) = (child.columns[own].ty, parent.columns[other].ty);
         let casts: Vec<_> = [(own, other), (other, own)]
             .iter()
@@ -382,7 +393,12 @@ pub fn check_key_types(child: &Table, key: &ForeignKey, parent: &Table) -> Resul
             return Err(Error::new(code::DATATYPE_MISMATCH, "foreign key constraint cannot be implemented")
                 .with_detail(detail));
         }
-        if !casts.iter().any(Cast::is_noop) {
+        if key.padded.contains(&part) {
+            refuse([(
+                !needs_padding(own, other),
+                "this change of a type in a foreign key from varchar to char",
+            )])?;
+        } else if !casts.iter().any(Cast::is_noop) {
             return Err(Error::unsupported(format_args!("a foreign key from {own} to {other}")));
         }
     }

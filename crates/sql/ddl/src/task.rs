@@ -16,7 +16,7 @@ use context::survey::Work;
 use context::{Context, ShownProgress, Side, pace};
 use executor::{
     Batches, Excluder, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
-    copy_old_rows, duplicate_in_new_index, unique_violation, verify,
+    copy_old_rows, duplicate_in_new_index, key_of_child, unique_violation, verify,
 };
 use futures_util::future::try_join_all;
 use parser::ast;
@@ -458,8 +458,7 @@ impl Task {
             }
             Task::Validate { constraint, .. } => {
                 for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {
-                    let keys =
-                        rows.iter().map(|row| key.columns.iter().map(|&place| row[place].clone()).collect());
+                    let keys = rows.iter().map(|row| key_of_child(key, row));
                     verify(context, transaction, table, key, Side::Child, keys.collect(), None).await?;
                 }
                 for (check, test) in

@@ -14,6 +14,7 @@ mod declared;
 mod inserted;
 mod loaded;
 mod orphans;
+mod padded;
 mod replaced;
 mod sharing;
 mod turns;
@@ -40,6 +41,7 @@ pub use self::copied::CopiedParents;
 use self::declared::Declared;
 pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
+pub use self::padded::key_of_child;
 pub(super) use self::sharing::request_for as request_parent_locks;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use crate::Execution;
@@ -60,8 +62,19 @@ fn is_mixed(values: &[Value]) -> bool {
 
 /// Each row's key before and after, where that changed.
 fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
+    moves_by(changes, move |row| key_of(columns, row))
+}
+
+fn moves_of_children(changes: &Changes, key: &ForeignKey) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
+    moves_by(changes, move |row| key_of_child(key, row))
+}
+
+fn moves_by(
+    changes: &Changes,
+    key_of: impl Fn(&[Value]) -> Vec<Value>,
+) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
     let keys = changes.rows.iter().filter_map(move |change| match change {
-        Change::Row { old, new } => Some([old, new].map(|row| row.as_ref().map(|row| key_of(columns, row)))),
+        Change::Row { old, new } => Some([old, new].map(|row| row.as_deref().map(&key_of))),
         Change::Add { .. } => None,
     });
     keys.filter(|keys| match keys {
@@ -87,7 +100,7 @@ fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<It
     let rows = if let Validity::Validating(_) = key.validity { &changes.rows[..] } else { &[] };
     rows.iter().filter_map(|change| {
         let Change::Row { old: Some(old), new: Some(new) } = change else { return None };
-        changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of(&key.columns, new))
+        changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of_child(key, new))
     })
 }
 
@@ -99,7 +112,7 @@ pub(super) fn new_parents(
 ) -> types::Result<Vec<Key>> {
     let mut parents = Vec::new();
     for key in changes.layout.table.foreign_keys.iter().filter(|key| wanted(key)) {
-        let keys: Keys = moves(changes, &key.columns).filter_map(|[_, new]| new).collect();
+        let keys: Keys = moves_of_children(changes, key).filter_map(|[_, new]| new).collect();
         parents.extend(parents_without_nulls(context, key, keys)?);
     }
     Ok(parents)
@@ -176,7 +189,7 @@ pub(crate) async fn enforce(
             as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
         {
             let keys: Keys = match side {
-                Side::Child => moves(changes, &key.columns)
+                Side::Child => moves_of_children(changes, key)
                     .filter_map(|[_, new]| new)
                     .chain(unseen_by_validation(changes, key))
                     .chain(orphans::written_again(transaction, changes, key, &written_before).await?)
@@ -244,7 +257,7 @@ fn leaves_check_pending(statement: &Execution<'_>, changes: &Changes, key: &Fore
     let is_whole =
         |values: &Option<Vec<Value>>| values.as_ref().is_some_and(|it| !it.iter().any(Value::is_null));
     match side {
-        Side::Child => moves(changes, &key.columns).any(|[old, new]| {
+        Side::Child => moves_of_children(changes, key).any(|[old, new]| {
             old.is_none() || is_whole(&new) || key.match_full && new.is_some_and(|new| is_mixed(&new))
         }),
         Side::Parent => moves_of_parents(statement, changes, key).any(|[old, new]| {
@@ -389,7 +402,7 @@ pub(super) async fn check_put_off(
             // A row that had half a key may have been mended or deleted since.
             let mixed: Keys = keys.extract_if(.., |values| is_mixed(values)).collect();
             let (_, rows) = children(context, transaction, child, key, &mixed).await?;
-            keys.extend(rows.iter().map(|row| key_of(&key.columns, row)));
+            keys.extend(rows.iter().map(|row| key_of_child(key, row)));
         }
         let mut protection = Protection::of_write(context, side, Some(wait));
         if let Protection::Shared { is_ending: own, .. } = &mut protection {
@@ -469,7 +482,7 @@ impl<'a> Validation<'a> {
         if self.required.take_if(|required| required.len() > MOST_REQUIRED_PARENTS).is_some() {
             require_all_parents(context, transaction, key);
         }
-        let mut keys: Keys = rows.iter().map(|row| key_of(&key.columns, row)).collect();
+        let mut keys: Keys = rows.iter().map(|row| key_of_child(key, row)).collect();
         if let Some(former) = &self.former_parent {
             keys = orphans::with_former_parents(context, transaction, key, former, keys).await?;
         }
@@ -583,7 +596,7 @@ async fn verify_with(
         .collect();
     let (layout, orphans) = children(context, transaction, child, key, &missing).await?;
     let Some(orphan) = orphans.first() else { return Ok(()) };
-    let values = key_of(&key.columns, orphan);
+    let values = key_of_child(key, orphan);
     // The error tells that there is no such parent, and a savepoint lets the transaction act on that.
     transaction.get(&parent_keys(context, key, [&values])?, Columns::NONE).await?;
     if let Protection::EachParent { wait: Some(wait) }
@@ -765,14 +778,14 @@ async fn act(
     };
     // What an action does could not be undone if the key then failed to be added. So the writer has to come again.
     let changes_child =
-        |row: &Vec<Value>| action(&moved[&key_of(&key.columns, row)]) != ReferentialAction::Restrict;
+        |row: &Vec<Value>| action(&moved[&key_of_child(key, row)]) != ReferentialAction::Restrict;
     if key.is_tentative() && found.iter().any(changes_child) {
         return Err(transaction::Error::SchemaChanged.into());
     }
     for is_deleted in [false, true] {
         if let Some(event) = event_for_children(key, is_deleted)
             && let Err(refusal) = catalog.require_followable(child, event)
-            && governor::paced(&found).any(|row| moved[&key_of(&key.columns, row)].is_none() == is_deleted)
+            && governor::paced(&found).any(|row| moved[&key_of_child(key, row)].is_none() == is_deleted)
         {
             return Err(refusal.into());
         }
@@ -798,7 +811,7 @@ async fn act(
     let mut rows = Vec::new();
     for old in found {
         statement.look_at_whole_row(&layout, || layout.row_key(&old, &mut Vec::new()));
-        let old_key = key_of(&key.columns, &old);
+        let old_key = key_of_child(key, &old);
         let values = match (action(&moved[&old_key]), &moved[&old_key]) {
             (ReferentialAction::Cascade, None) => {
                 rows.push(Change::Row { old: Some(old), new: None });
@@ -866,15 +879,18 @@ async fn children(
     }
     transaction.guard_schema(TableId(child.oid));
     let column = |place: usize| Expr::slot(place, child.columns[place].ty);
-    let is_listed = |(part, &place): (usize, &usize)| {
+    let is_listed = |part: usize| {
         let values: BTreeSet<_> = keys.iter().map(|values| values[part].clone()).collect();
         let any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };
         Expr::test(
             any,
-            vec![column(place), Expr::constant(values.into_iter().collect::<Value>(), Type::ANYARRAY)],
+            vec![
+                padded::part_of_child(child, key, part),
+                Expr::constant(values.into_iter().collect::<Value>(), Type::ANYARRAY),
+            ],
         )
     };
-    let parts = key.columns.iter().enumerate().filter(|(part, _)| keys.iter().all(|it| !it[*part].is_null()));
+    let parts = (0..key.columns.len()).filter(|&part| keys.iter().all(|it| !it[part].is_null()));
     let plan = Plan::scan(layout.clone(), 0).filter(parts.map(is_listed).collect());
     let mut program = Program::internal(plan, (0..layout.width()).map(column).collect(), layout.width());
     optimize::program(&mut program);
@@ -894,7 +910,7 @@ async fn children(
         scan.reading = Reading::RequiredMatches(columns);
     }
     let mut rows = Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?;
-    rows.retain(|row| keys.contains(&key_of(&key.columns, row)));
+    rows.retain(|row| keys.contains(&key_of_child(key, row)));
     Ok((layout, rows))
 }
 

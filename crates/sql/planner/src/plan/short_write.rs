@@ -198,7 +198,7 @@ impl ForeignKeys {
             Action::Insert { .. } if !keys.is_empty() => {
                 let index = |key: &ForeignKey| {
                     let parent = layout_of(key.parent).ok().filter(|it| it.family.is_none())?;
-                    Some(ParentIndex::new(key, parent))
+                    key.padded.is_empty().then(|| ParentIndex::new(key, parent))
                 };
                 ForeignKeys::Parents(keys.iter().map(index).collect::<Option<_>>()?)
             }

@@ -37,7 +37,7 @@ structs! {
     v7::ForeignKey => crate::ForeignKey {
         oid, name, columns, parent, parent_columns, parent_index, on_delete, on_update, match_full, deferrable,
         initially_deferred, validity
-    };
+    } with { padded: Vec::new() };
     v7::View => crate::View { oid, schema, name, query, columns, comment } with { security: Default::default() };
     v7::Sequence => crate::Sequence {
         oid, schema, name, ty, start, increment, minimum, maximum, cache, cycle, incarnation, first, comment

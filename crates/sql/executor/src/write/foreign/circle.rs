@@ -12,7 +12,7 @@ use context::Side;
 use protocol::Key;
 use types::{Result, Value};
 
-use super::{event_for_children, key_of, moves, violation};
+use super::{event_for_children, key_of, key_of_child, moves, violation};
 use crate::{Change, Changes, Execution};
 
 /// The place of a row among all those of a round.
@@ -139,13 +139,13 @@ fn checks_of_children<'a>(
         let acting = all_parents.iter().flat_map(|it| it.of_child(row)).filter(|parent| parent.1);
         let after = Vec::from_iter(acting.map(|parent| parent.0));
         for parents @ &Parents { key, .. } in &all_parents {
-            let values = key_of(&key.columns, row);
+            let values = key_of_child(key, row);
             let &[(parent, acts)] = parents.of_child(row) else { continue };
             if parents.taken.contains(&values) || statement.context.is_deferred(key) || key.is_tentative() {
                 continue;
             }
             let is_checked = |(_, old): &&(Turn, Option<&[Value]>)| {
-                old.is_none_or(|old| key_of(&key.columns, old) != values) || written_before.contains(&place)
+                old.is_none_or(|old| key_of_child(key, old) != values) || written_before.contains(&place)
             };
             let as_child = own_turns.get(&place).filter(is_checked).map(|own| (own.0, Side::Child));
             for (turn, side) in (!acts).then_some((parent, Side::Parent)).into_iter().chain(as_child) {
@@ -186,7 +186,7 @@ impl<'a> Parents<'a> {
     }
 
     fn of_child(&self, row: &[Value]) -> &[(Turn, bool)] {
-        self.gone.get(&key_of(&self.key.columns, row)).map_or(&[], Vec::as_slice)
+        self.gone.get(&key_of_child(self.key, row)).map_or(&[], Vec::as_slice)
     }
 }
 

@@ -7,7 +7,7 @@ use protocol::limits;
 use transaction::{LockMode, Reading, Transaction};
 use types::Value;
 
-use super::{Keys, key_of, parents_without_nulls, rows_behind_entries};
+use super::{Keys, key_of_child, parents_without_nulls, rows_behind_entries};
 
 /// For each foreign key, those that new rows have named and that it has not queued for yet.
 #[derive(Default)]
@@ -17,7 +17,7 @@ impl CopiedParents {
     pub fn note(&mut self, table: &Table, row: &[Value]) {
         self.0.resize_with(table.foreign_keys.len(), Keys::new);
         for (key, keys) in table.foreign_keys.iter().zip(&mut self.0) {
-            keys.insert(key_of(&key.columns, row));
+            keys.insert(key_of_child(key, row));
         }
     }
 

@@ -11,6 +11,7 @@ use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 use types::Value;
 
+use super::padded::{key_of_child, type_of_part};
 use super::{
     Keys, MOST_REQUIRED_PARENTS, is_mixed, key_of, parent_keys, parents_without_nulls, put_off_children,
     require_all_parents,
@@ -39,8 +40,8 @@ impl Parents {
         key: &ForeignKey,
         rows: impl Fn() -> Batches,
     ) -> Outcome<Option<Parents>> {
-        let keys_of = |rows: Vec<Vec<Value>>, columns: &[usize]| -> Keys {
-            governor::paced(rows).map(|row| key_of(columns, &row)).collect()
+        let keys_of = |rows: Vec<Vec<Value>>, key_of: &dyn Fn(&[Value]) -> Vec<Value>| -> Keys {
+            governor::paced(rows).map(|row| key_of(&row)).collect()
         };
         let mut own = BTreeSet::new();
         if key.parent == child.oid {
@@ -48,15 +49,15 @@ impl Parents {
                 own.extend(governor::paced(parents_without_nulls(
                     context,
                     key,
-                    keys_of(rows?, &key.parent_columns),
+                    keys_of(rows?, &|row| key_of(&key.parent_columns, row)),
                 )?));
             }
         }
-        let types = key.columns.iter().map(|&place| child.columns[place].ty).collect();
+        let types = (0..key.columns.len()).map(|part| type_of_part(child, key, part)).collect();
         let missing = PackedKeys::new(types);
         let mut parents = Parents { found: Some(BTreeSet::new()), found_bytes: 0, missing };
         for rows in rows() {
-            let (partial, whole): (Vec<_>, Vec<_>) = keys_of(rows?, &key.columns)
+            let (partial, whole): (Vec<_>, Vec<_>) = keys_of(rows?, &|row| key_of_child(key, row))
                 .into_iter()
                 .partition(|values| values.iter().any(Value::is_null));
             partial

@@ -12,7 +12,7 @@ use protocol::row::Columns;
 use transaction::{Reading, Transaction};
 use types::Value;
 
-use super::{Keys, key_of, keys_in};
+use super::{Keys, key_of_child, keys_in};
 use crate::{Change, Changes};
 
 /// Those of the `keys` that may have had a parent when its table had the `former` layout.
@@ -52,7 +52,7 @@ pub async fn written_again(
             Change::Row { new: Some(new), .. }
                 if written_before.contains(&changes.layout.row_key(new, &mut scratch)) =>
             {
-                keys.insert(key_of(&key.columns, new));
+                keys.insert(key_of_child(key, new));
             }
             Change::Add { key: row, .. } if written_before.contains(row) => counters.push(row.clone()),
             _ => {}
@@ -61,7 +61,7 @@ pub async fn written_again(
     if !counters.is_empty() {
         let columns: Columns = key.columns.iter().map(|&place| place as u16).collect();
         for stored in Box::pin(transaction.get(&counters, columns)).await?.into_iter().flatten() {
-            keys.insert(key_of(&key.columns, &changes.layout.decode_all(&stored)?));
+            keys.insert(key_of_child(key, &changes.layout.decode_all(&stored)?));
         }
     }
     Ok(keys)

@@ -20,7 +20,7 @@ use protocol::Key;
 use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key};
 use types::Value;
 
-use super::{Keys, children, key_of, parent_keys, violation};
+use super::{Keys, children, key_of_child, parent_keys, violation};
 use crate::locking::uncharged_if_many;
 use crate::write::apply::{Change, Changes};
 
@@ -41,7 +41,7 @@ pub(super) fn references(
             let Change::Row { old, new: Some(new) } = change else { return None };
             let is_kept =
                 |old: &Vec<Value>| key.columns.iter().all(|&place| old[place].is_identical(&new[place]));
-            (!old.as_ref().is_some_and(is_kept)).then(|| (table, key, key_of(&key.columns, new)))
+            (!old.as_ref().is_some_and(is_kept)).then(|| (table, key, key_of_child(key, new)))
         })
     })
 }
@@ -51,7 +51,7 @@ pub(super) fn turns(changes: &Changes, key: &ForeignKey, keys: &Keys, earlier: u
     let (keys, mut turns) = (Vec::from_iter(keys), vec![(earlier, usize::MAX); keys.len()]);
     for (row, change) in governor::paced(&changes.rows).enumerate() {
         if let Change::Row { new: Some(new), .. } = change
-            && let Ok(place) = keys.binary_search(&&key_of(&key.columns, new))
+            && let Ok(place) = keys.binary_search(&&key_of_child(key, new))
         {
             turns[place] = turns[place].min((earlier, row));
         }

@@ -18,8 +18,8 @@ use transaction::{Past, Wait};
 use types::{Value, code};
 
 use super::{
-    Declared, Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, lacks_parent,
-    moves, parents_acted_on, verify_for, without_hidden_values,
+    Declared, Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, key_of_child,
+    lacks_parent, moves, moves_of_children, parents_acted_on, verify_for, without_hidden_values,
 };
 use crate::routine::trigger::{Ending, Step};
 use crate::{Change, Changes, Execution};
@@ -208,7 +208,7 @@ impl<'a> Rule<'a> {
             broken.extend(rule.breach(statement, changes, wait).await?.map(|_| rule));
         }
         for key in &table.foreign_keys {
-            let keys = moves(changes, &key.columns).filter_map(|[_, new]| new);
+            let keys = moves_of_children(changes, key).filter_map(|[_, new]| new);
             if !(acted_on.contains(&table.oid)
                 || acted_on.contains(&key.parent)
                 || statement.context.is_deferred(key))
@@ -230,7 +230,7 @@ impl<'a> Rule<'a> {
         let Rule { child, key, side } = self;
         let keys = match side {
             _ if statement.context.is_deferred(key) => return Ok(None),
-            Side::Child => moves(changes, &key.columns).filter_map(|[_, new]| new).collect(),
+            Side::Child => moves_of_children(changes, key).filter_map(|[_, new]| new).collect(),
             Side::Parent => {
                 let acted_on = parents_acted_on(statement, changes, key);
                 let left = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
@@ -254,7 +254,7 @@ impl<'a> Rule<'a> {
         let Some(stored) = statement.transaction.get(&[key], Columns::ALL).await?.remove(0) else {
             return Ok(false);
         };
-        Ok(key_of(&self.key.columns, &row.layout.decode_all(&stored)?) == key_of(&self.key.columns, new))
+        Ok(key_of_child(self.key, &row.layout.decode_all(&stored)?) == key_of_child(self.key, new))
     }
 }
 
@@ -388,7 +388,7 @@ impl<'a> Children<'a> {
         let (layout, rows) = children(context, transaction, table, key, &moved).await?;
         let mut by_parent: ByParent = moved.into_iter().map(|old| (old, BTreeMap::new())).collect();
         for row in rows {
-            by_parent.entry(key_of(&key.columns, &row)).or_default().insert(key_of(&layout.key, &row), row);
+            by_parent.entry(key_of_child(key, &row)).or_default().insert(key_of(&layout.key, &row), row);
         }
         let nothing = || Known { by_key: Vec::new(), snapshot, past: transaction.past() };
         self.0.entry(table.oid).or_insert_with(nothing).by_key.push((key, by_parent));
@@ -445,12 +445,12 @@ impl Known<'_> {
             for change in governor::paced(&changes.rows) {
                 let Change::Row { old, new } = change else { unreachable!("a cascade makes no deltas") };
                 if let Some(old) = old
-                    && let Some(rows) = by_parent.get_mut(&key_of(&key.columns, old))
+                    && let Some(rows) = by_parent.get_mut(&key_of_child(key, old))
                 {
                     rows.remove(&primary_key(old));
                 }
                 if let Some(new) = new
-                    && let Some(rows) = by_parent.get_mut(&key_of(&key.columns, new))
+                    && let Some(rows) = by_parent.get_mut(&key_of_child(key, new))
                 {
                     rows.insert(primary_key(new), new.clone());
                 }
