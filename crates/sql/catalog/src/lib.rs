@@ -8,6 +8,7 @@
 //! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
 //! difference, which conflicts only with changes of related objects.
 
+mod amendment;
 pub mod format;
 mod object;
 mod oids;
@@ -29,6 +30,7 @@ use parser::Name;
 use protocol::TableId;
 use types::{Collation, Error, Result, code};
 
+pub use self::amendment::Amendment;
 pub use self::text_search::{SearchConfiguration, SearchObject};
 pub use self::weight::Footprint;
 pub use object::*;
@@ -53,6 +55,9 @@ pub(crate) const DATABASES: Oid = 2;
 /// It cannot be dropped, and has a second name because tools expect `postgres` to be there.
 pub const FIRST_DATABASE: Oid = 5;
 pub const FIRST_DATABASE_NAMES: [&str; 2] = ["ledgerline", "postgres"];
+/// Where tools log in to list, create or drop databases. It is never stored, stays empty, and only its own sessions see it.
+pub const TEMPLATE_DATABASE: Oid = 4;
+pub const TEMPLATE_DATABASE_NAME: &str = "template1";
 pub const PUBLIC_SCHEMA: Oid = 2200;
 /// What a session calls its own temporary schema. The stored name has a number after this.
 pub const TEMPORARY_SCHEMA: &str = "pg_temp";
@@ -426,6 +431,10 @@ impl Catalog {
         rights: Vec<(Oid, Rights)>,
     ) -> Result<Catalog> {
         let mut catalog = Catalog::empty(database);
+        if database == TEMPLATE_DATABASE {
+            let name = TEMPLATE_DATABASE_NAME.into();
+            catalog.put(Database { oid: database, name, is_template: true, ..Database::default() });
+        }
         let is_own_schema = |object: &Object| matches!(object, Object::Schema(it) if it.database == database);
         objects.extract_if(.., |it| is_own_schema(it) || it.is_shared()).for_each(|it| catalog.put(it));
         let (own, others): (Vec<_>, _) = objects.into_iter().partition(|it| match it {

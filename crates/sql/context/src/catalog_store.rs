@@ -7,12 +7,13 @@
 mod memory;
 mod text_only_sql;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use catalog::format::{self, tombstone};
-use catalog::{CATALOG, Catalog, FIRST_OID, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
+use catalog::{Amendment, CATALOG, Catalog, FIRST_OID, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId};
@@ -85,20 +86,12 @@ pub(crate) async fn amend_for_statement(
     transaction: &Transaction,
     mut rows: Rc<Rows>,
     mut changed: BTreeSet<Key>,
+    memory: &RefCell<Memory>,
 ) -> Outcome<Rc<Rows>> {
-    // The rights to a dropped object are deleted with no announcement. An object's row comes just before that of its rights.
-    let mut object = None;
-    for key in rows.keys() {
-        match key.columns().split_first_chunk().map(|(oid, suffix)| (Oid::from_be_bytes(*oid), suffix)) {
-            Some((oid, [])) => object = Some(oid),
-            Some((oid, [RIGHTS_SUFFIX])) if object != Some(oid) && oid >= FIRST_OID => {
-                changed.insert(key.clone());
-            }
-            _ => {}
-        }
-    }
+    changed.extend(outlived_objects(&rows).into_iter().map(rights_key));
     let keys = Vec::from_iter(changed);
     let found = transaction.count_wait_for(transaction.get(&keys, Reading::Schema)).await?;
+    memory.borrow_mut().release(&rows);
     for (key, row) in keys.into_iter().zip(found) {
         match row {
             // Or it would hold on to the message that brought it.
@@ -107,6 +100,20 @@ pub(crate) async fn amend_for_statement(
         };
     }
     Ok(rows)
+}
+
+/// The dropped objects whose rights are still among `rows`. Those are deleted with no announcement.
+fn outlived_objects(rows: &Rows) -> Vec<Oid> {
+    // An object's row comes just before that of its rights.
+    let (mut object, mut outlived) = (None, Vec::new());
+    for key in rows.keys() {
+        match key.columns().split_first_chunk().map(|(oid, suffix)| (Oid::from_be_bytes(*oid), suffix)) {
+            Some((oid, [])) => object = Some(oid),
+            Some((oid, [RIGHTS_SUFFIX])) if object != Some(oid) && oid >= FIRST_OID => outlived.push(oid),
+            _ => {}
+        }
+    }
+    outlived
 }
 
 /// All of one of the tables that have only the first bucket.
@@ -192,6 +199,33 @@ pub(crate) fn from_known_rows(rows: &Rows, database: Oid, memory: &mut Memory) -
     catalog.add_implied_owners(inherited);
     catalog.wraparound = wraparound;
     resolve_text_only_sql(&mut catalog).map(|()| catalog)
+}
+
+/// The same, from an `earlier` catalog of that database and the keys of the rows that have `changed` since. `None` unless
+/// those are all of ordinary objects.
+pub(crate) fn from_earlier(earlier: &Catalog, changed: &BTreeSet<Key>, rows: &Rows) -> Option<Catalog> {
+    let mut oids = earlier.outlived_objects();
+    oids.extend(outlived_objects(rows));
+    for key in changed {
+        oids.insert(oid_in(key).filter(|&oid| *key == object_key(oid) || *key == rights_key(oid))?);
+    }
+    let amendment = |oid| {
+        let mut amendment = Amendment { oid, object: None, rights: None };
+        for (key, row) in [object_key(oid), rights_key(oid)].iter().filter_map(|key| rows.get_key_value(key))
+        {
+            match decode(key, row).ok()? {
+                Some(Entry::Object(_)) if format::implies_owner(row) => return None,
+                Some(Entry::Object(object)) => amendment.object = Some(object),
+                Some(Entry::Rights(_, rights)) => amendment.rights = Some(rights),
+                None => {}
+            }
+        }
+        Some(amendment)
+    };
+    if rows.contains_key(&Key::unfinished_restore()) {
+        return None;
+    }
+    earlier.amended(oids.into_iter().map(amendment).collect::<Option<_>>()?)
 }
 
 /// What one row holds.

@@ -78,6 +78,11 @@ pub trait Host {
     fn bulk_sizes(&self) -> BulkSizes {
         BulkSizes::default()
     }
+
+    /// Tests have each catalog that is amended compared with one that is made from all rows.
+    fn checks_shortcuts(&self) -> bool {
+        false
+    }
 }
 
 /// How work that is too large for one commit is divided.

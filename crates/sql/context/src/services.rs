@@ -206,7 +206,9 @@ impl Services {
         let known = self.known_rows.borrow().newest();
         let changed = |(from, rows)| Some((rows, self.database.catalog_rows_changed(from, version)?));
         let rows = match known.and_then(changed) {
-            Some((rows, changed)) => catalog_store::amend_for_statement(transaction, rows, changed).await?,
+            Some((rows, changed)) => {
+                catalog_store::amend_for_statement(transaction, rows, changed, &self.known_rows).await?
+            }
             None => Rc::new(catalog_store::scan_for_statement(transaction).await?),
         };
         let bytes: usize =
@@ -214,8 +216,16 @@ impl Services {
         self.loading
             .most_besides
             .set((self.catalog_share_bytes() / bytes.max(1)).min(protocol::limits::SHORT_LIST));
+        let earlier = self.catalogs.borrow().latest_until(version, database);
+        let amended = earlier.and_then(|(from, earlier)| {
+            catalog_store::from_earlier(&earlier, &self.database.catalog_rows_changed(from, version)?, &rows)
+        });
         let memory = &mut *self.known_rows.borrow_mut();
-        let catalog = catalog_store::from_known_rows(&rows, database, memory)?;
+        if let Some(amended) = amended.as_ref().filter(|_| self.host.checks_shortcuts()) {
+            let whole = catalog_store::from_known_rows(&rows, database, memory)?;
+            assert!(amended.says_same_as(&whole), "the amended catalog {amended:?} should be {whole:?}");
+        }
+        let catalog = amended.map_or_else(|| catalog_store::from_known_rows(&rows, database, memory), Ok)?;
         memory.keep(version, Some(rows).filter(|_| bytes <= self.catalog_share_bytes()));
         Ok(catalog)
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Oid, Privileges, Schema, denied};
+use catalog::{
+    Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Oid, Privileges, Schema, TEMPLATE_DATABASE, denied,
+};
 use context::catalog_store;
 use context::failure::Outcome;
 use context::survey::{Answer, Question};
@@ -65,6 +67,25 @@ impl Editor<'_> {
         contents.put(Schema::public(public, oid));
         self.elsewhere.add(&Catalog::empty(oid), &contents);
         Ok("CREATE DATABASE")
+    }
+
+    /// In the [template](TEMPLATE_DATABASE), only roles and other databases may change.
+    pub(super) fn keep_template_empty(&self, before: &Catalog) -> Result<()> {
+        let after = &self.catalog;
+        let is_changed = || {
+            after.objects().any(|object| !object.is_shared())
+                || after.get(TEMPLATE_DATABASE) != before.get(TEMPLATE_DATABASE)
+                || after.rights().contains_key(&TEMPLATE_DATABASE)
+                || after
+                    .roles()
+                    .flat_map(|it| it.default_grants.keys())
+                    .any(|it| it.database == TEMPLATE_DATABASE)
+        };
+        if before.database == TEMPLATE_DATABASE && is_changed() {
+            return Err(Error::unsupported("a change of template1")
+                .with_hint("Create a database to copy, and name it in CREATE DATABASE … TEMPLATE."));
+        }
+        Ok(())
     }
 
     /// One that no session or slot of a dropped database names.

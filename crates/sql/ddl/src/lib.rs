@@ -409,6 +409,7 @@ impl<'a> Editor<'a> {
         if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
             return Ok(());
         }
+        self.keep_template_empty(&before)?;
         self.authorize()?;
         for table in before.tables() {
             if !self.catalog.exists(table.oid) {

@@ -53,6 +53,10 @@ impl session::Host for Host {
         self.bulk_sizes
     }
 
+    fn checks_shortcuts(&self) -> bool {
+        true
+    }
+
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
         let peers = self.peers.borrow();
         let answers = peers.iter().filter_map(Weak::upgrade).map(|peer| peer.answer(question)).collect();

@@ -375,19 +375,58 @@ impl Catalog {
 
     /// By object, in every database.
     pub fn rights(&self) -> BTreeMap<Oid, Rights> {
+        self.rights_where(|_| true)
+    }
+
+    /// The same, for the objects that are `wanted`.
+    pub fn rights_where(&self, wanted: impl Fn(&Oid) -> bool) -> BTreeMap<Oid, Rights> {
         let mut rights = BTreeMap::<Oid, Rights>::new();
         for role in self.roles() {
-            for &object in &role.owns {
+            for &object in role.owns.iter().filter(|it| wanted(it)) {
                 rights.entry(object).or_default().owner = Some(role.oid);
             }
-            for (&object, &privileges) in &role.grants {
+            for (&object, &privileges) in role.grants.iter().filter(|it| wanted(it.0)) {
                 rights.entry(object).or_default().grants.insert(role.oid, privileges);
             }
-            for (&object, columns) in &role.column_grants {
+            for (&object, columns) in role.column_grants.iter().filter(|it| wanted(it.0)) {
                 rights.entry(object).or_default().column_grants.insert(role.oid, columns.clone());
             }
         }
         rights
+    }
+
+    /// The objects to which some role has a right here that it does not have in the same way in `other`.
+    pub fn objects_with_rights_beyond(&self, other: &Catalog) -> BTreeSet<Oid> {
+        fn beyond<T: PartialEq>(
+            own: &BTreeMap<Oid, T>,
+            other: &BTreeMap<Oid, T>,
+        ) -> impl Iterator<Item = Oid> {
+            let own = (own != other).then_some(own).into_iter().flatten();
+            own.filter(|(object, held)| other.get(object) != Some(held)).map(|it| *it.0)
+        }
+        let (mut objects, nobody) = (BTreeSet::new(), Role::default());
+        for role in self.roles() {
+            let same = other.role(role.oid).unwrap_or(&nobody);
+            if !std::ptr::eq(role, same) {
+                objects.extend(role.owns.difference(&same.owns));
+                objects.extend(beyond(&role.grants, &same.grants));
+                objects.extend(beyond(&role.column_grants, &same.column_grants));
+            }
+        }
+        objects
+    }
+
+    /// Undoes [`Self::add_rights`] for these objects.
+    pub(crate) fn remove_stored_rights(&mut self, objects: &BTreeSet<Oid>) {
+        for (object, Rights { owner, grants, column_grants }) in self.rights_where(|it| objects.contains(it))
+        {
+            for holder in owner.into_iter().chain(grants.into_keys()).chain(column_grants.into_keys()) {
+                let role = self.stored_role(holder).expect("it has the right");
+                role.owns.remove(&object);
+                role.grants.remove(&object);
+                role.column_grants.remove(&object);
+            }
+        }
     }
 
     /// A role that is not there gets nothing, and what it owned is then nobody's.

@@ -51,6 +51,11 @@ impl Memory {
         }
     }
 
+    /// Spares whoever is about to amend `rows`, and then to keep them, a copy of them all.
+    pub(super) fn release(&mut self, rows: &Rc<Rows>) {
+        self.newest.take_if(|(_, own)| Rc::ptr_eq(own, rows));
+    }
+
     /// `decode` gives `None` for a tombstone.
     pub(super) fn sort(
         &mut self,
@@ -97,9 +102,7 @@ impl Memory {
 
 impl Known {
     fn of(object: Object, digest: u64) -> Known {
-        let is_in_schema =
-            !object.is_shared() && !matches!(object, Object::Schema(_) | Object::Publication(_));
-        let schema = is_in_schema.then(|| object.identity().1);
+        let schema = object.is_in_schema().then(|| object.identity().1);
         Known {
             digest,
             schema,

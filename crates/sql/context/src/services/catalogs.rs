@@ -34,6 +34,12 @@ impl Catalogs {
         self.0.iter().rfind(is_it).map(|cached| cached.catalog.clone())
     }
 
+    /// The newest of this database that is no later than `version`, with its own version.
+    pub fn latest_until(&self, version: Epoch, database: Oid) -> Option<(Epoch, Rc<Catalog>)> {
+        let earlier = self.0.iter().filter(|it| it.version <= version && it.catalog.database == database);
+        earlier.max_by_key(|it| it.version).map(|it| (it.version, it.catalog.clone()))
+    }
+
     /// A database's earlier versions are all dropped if what has changed in them weighs more than half a role's share.
     pub fn insert(&mut self, version: Epoch, mut catalog: Catalog, share_bytes: usize) -> Rc<Catalog> {
         let database = catalog.database;

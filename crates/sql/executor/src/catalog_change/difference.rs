@@ -71,8 +71,10 @@ pub struct Difference {
 impl Difference {
     /// Adds how `after` differs from `before`, a catalog of the same database.
     pub fn add(&mut self, before: &Catalog, after: &Catalog) {
-        let oids: BTreeSet<Oid> = before.objects().chain(after.objects()).map(Object::oid).collect();
-        for oid in oids.into_iter().filter(|&oid| before.get(oid) != after.get(oid)) {
+        let dropped = before.objects().filter(|old| after.get(old.oid()).is_none());
+        let written = after.objects().filter(|&new| before.get(new.oid()) != Some(new));
+        let changed: BTreeSet<Oid> = dropped.chain(written).map(Object::oid).collect();
+        for &oid in &changed {
             let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(Object::to_row));
             // A role may differ only in its rights, which have rows of their own.
             if old != new {
@@ -85,7 +87,7 @@ impl Difference {
                 }
             }
         }
-        self.add_rights(before, after);
+        self.add_rights(before, after, changed);
         let kept: HashSet<Oid> = after.storages().collect();
         self.retired.extend(before.storages().filter(|storage| !kept.contains(storage)));
         let living: HashSet<u64> = after.sequences().map(|sequence| sequence.incarnation).collect();
@@ -328,8 +330,10 @@ impl Difference {
         }
     }
 
-    fn add_rights(&mut self, before: &Catalog, after: &Catalog) {
-        let (old, new) = (before.rights(), after.rights());
+    fn add_rights(&mut self, before: &Catalog, after: &Catalog, mut changed: BTreeSet<Oid>) {
+        changed.extend(before.objects_with_rights_beyond(after));
+        changed.extend(after.objects_with_rights_beyond(before));
+        let [old, new] = [before, after].map(|catalog| catalog.rights_where(|oid| changed.contains(oid)));
         let is_due = |oid: Oid| !before.is_owner_stored(oid) && before.get(oid) != after.get(oid);
         let is_dropped =
             |&oid: &Oid| oid >= FIRST_OID && before.get(oid).is_some() && after.get(oid).is_none();

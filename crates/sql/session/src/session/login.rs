@@ -3,10 +3,14 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, Privileges, denied};
+use catalog::{
+    Catalog, EVERYONE, FIRST_DATABASE, FIRST_DATABASE_NAMES, Privileges, TEMPLATE_DATABASE,
+    TEMPLATE_DATABASE_NAME, denied,
+};
 use context::Context;
 use context::settings::{READ_COMMITTED, Settings};
 use context::survey::CancelKey;
+use protocol::ClusterVersion;
 use types::{Error, Result, code};
 
 use super::Session;
@@ -84,8 +88,16 @@ impl Session {
             let message = format!("role \"{}\" is not permitted to log in", context.user);
             return Err(Error::new(code::INVALID_AUTHORIZATION_SPECIFICATION, message));
         }
-        context.database = catalog.database_oid(&context.database_name)?;
-        let may_connect = catalog.privileges(context.login, context.database).contains(Privileges::CONNECT);
+        let may_be_template = context.database_name == TEMPLATE_DATABASE_NAME
+            && context.services.database.cluster_version() >= ClusterVersion::V10;
+        // The template has no privileges of its own.
+        let door;
+        (context.database, door) = match catalog.database_oid(&context.database_name) {
+            Ok(database) => (database, database),
+            Err(_) if may_be_template => (TEMPLATE_DATABASE, FIRST_DATABASE),
+            Err(missing) => return Err(missing),
+        };
+        let may_connect = catalog.privileges(context.login, door).contains(Privileges::CONNECT);
         if !context.is_commands_own && !may_connect {
             let error = denied(format!("permission denied for database \"{}\"", context.database_name));
             return Err(error.with_detail("User does not have CONNECT privilege."));

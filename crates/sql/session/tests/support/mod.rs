@@ -76,6 +76,10 @@ impl Host for SimulatedHost {
         self.bulk_sizes
     }
 
+    fn checks_shortcuts(&self) -> bool {
+        true
+    }
+
     fn temporary_file(&self) -> std::io::Result<std::sync::Arc<dyn session::TemporaryFile>> {
         if self.files_to_refuse.replace(self.files_to_refuse.get().saturating_sub(1)) > 0 {
             return Err(std::io::ErrorKind::StorageFull.into());
