@@ -8,8 +8,9 @@ from typing import Any
 from clients import BULK_PATIENCE, MAIN, Client
 from records import Op, Record, calm, change, ok
 
-# A load takes files from 32 MiB on, and so does an index if its entries and its table's compressed rows are that large. A DELETE keeps only keys from 16 MiB on.
+# A load or an index is sorted from 32 MiB on, and makes files once it has 192 MiB, with 256 bytes added for each row. A DELETE keeps only keys from 16 MiB on.
 ROWS, RANDOM_BYTES, KEPT = 19_000, 1800, 6000
+SHORT_ROWS = 500_000  # The first load has these as well, and so do half of the others. Without them it is committed as rows
 SCHEMA = [(MAIN, "CREATE TABLE pallets (id bigint PRIMARY KEY, batch bigint NOT NULL, tag bigint NOT NULL, filler text, digest text)")]
 # The writer's rows have negative ids. It also sets the tag of a loaded row that is never deleted.
 LOADED = "SELECT batch, count(*), sum(id)::bigint, count(*) FILTER (WHERE md5(id || filler) = digest) FROM pallets WHERE id >= 0 GROUP BY batch"
@@ -18,17 +19,17 @@ FINAL, ERRORS = dict(pallets=(MAIN, LOADED), tagged=(MAIN, TAGGED.format("tag + 
 FOREGROUND = dict(statement_priority="foreground")
 
 
-async def load(c: Client) -> Op:
+async def load(c: Client, rows: int) -> Op:
     def line(id: int) -> str:
-        filler = base64.b64encode(c.random.randbytes(RANDOM_BYTES)).decode()
+        filler = base64.b64encode(c.random.randbytes(RANDOM_BYTES if id < ROWS else 3)).decode()
         return f"{id}\t{op['id']}\t0\t{filler}\t{hashlib.md5(f'{id}{filler}'.encode()).hexdigest()}\n"
 
     async def lines() -> AsyncIterator[bytes]:
-        for low in range(0, ROWS, 500):
+        for low in range(0, rows, 500):
             yield "".join(map(line, ids[low:low + 500])).encode()
 
-    ids = c.random.sample(range(ROWS), ROWS)
-    async with c.operation("pallet-step", step="load") as op:
+    ids = c.random.sample(range(rows), rows)
+    async with c.operation("pallet-step", step="load", rows=rows) as op:
         await c.simple("BEGIN; DROP INDEX IF EXISTS pallets_by_tag; TRUNCATE pallets")
         await c.copy("COPY pallets", c.connection.copy_to_table("pallets", source=lines()))
         await c.commit()
@@ -72,11 +73,11 @@ async def stock_the_warehouse(c: Client) -> None:
         return op
 
     # By default a round gives way for minutes, so a short course would see no index. The first, and half of the others, do not.
-    is_paced = bool(c.helpers) and c.random.random() < 0.5
+    is_paced, is_small = (bool(c.helpers) and c.random.random() < 0.5 for _ in range(2))
     writer, counter = c.helper("writer", 1), c.helper("counter", 2, server_settings=FOREGROUND)
     c = c.helper("paced") if is_paced else c.helper("loader", server_settings=FOREGROUND)
     c.patience = counter.patience = BULK_PATIENCE
-    loaded = await load(c)
+    loaded = await load(c, ROWS if is_small else ROWS + SHORT_ROWS)
     if loaded["outcome"] == "ok":
         await count(counter, loaded["id"], loaded)
         for step in ("index", "delete"):
@@ -95,7 +96,8 @@ def expected(j: Any, batch: int, until: float) -> tuple[list[list[int]], list[li
     def committed(kind: str) -> list[Op]:
         return [op for op in j.committed(kind) if op.get("batch") == batch and op["t0"] < until]
 
-    rows, tags = KEPT if committed("pallet-step") else ROWS, {}
+    [loaded] = [op for op in j.record["pallet-step"] if op["id"] == batch]
+    rows, tags = KEPT if committed("pallet-step") else loaded["rows"], {}
     for op in committed("pallet-write"):
         tags |= {-op["id"]: op["id"], op["row"]: op["id"]}
     return [[batch, rows, rows * (rows - 1) // 2, rows]], sorted(map(list, tags.items()))
