@@ -12,7 +12,6 @@ With a queue of 200 ms the pings did lapse: in 4 of 8 rounds the checker was wit
 It showed within two rounds in 3 runs of 3, and 0.4.0 has it too.
 With CONTROL=1 the same fault hits the twin of that machine, whose checker has no seat.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 from rig import *
 from _namespaces import *

@@ -10,6 +10,7 @@
 //! a fault begins a generation right after the last.
 
 use crate::Config;
+use crate::full_links::FullLinks;
 use crate::heirs::{Heirs, Standby};
 use crate::paths::{Paths, blame_time};
 use protocol::message::cut::Cut;
@@ -57,6 +58,7 @@ pub struct PartitionAssignment {
     /// No partition has moved since.
     pub moved_at: Epoch,
     pub paths: Paths,
+    pub full_links: FullLinks,
     heirs: Heirs,
     /// Some checker has lately been behind with its own work.
     is_crowded_until: Time,
@@ -108,6 +110,7 @@ impl PartitionAssignment {
             first_epoch,
             moved_at: topology.generation.first_epoch(),
             paths,
+            full_links: FullLinks::default(),
             heirs: Heirs::default(),
             is_crowded_until: Time::ZERO,
             leaving: BTreeMap::new(),
@@ -189,6 +192,23 @@ impl PartitionAssignment {
         self.checkers.values_mut().filter(|it| now <= it.healthy_until).for_each(|it| it.patience = patience);
         let well = self.checkers.iter().filter(|(_, it)| now <= it.healthy_until && it.grace.is_zero());
         self.paths.review(well.map(|(node, _)| *node).collect(), topology, config, now, context);
+    }
+
+    /// Blames the checkers behind full links. In a crowd, the queue may be a checker's own.
+    pub fn review_links(
+        &mut self,
+        has_commits: bool,
+        topology: &Topology,
+        config: &Config,
+        now: Time,
+        context: &mut Context,
+    ) {
+        let is_calm = now >= self.is_crowded_until && self.checkers.values().all(|it| it.grace.is_zero());
+        let well = self.checkers.iter().filter(|(_, it)| has_commits && is_calm && now <= it.healthy_until);
+        let well = Vec::from_iter(well.map(|(node, _)| *node));
+        for checker in self.full_links.review(&well, topology, now, context) {
+            self.paths.blame(checker, config, now);
+        }
     }
 
     /// Names the heirs, and tells them of their keys.

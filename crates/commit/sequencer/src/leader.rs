@@ -253,6 +253,10 @@ impl Leader {
         self.assignment.paths.hear_pong(from, is_behind, self.clock.now);
     }
 
+    pub fn hear_relayed_pong(&mut self, checker: NodeId, relay: NodeId) {
+        self.assignment.full_links.hear(checker, relay, self.clock.now);
+    }
+
     pub fn hear_pace(&mut self, from: NodeId, pace: Pace, context: &mut Context) {
         if self.proposed.topology.journals.contains_key(&pace.journal) {
             self.pacer.hear(pace, context.now);
@@ -467,6 +471,8 @@ impl Leader {
             self.assignment.excuse_the_healthy(&self.config, now);
         }
         self.assignment.review_paths(topology, &self.config, now, context);
+        let has_commits = self.covered_at.is_some_and(|at| now - at < timing::DOZE_AFTER);
+        self.assignment.review_links(has_commits, topology, &self.config, now, context);
         self.assignment.review_heirs(topology, &self.config, now, context);
         if let Some(missing) = self.roll_call.call(topology, self.term, context) {
             self.next_topology

@@ -19,6 +19,7 @@ mod config;
 mod continuity;
 mod delays;
 mod digests;
+mod full_links;
 mod heirs;
 mod history;
 mod leader;
@@ -374,6 +375,16 @@ impl Node for Sequencer {
         if let (Some(is_behind), Some(leader)) = (as_pong(&message), &mut self.leader) {
             leader.clock.advance(context.now);
             return leader.hear_pong(from, is_behind);
+        }
+        if let Message::Detour(Detour::Passed { from: checker, letter }) = &message
+            && !checker.is_visitor()
+            && let Some(Message::Detour(Detour::Pong)) = Detour::open(*checker, letter)
+        {
+            if let Some(leader) = &mut self.leader {
+                leader.clock.advance(context.now);
+                leader.hear_relayed_pong(*checker, from);
+            }
+            return;
         }
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {

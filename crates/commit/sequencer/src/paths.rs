@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A ping that takes this long is a *lapse*. It is more than a stall, and less than TCP's first repetition.
-const LAPSE: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
+pub const LAPSE: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
 /// One ping lapses again after this much more.
 const FURTHER_LAPSE: Duration = timing::FAILURE_TIMEOUT;
 /// The leader has no packets to spare, so among many peers each is pinged less often: by this much for each.
@@ -87,6 +87,10 @@ impl Paths {
     /// Takes over the last leader's blame, of which so much is `left`.
     pub fn go_on_blaming(&mut self, checker: NodeId, left: Duration) {
         self.paths.entry(checker).or_default().blamed_until = Time::ZERO + left;
+    }
+
+    pub fn blame(&mut self, checker: NodeId, config: &Config, now: Time) {
+        self.paths.entry(checker).or_default().blamed_until = now + blame_time(config);
     }
 
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool, now: Time) {
