@@ -100,7 +100,7 @@ With both changes, optimised, at 2,210 commits a second, in one run:
 | A load | 44, 6.6 |
 | A consumer | 41, 17.3 |
 
-## A load beside a few clients, which is not mended
+## A load beside a few clients
 
 On eight idle cores, a `COPY` of 46 MB took 32 to 66 s beside about 300 statements a second, where 0.4.1 took a second. That is what the least share gives.
 We took it that the usual time of an idle cluster is so short that any work makes it late. So the margin is now the time between two answers, up to 5 ms.
@@ -108,6 +108,20 @@ We took it that the usual time of an idle cluster is so short that any work make
 
 The next guess is untested. Two of those clients call `pg_sleep(0.1)`, so a window's mean swings by several times with no long work at all. The usual mean follows the calm windows, and one late window in 15 undoes the growth of the others.
 Lateness would then have to allow for the usual spread too. In the last of those runs, a commit of one row of 300 KB also waited 1.3 s, since a large commit's wait has no bound.
+
+**The cure was to tell few clients from a crowd.** The arithmetic showed two causes, and an allowance for the spread would have mended only one. That load is charged about 3 s. Even with no late window at all, a share that begins at a tenth of a core and grows by a twentieth pays that off only after 5.6 s.
+
+- A gateway says that its clients are *few* while they ask under 800 times a second for each of its threads, or usually have one statement under way for two threads at most. The second rule is for one client in a tight loop.
+- Beside few, the share begins at two cores and doubles, so that only lateness in half of all windows holds it down. It falls to a tenth of a core at once when a gateway speaks of a crowd.
+- Few clients are late only when eight more of them wait on average, or by 20 ms. That margin narrows smoothly to the crowd's as the rate rises to eight times that of few.
+- The rate is the highest of the last seconds, since a crowd that is held up asks less. Few clients that fall silent no longer count as late.
+
+| other options | why not |
+|---|---|
+| Learn the usual spread | A sale's windows are noisy too, so it would have lost protection. Not built |
+| Large steps beside few clients, as in 0.4.1 | Their longest waits would be those of 0.4.1 again. In one unoptimised run, reads waited 0.26 s at most beside jobs in the foreground, and 0.08 s beside small steps, whose jobs took 1.5 to 3.3 times as long |
+
+**Rests by rows now end at 1 s.** A record of the promises found that a count of 21,000 small rows, which takes 20 ms, used its whole allowance of 8 s while a load had the thread's share. Its test gave 9.7 s before, and 0.15 s with both changes.
 
 ## A pause at a payment provider
 

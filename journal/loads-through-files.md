@@ -112,10 +112,42 @@ Each figure is one run on 3 GB, in processor-seconds for a GB, with the stores o
 
 Compaction is what varies. It is niced, so on busy cores it probably outlasts an attachment's wait, and the files then miss the last level. The `DELETE` misses its aim by the one rewrite of the store that is described above.
 
-## A load still stalls commits
+## A load stalled commits
 
 All three replicas stop at an attachment. Beside other writers, a `COPY` of 46 MB held up commits of other tables for 3.7 s, and stores lagged in steps of 3 s, which is the wait for compaction.
 A store now waits only 0.1 s if a later epoch writes a user's row. Reads then waited 0.4 s at most, in place of 2.5. **But commits still stopped, for 6 s,** in one run of eight loads.
 
 Another run stayed under a second. In it level 0 reached 40 to 52 files four times, since files that do not wait land there, sixteen at a time. That is the likely cause. At 36 the engine counts as congested, no flush begins, and the next attachment waits for one.
 The builder should then ask its replicas whether they are congested before each commit, so that the load waits and not the stream. That guess was right, as the next section shows.
+
+## The load waits, and not the stream
+
+Each store logged what its attachments waited for, during the eight loads of 46 MB in `a_load_through_files_stops_no_other_statement`. Each column is one run of 384 attachments, unoptimized, on six cores of a host with a load of 90.
+
+| an attachment's wait for | mean, ms | longest | with a builder that waits for two replicas: mean | longest |
+|---|--:|--:|--:|--:|
+| Its flush | 44 | 220 | 56 | 247 |
+| A congested engine, which begins no flush | 31 | **3,059** | 47 | **10,077** |
+| Compaction to end, by choice | 26 | 104 | 24 | 109 |
+| The ingestion | 44 | 167 | 66 | 164 |
+| The test | fails, at 2.9 s | | holds | |
+
+So only congestion takes seconds. Beside writers a compaction is nearly always running, a wave's sixteen files then land in level 0, and two or three such waves reach its limit of 36.
+
+**A builder now asks before each attachment.** A store is *crowded* from 16 files in level 0 on. That many have always set off a compaction, so the wait ends by itself, and one more wave with its two flushes stays under 36.
+A store that has files on their way in gives no answer yet, which also makes several builders take turns.
+
+| option | verdict |
+|---|---|
+| Wait for two replicas of three | Built first, and measured above. The test held, but twice the third replica stood still for 8 to 10 s, and the loss of another would then have stopped its readers |
+| Wait while any replica is crowded | **Kept.** One that stays crowded for 30 s is passed over until it has had room again |
+| Let an attachment's flush ignore congestion | Not built. A restore's builders do not ask, and that refusal is all that bounds their level 0 |
+| Wait until no compaction runs | Not built. Beside writers that is seldom so |
+
+The wait for compaction by choice had a gap of its own. It ended early only for a later write of a user's row, which a store does not see once it has stopped looking ahead. It now also ends when a read has waited for 0.1 s. That is from reading, and a story forces it.
+
+**The price is that a load goes at the pace of the slowest compaction,** which is niced. On that overloaded host the eight loads took 9 to 41 s, against 4 to 14 before, and longer as the stores grew.
+
+**Small loads are rows again.** A load has at least 256 files, and so sixteen waves of about 0.45 s beside writers, however few its rows. As rows, the same 46 MB took 4 to 6 s there.
+So a sorted load that ends below 192 MiB is merged and committed as rows, each of which counts 256 bytes more. That size is where the files' fixed cost of about 20 processor-seconds equals what they save, and was computed and not searched for.
+The simulator's loads are too small to take this route, so one test of the session covers it. `a_large_load_through_files_stops_no_other_statement` keeps the files under test.
