@@ -340,6 +340,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A move to another partition restarted its waiter](a-move-to-another-partition-restarted-its-waiter.md)
 - [A moved row could not be told from a new one](a-moved-row-could-not-be-told-from-a-new-one.md)
 - [A moved row was inserted before it was deleted](a-moved-row-was-inserted-before-it-was-deleted.md)
+- [A moving range lost its row log](a-moving-range-lost-its-row-log.md)
 - [A moving row left index entries behind](a-moving-row-left-index-entries-behind.md)
 - [A moving row was still in its old partition](a-moving-row-was-still-in-its-old-partition.md)
 - [A name beyond ASCII stopped pg_dump](a-name-beyond-ascii-stopped-pg-dump.md)

@@ -248,6 +248,11 @@ impl Survey {
         }
     }
 
+    /// Whether some slot is still within the bounds of the row log.
+    pub fn has_live_slot(&self, topology: &Topology) -> bool {
+        topology.slots.values().any(|slot| slot.after >= self.row_log_overrun)
+    }
+
     /// Whether each replica of each range has just said that it has all that the slots need of it, and would after a crash.
     fn is_row_log_whole(&self, topology: &Topology) -> bool {
         topology.ranges.pieces().iter().all(|(keys, range)| {

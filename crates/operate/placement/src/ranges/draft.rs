@@ -28,6 +28,8 @@ pub struct Piece {
     pub safe: Vec<NodeId>,
     /// Those that are not safe only because they have yet to copy that log. They could be read from.
     pub unlogged: Vec<NodeId>,
+    /// A slot needs that log, and none of the safe replicas has it. They are safe for the rows alone.
+    pub lacks_log: bool,
     pub size_bytes: f64,
     pub middle: Option<Key>,
     /// Per second, over all replicas.
@@ -47,6 +49,12 @@ impl Piece {
 
     pub fn reads_each(&self) -> f64 {
         self.reads / self.future().count() as f64
+    }
+
+    /// Whether the replica on `node` may have the last copy of the row log, though it does not say so. It must then stay in
+    /// the range, since after a crash it would replay the end of that log only for the keys that are still its own.
+    pub fn may_need_log_of(&self, node: NodeId) -> bool {
+        self.lacks_log && !self.safe.contains(&node)
     }
 
     /// Nothing is being copied, and every replica is well.
@@ -278,7 +286,19 @@ impl<'a> Draft<'a> {
                 whole.samples.iter().filter(|(asked, _)| keys.contains(&asked.start)).cloned().collect();
             let (reads, size_bytes) = (samples.iter().map(|sample| sample.1).sum(), whole.size_bytes * share);
             let (spec, safe, unlogged) = (whole.spec.clone(), whole.safe.clone(), whole.unlogged.clone());
-            Piece { keys, spec, safe, unlogged, size_bytes, middle: None, reads, samples, is_new: true }
+            let lacks_log = whole.lacks_log;
+            Piece {
+                keys,
+                spec,
+                safe,
+                unlogged,
+                lacks_log,
+                size_bytes,
+                middle: None,
+                reads,
+                samples,
+                is_new: true,
+            }
         };
         let lower = part(lower_keys, lower_share);
         let mut upper = part(KeyRange { start: at, end: whole.keys.end.clone() }, 1.0 - lower_share);
@@ -359,6 +379,7 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
             spec: spec.clone(),
             safe,
             unlogged,
+            lacks_log: false,
             size_bytes,
             middle,
             reads,
@@ -394,6 +415,8 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
         // The rows' repair does not wait for a log that only a silent node has. That node stays until it is not needed.
         if piece.safe.iter().any(has_log) {
             piece.unlogged = piece.safe.extract_if(.., |node| !has_log(node)).collect();
+        } else {
+            piece.lacks_log = survey.has_live_slot(topology);
         }
     }
     pieces.iter_mut().for_each(|piece| piece.samples.sort_by(|left, right| left.0.cmp(&right.0)));

@@ -27,16 +27,22 @@ pub fn finish_copies(draft: &mut Draft, topology: &Topology, survey: &Survey) {
             // One under maintenance never counts as dead, and a repair cannot wait for as long as that may last.
             let holds_up_repair =
                 survey.is_away(join.node) && piece.spec.replicas.iter().any(|node| survey.is_dead(*node));
+            let keeper = join.replaces.filter(|leaver| piece.may_need_log_of(*leaver));
             if draft.replicas[&join.node].is_leaving || holds_up_repair {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });
+            } else if keeper.is_some_and(|keeper| !survey.is_dead(keeper)) {
+                // Until the joiner is a replica, the journals keep all that the keeper has yet to replay.
             } else if is_safe(&join.node) && join.replaces.is_none_or(may_replace)
                 || join.replaces.is_some_and(beats_the_dead)
             {
+                // The rows' repair waits no longer for a dead keeper, which stays as one more replica.
+                let machine = |node| draft.replicas[&node].machine;
+                let stays = keeper.is_some_and(|keeper| machine(keeper) != machine(join.node));
                 draft.edit(index, "copies_finished", |piece| {
                     piece.spec.joining.retain(|other| *other != join);
-                    piece.spec.replicas.retain(|node| Some(*node) != join.replaces);
+                    piece.spec.replicas.retain(|node| Some(*node) != join.replaces || stays);
                     piece.spec.replicas.push(join.node);
                 });
             }
@@ -78,7 +84,10 @@ fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Strand
             && draft.replicas[&join.node].machine != draft.replicas[&drained].machine
     };
     let is_optional = |join: &Join| join.replaces.is_none_or(|node| stays(&node) || can_wait(join, node));
-    if piece.spec.joining.is_empty() && sound.count() >= REPLICAS {
+    let has_enough = sound.count() >= REPLICAS;
+    if has_enough && piece.may_need_log_of(leaver) {
+        return Ok(());
+    } else if piece.spec.joining.is_empty() && has_enough {
         draft.edit(index, "replicas_dropped", |piece| piece.spec.replicas.retain(|node| *node != leaver));
     } else if let Some(optional) = piece.spec.joining.iter().copied().find(is_optional) {
         draft.edit(index, "copies_abandoned", |piece| piece.spec.joining.retain(|join| *join != optional));

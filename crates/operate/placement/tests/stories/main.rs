@@ -219,6 +219,30 @@ fn a_replica_stays_until_its_heir_has_the_row_log() {
 }
 
 #[test]
+fn silent_replicas_stay_in_their_range_while_no_other_has_the_row_log() {
+    let mut fleet = selling(9, 0, GB);
+    let (keys, range) = fleet.topology().ranges.pieces().last().unwrap().clone();
+    let (old, (id, state)) = (range.replicas, Default::default());
+    let slot = protocol::Slot { id, after: fleet.epoch(), scope: None, state };
+    fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot.clone()));
+    fleet.unlogged = fleet.topology().nodes_in(Role::Storage).filter(|node| !old.contains(node)).collect();
+    fleet.edit(|topology| old.iter().for_each(|node| topology.drain(*node)));
+    fleet.run(60);
+    let replicas = |fleet: &Fleet| fleet.topology().ranges.get(&keys.start).1.replicas.clone();
+    fleet.silent = old.iter().map(|node| fleet.topology().nodes[node].machine.clone()).collect();
+    fleet.run(20);
+    assert_eq!(replicas(&fleet), old, "they may be back soon");
+    fleet.run(120);
+    let (kept, new): (Vec<_>, Vec<_>) = replicas(&fleet).into_iter().partition(|node| old.contains(node));
+    assert_eq!((kept, new.len()), (old.clone(), 3), "the rows are repaired all the same");
+    for is_slot_dropped in [false, true] {
+        fleet.edit(|topology| topology.slots.retain(|_, _| !is_slot_dropped));
+        fleet.run(30);
+        assert_eq!(replicas(&fleet).iter().any(|node| old.contains(node)), !is_slot_dropped);
+    }
+}
+
+#[test]
 fn a_slot_that_has_outrun_the_row_log_keeps_no_dead_node() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
