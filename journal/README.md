@@ -200,6 +200,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Indexes that compete](indexes-that-compete.md): a scan tries its indexes as it runs
 - [Pages in order](pages-in-order.md): stripes, merges and guesses in place of 256 scans
 - [Everyday queries that read too much](quadratic-queries.md): long lists, moving totals, unions, partitions and the catalog
+- [Free rooms, and catalogs that are amended](free-rooms-and-amended-catalogs.md): a search for overlaps that ends by itself, and a change of schema beside other databases
 - [Other spellings](other-spellings.md): casts of times, skip scans, outer joins and rankings
 - [Applications on eight cores](applications-on-eight-cores.md): eleven workloads beside PostgreSQL 18, and why most are behind
 - [Applications on 32 cores](applications-on-32-cores.md): the same beside the last release, each interface, and what is still behind

@@ -86,6 +86,8 @@ Timing each kind of statement showed that 200 `ALTER TABLE`s alone took a `DELET
 
 ## What is left
 
+[A later page](free-rooms-and-amended-catalogs.md) says what became of these.
+
 - `&&` on an exclusion constraint's range still reads all of a room's bookings. [A patch](patches/overlaps-by-index.patch) has the executor look up the last entry before the given range, and scan from there.
   It was not merged, for two reasons. `tests/stories/plans/free_rooms.story` caught it losing rows, with sums of 5,541 to 8,021 in place of 9,281, when a subquery ran again with another range. The likely cause is that a repeated scan is
   reused if its bounds are the same, and the range was not among them. And the planner, which does not know of the rule, chose a hash join over the whole table. The range belongs in `KeyBounds`, with an estimate.
