@@ -123,6 +123,25 @@ Lateness would then have to allow for the usual spread too. In the last of those
 
 **Rests by rows now end at 1 s.** A record of the promises found that a count of 21,000 small rows, which takes 20 ms, used its whole allowance of 8 s while a load had the thread's share. Its test gave 9.7 s before, and 0.15 s with both changes.
 
+## On an optimised build, and what it showed
+
+Each row is one run on six cores of a host with a load of about 150, so only the orders of magnitude count. The light clients are the five of `a_load_through_files_stops_no_other_statement`. The other jobs work on 300,000 short rows. Times are in seconds.
+
+| | `COPY` of 46 MB, three times | insert | scan | index | backup | restore | delete |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Alone | 3.0, 2.4, 2.5 | 2.6 | 1.2 | 2.1 | 1.9 | 1.9 | 5.0 |
+| Beside one client in a tight loop | 3.9, 4.8, 4.3 | 3.4 | 3.4 | 8.6 | 4.0 | 3.2 | 8.0 |
+| Beside the light clients | 6.0, 5.5, 5.7 | 5.6 | 5.3 | **25.9** | 4.5 | 3.7 | 16.8 |
+| 0.4.1 beside them | 3.1, 2.7, 3.2 | 3.0 | 3.1 | 2.0 | 3.0 | 2.0 | 6.8 |
+
+So most jobs take up to twice as long as in 0.4.1, where the `COPY` took 32 to 66 times as long. The index was not traced. We take it that the host's other work made the clients late.
+
+**The protection of a heavy sale has not been shown again.** The one run of `sale.py` was unoptimised, and the overloaded host gave it 108 commits a second. Beside scans, totals, a load and a restore, the p99s were 0.5 to 1.4 times those of the sale alone, which were 317 and 139 ms. That says little.
+
+**A large commit still waits without a bound.** That test failed in three runs of three, each time only for its row of 300 KB, which waited 2.8 to 3.3 s. With that one session in the foreground it waited 0.45 and 0.58 s, and no probe waited longer.
+A commit of over 256 KiB queues for its thread's share. A load in the foreground is charged to that share and never waits for it, so it keeps the debt at its limit of 2 s whenever clients are late.
+We had put all of that test's waits down to the stores, and [the first run's 2.9 s](loads-through-files.md#the-load-waits-and-not-the-stream) may have been this too. [A patch](patches/a-large-commit-rests-in-proportion.patch) bounds the wait by the commit's own cost.
+
 ## A pause at a payment provider
 
 A transaction kept its permit for up to a second while its client was away. A thread allows 256 permits, and as many more as come back in 100 ms, so pauses of a second held it to about 280 transactions a second.

@@ -151,3 +151,6 @@ The wait for compaction by choice had a gap of its own. It ended early only for 
 **Small loads are rows again.** A load has at least 256 files, and so sixteen waves of about 0.45 s beside writers, however few its rows. As rows, the same 46 MB took 4 to 6 s there.
 So a sorted load that ends below 192 MiB is merged and committed as rows, each of which counts 256 bytes more. That size is where the files' fixed cost of about 20 processor-seconds equals what they save, and was computed and not searched for.
 The simulator's loads are too small to take this route, so one test of the session covers it. `a_large_load_through_files_stops_no_other_statement` keeps the files under test.
+
+**What has not been measured.** That larger test has no verdict yet. Both of its runs were cut off after four minutes, on a host with a load of 60 to 160, where its loads took 6 to 93 s each. Its row of 300 KB may well meet [the large commit's wait](checkouts-come-first.md#on-an-optimised-build-and-what-it-showed).
+The costs for a GB above are from before builders waited. Of the simulator's `loads`, only the eight seeds from 930000110 ran on this code, and passed. Seed 930000116 had once made no progress on an earlier commit, and that was not traced.

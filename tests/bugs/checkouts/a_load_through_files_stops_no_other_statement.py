@@ -1,5 +1,9 @@
-"""S5: While storage takes in the sorted files of a COPY of 46 MB, reads and commits of other tables wait for seconds, with no fault.
+"""S5: On busy machines, a commit of 300 KB waits about 3 s beside a COPY whose priority is `foreground`.
 
+Seen on 9d1eb823, on an overloaded host. Such a commit counts as long work, and waits without a bound behind what the load has been charged
+(`pay_for_commit` in crates/commit/transaction/src/commit/lanes.rs). See journal/patches/a-large-commit-rests-in-proportion.patch.
+
+The test was written for another cause, which is mended: while storage took in the load's sorted files, all reads and commits waited for seconds.
 Seen on 4b4d3a08, on eight idle cores: 2.5 s for a read and 3.7 s for a commit, where 0.4.1 has 0.1 s. It needs other writes that the stores cannot
 look ahead of, such as a row of 300 KB or a TRUNCATE. The load here has `statement_priority = foreground`, to be short. By default it takes a minute,
 and the same shows under more load, as in `tests/promises/check copies`.
@@ -8,6 +12,7 @@ Cause: all three replicas stop at an attachment's epoch until they have flushed,
 
 Promises: B6, D36.
 """
+# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 import base64
 
