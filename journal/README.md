@@ -65,7 +65,8 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Marks under locks](marks-under-locks.md): how the next holder sees what was done under `FOR SHARE`, or with a new child
 - [Testing the locks of parents and deltas](testing-parents-and-deltas.md): what held under stress, and the cycles of waits that did not
 - [The hold of a seat](the-hold-of-a-seat.md): hop by hop and timer by timer, beside its floor
-- [The collapse at the checkers](the-collapse-at-the-checkers.md): a flight to a worse machine, queues that fed themselves, and relays that left the routers
+- [The collapse at the checkers](the-collapse-at-the-checkers.md): a flight to a worse machine, queues that fed themselves, the way back after a stall, and relays that left the routers
+- [A checker behind a full link](a-checker-behind-a-full-link.md): a second ping, which goes the gateways' way
 - [Half the tick](half-the-tick.md): most of its gain was an error of the model, and a tick of 3.6 ms gains 3% for about as many packets as one of 5
 - [The least busy journal](the-least-busy-journal.md): journals report their delay, and a thread keeps one alternative in view
 - [Recovering uncovered entries](recovering-uncovered-entries.md): why a commit needs no second sync, with the rule, its argument and a planted bug for each condition

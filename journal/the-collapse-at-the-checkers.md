@@ -1,8 +1,9 @@
 # The collapse at the checkers
 
 **The problem.** On [99 machines on a bad day](where-the-time-goes.md), a sale of 140,000 commits a second had a median of 90 ms for ten seconds, and then of seconds for over a minute.
-**The decision.** No partition moves to a machine that is calm only for the moment. A waiter costs its checker less, and counts for more when the bounds are drawn.
-**The number.** Over that day's record of withheld time, partitions move 1.7 times a minute in place of 3.1. **The next run collapsed again, for another reason,** which has [its own cure](#the-second-collapse).
+The next run [collapsed again](#the-second-collapse), after a stall of storage.
+**The decision.** No partition moves to a machine that is calm only for the moment. A checker keeps its turns short, and its partitions in a crowd. While it is behind it asks for no previews, and gateways send it less. `plan` gives it half the load.
+**The number.** In the simulator, with the busiest checker 71% full, the p99 is [back within 100 ms](#recovering) 0.5, 2 and 4 s after stalls of 0.5, 1 and 2 s. The figures for these cures are all simulated.
 
 ## What happened
 
@@ -42,7 +43,7 @@ It does say when it is behind with its own work, but that excuses it only if a r
 There are two cures.
 
 - **Short turns.** Gateways' requests wait in order, and a turn takes about 10 ms of them. The stream, pings and renewals go first.
-- **Patience.** While any checker is behind with its own work, a silent one keeps its partitions for a second more, and none flees. So a checker that dies in a crowd is replaced a second later.
+- **Patience.** While any checker is behind with its own work, a silent one keeps its partitions for longer, and none flees. So a checker that dies in a crowd is replaced later.
 
 These are commits a second of 138,000 offered, with the number of new generations in brackets. Each is one run of `contention --ordinary-role --checkers 4 --placement --clients 400000 --seconds 10 --message-micros M --storage-stall-millis S`, with the model below.
 
@@ -60,12 +61,71 @@ Some transactions also fail as too old, since their snapshots outlast the checke
 
 **The model matters.** It used to charge a request's whole cost on its arrival, which no bound on a turn can put off. Short turns then cured one collapse of four. It now charges a fifth of that on arrival and the rest with the answers, which is a guess.
 
-What is left, in order:
+**That table shows less than we thought.** Its warm-up ran at the whole rate before any bounds were drawn. With 2.3 µs and no stall at all, the sale had collapsed before the measuring began. So it shows how a collapsed sale fares, and not what a stall does.
 
-1. Room. At 150,000 a second the checkers should be under half full, so the layout needs more partitions. The busiest in that run had few waits for rows, so counting a wait four times may be too much.
-2. Only first lock requests wait for a checker's permit. Checks do not, so nothing bounds those in flight.
-3. In the simulator placement redrew the bounds in the middle of the crowd, just before the churn began. A rule against that could not be tried, since simulated checkers report no processor time.
-4. On the real machines the stream was also held up in the checkers' switch, which the simulator does not model.
+Two things were changed when the cures were merged. A turn also takes a sixteenth of all that wait, or turns that are long for another reason would take ever fewer. And patience lasts half a second, since a whole one broke the promise that commits resume within a second.
+
+## Room
+
+With 24 partitions the checkers were 60 to 74% full at 147,000 a second. About 15 points of that do not depend on the load. So `plan` now gives a partition 3,125 commits a second, which we reckon fills it to 45% at most.
+For 150,000 that is 48 partitions, on eight machines of 8 cores in place of five.
+
+## Recovering
+
+The warm-up now has 40% of the rate, and the report has a line for each second. With short turns alone, a stall of a second left the hot event's checker full, and the others half idle.
+Its seats had queues. Each waiter costs previews, news and further requests, those keep the round trip long, and a long round trip keeps the queues. Only new bounds ended that, and in some runs they made it worse.
+
+| change | why |
+|---|---|
+| *No previews* while a checker is behind, and holders are told a quarter as often that they are awaited | Previews and the requests for them are over a quarter of what a hot checker sends. They save a waiter one hop, which is less than the backlog costs it |
+| *A narrow window.* Congestion cuts a thread's eight least permits too, down to one | In the real cluster about 128 threads have eight each, which is some 100 ms of a checker's work |
+| *Paced pings,* one in 50 ms while the window is cut back | A request that waits for its row keeps its permit for that long. Pings were a fifth of the hot checker's messages |
+| *Trusted bounds.* In a crowd, bounds that carried the load in the last 10 s move only to take 70% off the busiest | A move in a crowd voided attempts, and then filled two checkers in place of one |
+| A ping when a request has been unread for 25 ms | Only a full window asked whether its checker was behind. A real thread sends each checker 60 first lock requests a second, so we reckon that its window never filled at the 53 ms of the collapse |
+| A permit for the checks of a transaction that has locked nothing | Inserts and deltas had none |
+
+Each row below is one run of `contention --ordinary-role --checkers 4 --placement --clients 200000 --all-threads 20 --message-micros 1.6 --storage-stall-millis 1000`, with changes switched off in one experimental build. All have short turns.
+The sale makes 142,000 commits a second, and fills the busiest checker to 71%. The times are from the stall's end to the first second whose arrivals have a p99 within 100 ms.
+
+| | with only this, s | with all but this, s |
+|---|--:|--:|
+| None of them | 5 | |
+| No previews | **2** | 5 |
+| A narrow window | 6 | 2 |
+| Paced pings | 5 | 3 |
+| Trusted bounds | **over 8** | 2 |
+| All of them | 2 | |
+
+**Dropping the previews is most of the gain,** and the model flatters it, since it charges a preview as much as a check. Without any change, commits stayed at 114,000 to 128,000 for three seconds, and two redrawings of the bounds ended that. With all, none of those seconds had under 140,000.
+
+**Trusted bounds are harmful by themselves,** and gain nothing beside the others here. They are kept for an earlier pair of runs with 1.7 µs and four threads, in which new bounds in the crowd spread it to a second checker and then to all. That is weak evidence.
+The narrow window likewise showed its worth only with four threads. There, with fixed bounds, it turned a standing p99 of 2.4 s into one of 0.3 s and falling.
+
+The last two changes do nothing for this sale, whose crowd fills every window at once. The ping has only a unit test. The permit has a simulated one: beside a thousand inserting clients, a lock takes 6.5 ms in place of 107, for 3% fewer inserts.
+
+With all changes:
+
+| busiest checker | stall, s | back after, s | errors |
+|---|--:|--:|---|
+| 71% | 0.5 | 0.5 | none |
+| 71% | 1 | 2 | none |
+| 71% | 2 | 4 | 1,863 simulated requests got 40001 during the stall, and were repeated |
+| 76% | 1 | 3 | none |
+| About 55%, on a bad day, with previews still on | 1 | 1, and 2 without the changes | none |
+
+### What did not help
+
+- **Cutting the thread's own limiter** when any checker is behind. The hot checker stayed full, and others' transactions were refused as overloaded.
+- **A wide window,** of 64 and all that came back in 100 ms. Queues for seats grew without end, and commits fell to 95,000.
+- **Calling a checker behind only from turns of 8 ms,** with a gentler cut. It drained more slowly.
+- **Speculating although held back.** It made no difference.
+- **[Permits that rest](patches/resting-permits.patch),** so that a window can be narrower than one. With 32 threads that recovered in 3 s, but dropping the previews took 1, and together they did no better.
+
+### What is left
+
+1. A backlog takes at least its stall's length, times the load over the room that is left. That is 11 s for a stall of 2 s at 85%. Refusing would not shorten it, since clients come straight back. So only room keeps that case within 5 s, and we did not run it.
+2. Each thread may always have one first request at each checker. Far more than 128 writers' threads are a crowd even so.
+3. On the real machines the stream was also held up in the checkers' switch, which the simulator does not model. Nor does it have storage that is short of time.
 
 ## How eager to move
 
