@@ -69,3 +69,26 @@ On real machines the rehearsal then passed with 108 GB: generating took 145 s, h
 
 1. **Does the script pass with [tiers](hot-and-cold-machines.md)?** They have never met a real `generate`, or full disks. The smallest cluster that can tell has three cold trios, each as full as at 3 TB, and one hot trio.
 2. **What does the sale make over 3 TB, and how long do loading, healing and checking take?** The disks alone need 129 cold machines.
+
+## The rehearsals with tiers
+
+Each had nine cold machines of four cores with 17 GB each, and three hot ones. That is 179 million orders, or a fourteenth of the trial.
+
+**The first passed, but its first sale collapsed.** Generating took 156 s, healing 137 s from the kill, the audit 84 s and `verify` 189 s. At 8,000 commits a second the first sale had a median of 4.8 s, and the third held 100 ms through the loss of a machine.
+The edge between the tiers had crept on by one id every 12 s, and each step cut and moved 256 ranges, until there were 2,885. A range that moves away leaves a tombstone, RocksDB's estimate gives that about 700 bytes, and placement took those for a new small table. A store now looks for a row before it names a table.
+Our first guess was that the estimate counts a whole block for keys between two tables. A test with RocksDB showed that it does not.
+
+The second rehearsal ran two clusters side by side, with one store on each cold machine and with two. Their edges stood still.
+
+| stores on a cold machine | 8,000 offered: commits/s, worst p99 | 11,500 | with old orders opened, 8,000 | 11,500 |
+|---|---|---|---|---|
+| One | 254, 6.4 s | 1,926, 4.8 s | 7,858, 233 ms | 11,191, 2.7 s |
+| Two | 7,969, 284 ms | 11,389, 1.4 s | 7,948, 130 ms | 11,368, 252 ms |
+
+The rows do not compare well. With two stores the index of orders had gone to the hot tier during a pause in its growth, and with one it went there during the sale. At full size it would not fit. The rehearsal showed three more faults:
+
+- **A fan's list has 85 rows, and a short scan has 64.** Long scans got one slice in each turn of a store. A busy store has about ten turns a second, so lists queued for seconds, and gateways asked all three replicas for each.
+- **A turn took 1,024 reads, whatever their rows.** That is over 100 ms of lists, and the stream gets only 16 KB between two turns. So stores fell behind, and writes were held back.
+- **Growth was measured over ten seconds,** and a load pauses for longer.
+
+Long scans now get as many rows as the turn's short scans took, a turn ends after 2,048 rows, and growth is also measured over a minute. `plan` gives a cold host a store for every two cores.
