@@ -92,3 +92,6 @@ The rows do not compare well. With two stores the index of orders had gone to th
 - **Growth was measured over ten seconds,** and a load pauses for longer.
 
 Long scans now get as many rows as the turn's short scans took, a turn ends after 2,048 rows, and growth is also measured over a minute. `plan` gives a cold host a store for every two cores.
+
+A third rehearsal had those changes, two stores on each cold machine, and the index on the cold tier. It did not collapse: 4,993 commits a second had a worst p99 of 90 ms, 7,991 had 152, and 11,492 had 343.
+One of its stores fell behind during the load, and 16 GB were copied again over two minutes. We took that for a price, and it was a warning. [The trial itself](the-sale-over-three-terabytes.md) has its own page.
