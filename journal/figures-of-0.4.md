@@ -95,3 +95,50 @@ Two fifths are in the kernel, mostly for sending the answers. The rest is spread
 | Limits | An idle connection took 23 KB, and a row's lock 350 bytes | Measured again by `gateway_allocated_bytes`: 15.7 KB for each of 3,000 connections without TLS, and 420 bytes for each of 300,000 rows under `FOR UPDATE` |
 | Limits | A gateway's resident memory included about 50 MB of code | Not measured again |
 | Pauses | A starved checker made commits slow for 0.3 to 0.9 s | [Heirs](heirs.md) have the runs of 0.5 |
+
+## Many machines
+
+**The target is missed.** It is 150,000 commits and 1.5 million reads a second of `peak`, with every p99 within 100 ms.
+The cluster has 48 journals and 300 subscribers. Every journal replica pauses for 1% of the time, and one subscriber is frozen.
+
+    ledgerline bench peak --rate RATE --seconds 120 --warm-up 20 --connections 4000 --pool lifo --buyers N --steer GATEWAYS --part I/PARTS URL
+
+**69,134 commits and 720,010 reads a second held, with a worst p99 of 98.5 ms.** Those are the medians of three runs in a row on 60 machines, of which the third was over the limit.
+
+Each row is one run of 120 s, with TLS, 30 million accounts and an ordinary role. The builds are unpatched, and ran with `--pin --gateway-cache 0`, and on 99 machines with `--beat 0` too.
+The machines are virtual and were not picked, and the cores include the load generators. Every acknowledged order was found, and every audit was clean.
+
+| machines, cores | build | offered | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 |
+|---|---|--:|--:|--:|---|--:|--:|
+| 36, 288 | fb4e1496 | 40,000 | [39,339](results/36-40000.json) | 399,614 | 29 / 67.5 | 47 | 31 |
+| 60, 480 | fb4e1496 | 72,000 | [69,134](results/60-held-1.json) | 720,163 | 38 / 93.4 | 79 | 45 |
+| | | | [69,030](results/60-held-2.json) | 720,010 | 40 / 98.5 | 84 | 44 |
+| | | | [69,470](results/60-held-3.json) | 718,617 | 35 / **108.8** | **111** | **133** |
+| 99, 792 | 7ac28c7e | 107,000 | [101,097](results/99-107000-1.json) | 1,070,128 | 38 / **117.8** | **163** | 35 |
+| | | | [100,888](results/99-107000-2.json) | 1,070,491 | 39 / 96.6 | **103** | 36 |
+| | | 132,000 | [121,983](results/99-132000.json) | 1,320,333 | 44 / **108.8** | **111** | 44 |
+| | 58fb45a3 | 165,000 | [149,880](results/99-165000.json) | 1,650,385 | 44 / **156.8** | **244** | **234** |
+
+That is 137 commits a second for each core on 36 machines, in a single run, and 144 on 60. On 99 no run of 120 s held, and 127 came nearest.
+In the last two rows, 181 and 325 draws met a sold-out event and [were made again](../docs/benchmark.md). In the others none did.
+
+**Faults.** Through losses of power, a cut and the death of the sequencer's leader, on 60 and 99 machines, the recorder found no promise broken, and its longest gap was 0.66 s.
+**The p99 was not back within 5 s.** It was mostly 100 to 125 ms from 23 to 60 s after a storage machine lost power, and beside the recorder it was over the limit between the faults too.
+
+**The rush** sold exactly 50,000 seats each time. The p99 of a fan's answer was [54 ms](results/36-rush.json) on 36 machines and [67 ms](results/99-rush.json) on 99. On 60, while a logical consumer was catching up, it was [**405 ms**](results/60-rush.json).
+
+[The journal](the-full-attempt.md) has every round, the failed ones too. [Earlier runs](the-wide-run.md) divide the p99 among its causes.
+
+## Processor time in a wide cluster
+
+These are µs for one commit of `peak` and its ten reads. They are from [many machines](#many-machines) with 48 journals and 300 subscribers, as `benchmarks/fleet/report.py` gives them.
+The total includes the load generators and the machines' network tunnels.
+
+| | gateways | storage | switches | journals | routers | checkers | sequencer | total |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| At 18,800 commits a second, on [49 machines and an earlier build](the-wide-run.md) | 1,980 | 1,720 | 890 | 720 | 140 | 130 | 60 | 8,830 |
+| At 50,000 there, with p99 over the limit | 1,170 | 750 | 340 | 230 | 70 | 80 | 20 | 4,010 |
+| At 69,100, on 60 machines | 800 | 460 | 260 | 170 | 40 | 75 | 20 | 3,070 |
+
+Much of that is a fixed cost of waking so many processes, which kept about 125 of the 49 machines' cores busy at any rate under load. Each further commit cost about 1,520 µs. **So do not run more journals or storage processes than you need.**
+[What a commit costs](../docs/budget.md) has the figures for one machine.

@@ -86,8 +86,8 @@ Each run sold exactly 50,000 seats.
 
 | machines | p99 of a fan's yes or no, ms | of commits alone |
 |---|--:|--:|
-| [36](../benchmarks/results/36-rush.json) | 53.8 | 83 |
-| [60](../benchmarks/results/60-rush.json) | **404.5** | 456 |
-| [99](../benchmarks/results/99-rush.json) | 67.2 | 112 |
+| [36](results/36-rush.json) | 53.8 | 83 |
+| [60](results/60-rush.json) | **404.5** | 456 |
+| [99](results/99-rush.json) | 67.2 | 112 |
 
 On 60 machines the recorder's consumer was still catching up from run 13. The rush was not repeated there, so that cause is a guess.

@@ -97,3 +97,17 @@ The rehearsals had one hot trio at 11,500 a second, which is under half of a tri
 ## The question for a last, small run
 
 What does the release itself hold for three runs in a row? The borrowed time that is left pays for 32 machines. Their stock also comes as files, so they show whether that alone makes stores dear.
+
+[The results](../docs/results.md#many-machines) have the answer: 29,541 commits a second, with worst p99s of 98, 108 and 83 ms. The rounds of 8 s before them had these:
+
+| offered | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 |
+|--:|--:|--:|---|--:|--:|
+| 12,000 | 11,826 | 119,585 | 29 / 59 | 29 | 44 |
+| 20,000 | 19,858 | 199,594 | 32 / 83 | 50 | 53 |
+| 27,000 | 26,759 | 266,666 | 30 / 85 | 69 | 71 |
+| 35,000 | 34,655 | 356,840 | 27 / 59 | 49 | 225 |
+
+Its six storage machines carried 5,000 commits a second each, at 660 µs for a commit. The hot machines over 3 TB were full at about 3,000 each. So stock from files is not dear by itself, and the first sale after it was sound. That leaves the other suspects.
+**This is no gain on 0.4.0,** which held 137 commits a second for each core on 36 machines, with settings made by hand, where this is 115. The days differ, and we did not run both.
+
+In the run with faults, the storage machine's data was not on the disk that loses unsynced writes, and it never came back. Its loss cost nothing visible for 30 s. Then the rebuilding began on five machines that were already 80% busy, and reads waited for up to 3.4 s. So copies for a repair do not yield enough to a sale.

@@ -15,9 +15,9 @@ The build was 4b4d3a08 with a fresh profile and [settings that change while it r
 
 | offered | seconds | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 | echo p50 / p99 | withheld: median, worst host |
 |--:|--:|--:|--:|---|--:|--:|---|---|
-| [110,000](../benchmarks/results/99-bad-day-110000.json) | 25 | 99,791 | 1,102,186 | 61 / 214 | 237 | 324 | 4.7 / 40 | 14%, 63% |
+| [110,000](results/99-bad-day-110000.json) | 25 | 99,791 | 1,102,186 | 61 / 214 | 237 | 324 | 4.7 / 40 | 14%, 63% |
 | 165,000 | 25 | 137,375 | 1,606,652 | 92 / 589 | 722 | 2,376 | 4.7 / 37 | 11%, 65% |
-| [140,000](../benchmarks/results/99-bad-day-collapse.json), settings in turn | 120 | 114,437 | 1,374,972 | 2,109 / 11,305 | 11,633 | 10,158 | 5.1 / 47 | 12%, 70% |
+| [140,000](results/99-bad-day-collapse.json), settings in turn | 120 | 114,437 | 1,374,972 | 2,109 / 11,305 | 11,633 | 10,158 | 5.1 / 47 | 12%, 70% |
 
 All 22.9 million acknowledged commits were found. There was no audit. In the last row 2.6 million requests timed out, and the stock ran low.
 
@@ -107,17 +107,17 @@ The rest was as in the first run, and it took 438 core-hours. Each row is one ro
 
 | offered | seconds | commits/s | reads/s | commit p50 / p99, ms | refusal p99 | read p99 | echo p50 / p99 | withheld: median, worst host |
 |--:|--:|--:|--:|---|--:|--:|---|---|
-| [80,000](../benchmarks/results/124-80000.json) | 12 | 75,403 | 799,806 | 51 / 121 | 108 | 103 | 4.0 / 31 | 16%, 52% |
+| [80,000](results/124-80000.json) | 12 | 75,403 | 799,806 | 51 / 121 | 108 | 103 | 4.0 / 31 | 16%, 52% |
 | 120,000 | 12 | 109,668 | 1,199,607 | 57 / 150 | 158 | 117 | 3.9 / 33 | 14%, 49% |
-| [165,000](../benchmarks/results/124-165000.json) | 12 | 142,047 | 1,652,655 | 72 / 265 | 343 | 147 | 3.9 / 29 | 12%, 53% |
+| [165,000](results/124-165000.json) | 12 | 142,047 | 1,652,655 | 72 / 265 | 343 | 147 | 3.9 / 29 | 12%, 53% |
 | 50,000, with 20 buyers | 12 | 48,426 | 499,103 | 38 / 116 | 93 | 77 | 3.8 / 36 | 16%, 61% |
 | 80,000, with 20 buyers | 12 | 75,676 | 799,496 | 45 / 144 | 127 | 93 | 3.9 / 33 | 16%, 62% |
-| [175,000](../benchmarks/results/124-collapse.json) | 120 | 82,256 | 1,748,814 | 10,035 / 20,070 | 17,121 | 338 | 4.6 / 40 | 12%, 52% |
-| [110,000, with faults and the recorder](../benchmarks/results/124-faults-110000.json) | 90 | 39,937 | 1,099,968 | 10,035 / 20,070 | 18,514 | 239 | 4.8 / 51 | 15%, 65% |
+| [175,000](results/124-collapse.json) | 120 | 82,256 | 1,748,814 | 10,035 / 20,070 | 17,121 | 338 | 4.6 / 40 | 12%, 52% |
+| [110,000, with faults and the recorder](results/124-faults-110000.json) | 90 | 39,937 | 1,099,968 | 10,035 / 20,070 | 18,514 | 239 | 4.8 / 51 | 15%, 65% |
 | 60,000, with a slot, and one part missing | 10 | 57,402 | 600,088 | 53 / 145 | 119 | 120 | 3.8 / 37 | 13%, 60% |
-| [30,000, with 20 buyers, faults and the recorder](../benchmarks/results/124-faults-30000.json) | 65 | 29,334 | 300,058 | 46 / 131 | 108 | 90 | 4.2 / 38 | 16%, 64% |
+| [30,000, with 20 buyers, faults and the recorder](results/124-faults-30000.json) | 65 | 29,334 | 300,058 | 46 / 131 | 108 | 90 | 4.2 / 38 | 16%, 64% |
 | da644a2b, 50,000 | 12 | 45,786 | 500,159 | 127 / 298 | 264 | 101 | 4.4 / 85 | 17%, 68% |
-| [da644a2b, 80,000](../benchmarks/results/124-da644a2b.json) | 12 | 70,216 | 799,220 | 130 / 306 | 325 | 88 | 4.6 / 79 | 15%, 67% |
+| [da644a2b, 80,000](results/124-da644a2b.json) | 12 | 70,216 | 799,220 | 130 / 306 | 325 | 88 | 4.6 / 79 | 15%, 67% |
 | da644a2b, 120,000 | 12 | 101,034 | 1,199,990 | 141 / 341 | 392 | 104 | 4.6 / 74 | 14%, 64% |
 
 Every acknowledged commit was found. The audit of 24.2 million orders was clean, and all 547 ranges agreed. Both came before the last row of the new build.
@@ -164,4 +164,4 @@ At 30,000 a second a storage machine lost power, a checkers' machine was cut off
 The worst seconds after the three had p99s of 865, 430 and 138 ms. Recovery within 5 s cannot be judged, since over half of all seconds were above 100 ms.
 **At 110,000 the recorder gave no verdict** within its 200 s, probably because its consumer had minutes of the sale to read.
 
-[The rush](../benchmarks/results/124-rush.json) sold exactly 50,000 seats while a consumer caught up. **The p99 of a fan's answer was 440 ms.** We ran it without `--steer`, so hosts that withheld 60% had their full share. The echo took 2.7 ms, and 27 at the p99. The consumer read 9 MB a second, and had not caught up by the end.
+[The rush](results/124-rush.json) sold exactly 50,000 seats while a consumer caught up. **The p99 of a fan's answer was 440 ms.** We ran it without `--steer`, so hosts that withheld 60% had their full share. The echo took 2.7 ms, and 27 at the p99. The consumer read 9 MB a second, and had not caught up by the end.
