@@ -2,11 +2,10 @@
 
 Seen on 356d5060. Under the load of `tests/promises/check tiers` they were 13,000, an emptied store was not healthy for four minutes, and `scale` did not end. Nothing was lost.
 Cause: a table goes to the hot tier ten rounds after it got its rows, so the edge between the tiers moves in every round. Each move cuts all 256 buckets again
-(`sort` in crates/operate/placement/src/ranges/tiers.rs), and each piece is then copied by itself. A possible fix is to keep the edges until the last ones' ranges have moved.
+(`sort` in crates/operate/placement/src/ranges/tiers.rs), and each piece is then copied by itself. No table now becomes hot while earlier ones are on their way.
 
 Promises: D429.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from _machines import *
 
