@@ -4,6 +4,7 @@ SELECT count(*), sum(id), sum(length(image)), count(DISTINCT left(image, 1)) FRO
 SELECT id, left(image, 3) FROM scans WHERE gate = 9;
 SELECT count(*) FROM scans WHERE gate = 3;
 INSERT INTO doors VALUES (1, 404) RETURNING *;
+INSERT INTO venues VALUES ('NO ') RETURNING *;
 INSERT INTO prices VALUES (30);
 INSERT INTO prices VALUES (80) RETURNING *;
 INSERT INTO alerts VALUES ('Molde', 'jazz:A') RETURNING *;
