@@ -25,6 +25,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Earlier figures](earlier-figures.md): every published run of 0.2 and 0.3
 - [The figures of 0.4](figures-of-0.4.md): what its manual gave for one machine
 - [Earlier checks](earlier-checks.md): what the recorders, the simulator and the fuzzers found up to e0bd83f0
+- [The recorder's first runs](the-recorders-first-runs.md): runs 1 to 169, with each breach
 - [The release of 0.4](the-release-of-0.4.md): its recordings, the last runs of the suite, and what was left out
 - [The release of 0.4.1](the-release-of-0.4.1.md): its last checks, and each run that failed
 - [The last check of 0.4.1](the-last-check-of-0.4.1.md): which promises held under faults, and which did not
@@ -76,6 +77,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Built, and not yet merged](built-and-not-merged.md): the patches that wait, if any do
 - [Testing the new commit path](testing-the-new-commit-path.md): what an independent reader found in passes, head starts, groups and files, and records under faults
 - [Checking every new promise](checking-every-new-promise.md): the recorder's new clients, eight mutants that survived, and a load that stops other commits
+- [The last records of 0.5](the-last-records-of-0.5.md): reads that pacing held for eight seconds, a slot that a crash took, and the runs on the release
 - [A record with faults](a-record-with-faults-for-0.5.md): runs under faults, a stalled sync that needed an operator, and a replica that vouched for two images
 
 ## The fixes since 0.3

@@ -82,7 +82,7 @@ They also missed the wrong answers that tests of pairs of features found beside 
 | 48 journals and 300 subscribers | 8710be1a | **Broke B10, B12, D35, D36 and D39.** Two gaps were 1.01 and 1.31 s, and four statements timed out as the load began |
 | Faults beside backups, imports and loads | 8710be1a | **Broke B6, D6, D27, D36, D39, D52 and D78.** Reads took up to 8.2 s, which breaks promise 3, and a gap 4.2 s. Two imports did not finish in time |
 
-[The results](../tests/promises/RESULTS.md) have each breach, four more runs on three cores, of which one failed, and the courses that were not run.
+[The results](the-recorders-first-runs.md) have each breach, four more runs on three cores, of which one failed, and the courses that were not run.
 
 ### After the first redesigns of 0.4
 
@@ -96,7 +96,7 @@ They also missed the wrong answers that tests of pairs of features found beside 
 | Faults beside backups, imports and loads | **Broke B6, D6 and D9.** A replaced machine's storage did not catch up while the load lasted. Reads took up to 10.5 s, and a gap 1.43 s |
 | 18 gateways on eight cores | **Broke B6, D6, D9, D11, D27, D36 and D40,** each by a delay or a 40001. It was overloaded before the first fault |
 
-[The results](../tests/promises/RESULTS.md) name the courses that were not run, and wrong answers of those commits that the recorder missed.
+[The results](the-recorders-first-runs.md) name the courses that were not run, and wrong answers of those commits that the recorder missed.
 
 ### After the fixes of release 0.3
 
@@ -105,7 +105,7 @@ Several of the reproductions below have since been mended. [The known issues](..
 [The second recorder](../tests/promises) ran against fd00f39a: 6 runs, with 189 faults and 2,417,427 operations.
 **No acknowledged commit was lost, and no answer was wrong. One run failed,** since a `CREATE INDEX` had no answer after 40 s. The longest gap in commits was 0.69 s.
 The longest read took 2.02 s, of which the rule allows 0.5 s for the journey.
-The ids are those of [the full list of promises](../tests/promises/PROMISES.md), and [every run is recorded](../tests/promises/RESULTS.md).
+The ids are those of [the full list of promises](../tests/promises/PROMISES.md), and [every run is recorded](the-recorders-first-runs.md).
 
 Three fixes of loads and scans followed. So the default scenario was run once more, on d2cb5c53, with 57 faults and 963,428 operations, and **every promise that it exercised held.**
 Its longest gap was 0.63 s, and its longest read 2.03 s. It did not exercise B10, B12 or B14, whose verdicts are of fd00f39a alone.

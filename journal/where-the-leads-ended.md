@@ -1,7 +1,7 @@
 # Where the leads ended
 
 A review of 95cb781 left nine things that had been seen and had no reproduction, and four caveats that the documents had put in place of a fix.
-This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de0c, but for the last four in their table, which came later. Runs are those of [the promise check](../tests/promises/RESULTS.md).
+This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de0c, but for the last four in their table, which came later. Runs are those of [the promise check](the-recorders-first-runs.md).
 
 ## Seen, and not explained
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 With no fault, a read of a row of 60 MB that came straight after its commit failed with 40001. Three seconds later the same read worked.
-On saturated processors, [a row of 40 MB](../../tests/promises/RESULTS.md#on-4f9b8974) also stopped everybody for up to 3 s, and bystanders got 40001 or lost their locks. Nothing was lost, and no answer was wrong.
+On saturated processors, [a row of 40 MB](../the-recorders-first-runs.md#on-4f9b8974) also stopped everybody for up to 3 s, and bystanders got 40001 or lost their locks. Nothing was lost, and no answer was wrong.
 
 So does a read straight after a `COPY` of four million integers, which is one commit. Each storage process took 2.9 s of processor time to apply it, on 4f9b8974 too. A load of five million is staged, and can be read at once.
 

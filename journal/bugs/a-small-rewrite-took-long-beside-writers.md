@@ -2,7 +2,7 @@
 
 ## How it showed
 
-On fd00f39a, with 300 subscribers on saturated processors, a `CREATE INDEX` of 3,000 rows [had no answer after 40 s](../../tests/promises/RESULTS.md#on-fd00f39a-and-d2cb5c53), and an `ALTER COLUMN … TYPE` took 28 s.
+On fd00f39a, with 300 subscribers on saturated processors, a `CREATE INDEX` of 3,000 rows [had no answer after 40 s](../the-recorders-first-runs.md#on-fd00f39a-and-d2cb5c53), and an `ALTER COLUMN … TYPE` took 28 s.
 Their table's writers went on, at 0.1 to 0.5 s for each transaction. Nothing was lost. 4f9b8974 fails the test too.
 
 ## Cause
