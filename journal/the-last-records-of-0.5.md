@@ -10,7 +10,7 @@
 |---|---|---|---|
 | S1 | The three old replicas of a moving range crashed for 6.5 s, and every slot gave 55000 for good. No disk was lost. 0.4.1 does the same | Run 211, in which tiers kept ranges moving all the time | Mended. [Its test](../tests/bugs/feed/a_slot_outlasts_a_crash_of_the_stores_that_its_ranges_are_leaving.py) |
 | S5 | A read of 21,000 small rows took up to 8.8 s, with no fault too | Every run from 203 to 213 with the usual clients | Rests for rows now end after a second. [Its test](../tests/bugs/checkouts/a_read_of_some_thousand_rows_is_not_held_back_for_seconds.py) |
-| S5 | Tables that went to the hot tier one by one cut storage into 13,000 ranges. `scale` did not end in 180 s, and an emptied store was not healthy for 250 s | Runs 203 and 211 | Open. Tables now move in batches, and the test has not been run here since. [Its test](../tests/bugs/cluster/tables_that_are_made_one_by_one_soon_reach_the_hot_machines.py) |
+| S5 | Tables that went to the hot tier one by one cut storage into 13,000 ranges. `scale` did not end in 180 s, and an emptied store was not healthy for 250 s | Runs 203 and 211 | Tables now move in batches. The test held in its one run on the release, but `scale` under that load has not been tried again. [Its test](../tests/bugs/cluster/tables_that_are_made_one_by_one_soon_reach_the_hot_machines.py) |
 | S5 | A `DELETE` of 513,000 rows kept other sessions of its gateway waiting for up to 14 s | Runs 223, 226 and 228, on the release | Open, and it has no test |
 
 ### The slot
@@ -34,7 +34,7 @@ A deleted range that was measured as a table had been found on real machines jus
 
 ### The large `DELETE`
 
-The larger `pallets` first got as far as its `DELETE` on the release. In three runs the stalls began within 5 s of that statement's start, lasted while it ran, and were only at its gateway. In run 223 one of that gateway's four probes was held, and the others went on, which points to one thread.
+The larger `pallets` first got as far as its `DELETE` on the release. In three runs the stalls began within 5 s of that statement's start, lasted while it ran, and every late read was at its gateway. In run 223 one of that gateway's four probes was held, and the others went on, which points to one thread.
 Three aimed tries on one thread did not show it: beside a writer, then with checkers and journals killed during the commit, and then with inserts as well. Their slowest reads took 0.64, 0.15 and 0.20 s. So the cause is known only by its timing.
 
 ## The runs before the release
