@@ -253,6 +253,8 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Where the time goes](where-the-time-goes.md): the target on 99 and 124 machines, beside what the hardware allows
 - [A thousand machines](a-thousand-machines.md): the promises through faults on 1,000 machines
 - [Figures on one machine](figures-on-one-machine-for-0.5.md): round trips, processor time and the spellings, on the way to 0.5
+- [The figures of 0.5](the-figures-of-0.5.md): the release on one machine, beside 0.4.1, 0.1 and PostgreSQL 18
+- [The release of 0.5](the-release-of-0.5.md): the drill, the recordings, and how much of the last checks finished
 - [Fewer and fuller threads](fewer-and-fuller-threads.md): what larger batches and shared cores save a gateway, and what they cost
 - [Room at the checkers](room-at-the-checkers.md): more partitions, and shorter holds of contested rows
 - [Calm machines first](calm-machines-first.md): gateways that choose their pools, and spares for the sequencer
