@@ -19,7 +19,7 @@ They ran on 80075b03, which lacks one later fix of placement, e3970289. The mach
 
 | check | finished | found |
 |---|---|---|
-| Fresh seeds, from 911290608 | 10,500 of 20,000 | **Seed 911292121:** `no progress`, as the clients of two gateways never finish. Its cause is not known. The rest passed |
+| Fresh seeds, from 911290608 | 10,500 of 20,000 | **Seed 911292121:** `no progress`, as the clients of two gateways never finish. Its cause is not known, and `the_simulators_cluster_recovers_in_time` now has it. The rest passed |
 | Mutants | 191 of 752 were caught, and all 752 still apply and compile | None was reported as missed, but that verdict comes last, so a survivor would not have shown. None of the 394 that a crate's tests must catch was tried |
 | The slow set's classes S2, S4 and S5, with PostgreSQL 18 | 257 of 427, and none of those that judge a time | 254 gave their expected verdicts. The other three are below |
 
