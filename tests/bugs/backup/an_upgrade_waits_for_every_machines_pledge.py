@@ -34,7 +34,7 @@ with scratch() as folder:
         restart(f.machines[::-1], OLD)
         expect(f.healthy(30), True, what="all machines on the old release again")
         restart(f.machines, NEW)
-        expect_all(("a later upgrade", f[0].do("upgrade", "--rights-reviewed").returncode, 0), ("the version", f.status()["cluster_version"], 10))
+        expect_all(("a later upgrade", f[0].do("upgrade", "--rights-reviewed").returncode, 0), ("the version", f.status()["cluster_version"], 11))
     finally:
         for machine in f.machines:
             machine.kill()

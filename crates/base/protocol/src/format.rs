@@ -32,12 +32,14 @@ impl ClusterVersion {
     /// So a version says what may be written, and not what has been: no step of an upgrade may be skipped for it.
     pub const OLDEST: ClusterVersion = Self::V9;
     /// That of a new cluster, and the one to which `ledgerline upgrade` raises an old one.
-    pub const NEWEST: ClusterVersion = Self::V10;
+    pub const NEWEST: ClusterVersion = Self::V11;
 
     /// That of release 0.4.1.
     pub const V9: ClusterVersion = ClusterVersion(9);
-    /// That of release 0.5.
+    /// That of release 0.5.0.
     pub const V10: ClusterVersion = ClusterVersion(10);
+    /// That of release 0.5.1.
+    pub const V11: ClusterVersion = ClusterVersion(11);
 
     pub const fn format(self) -> u16 {
         self.0
