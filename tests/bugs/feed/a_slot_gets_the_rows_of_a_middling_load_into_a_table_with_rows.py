@@ -17,7 +17,6 @@ spool as rows once it has been settled. A batch that mixes new rows and copies a
 It showed in 3 of 3 runs. 0.4.1 has no spool, and holds.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the second table is empty beforehand.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _stream import changes

@@ -19,7 +19,6 @@ It showed in 3 of 3 runs. It needs an attachment's files to take longer to build
 The same loss, with no move, followed a pause of the whole cluster for 605 s amid a load, since waiting files are thrown away after 600 s (one run). 0.4.1 sends no files.
 The control: with CONTROL=1 the machines are exchanged just before the same load. It holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes, depends on a race.
 from rig import *
 from _new_stores import *

@@ -19,7 +19,6 @@ make its keys held again, since every replica then knows that they have no rows.
 It showed in 3 of 3 runs. One try without the pause held. 0.4.1 sends no files.
 The control: with CONTROL=1 the load has no duplicate, and meets the same pause and move. It holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes, depends on a race.
 from rig import *
 from _new_stores import *

@@ -101,8 +101,8 @@ pub struct Topology {
     /// When a seal was last undone. No transaction id from before that can commit. From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unsealed: Epoch,
-    /// The last starts of the whole cluster that some slot has yet to pass. Any may have been from old disks, and so have
-    /// begun a second history. From version 9 on.
+    /// The last [`SHORT_LIST`](crate::limits::SHORT_LIST) starts of the whole cluster, oldest first. Any may have been from old
+    /// disks, and so have begun a second history. From version 9 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cold_starts: Vec<Timeline>,
     /// The cluster is sealed, and so is the backup that it is sealed for. It makes an undo that has not seen the latter
@@ -129,7 +129,7 @@ pub struct Topology {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Removal {
-    /// The machine may still have nodes, and `scale` itself may run there.
+    /// The machine may still have nodes, and `scale` itself may run there. Or it has lost them all, and may still be in the cluster's file.
     Begun,
     /// The other machines refuse its key.
     Done,

@@ -57,7 +57,7 @@ pub struct Leader {
     /// The next cut begins a generation, unless it ends a recovery. After a cold start the journals may be from a later
     /// moment than our log, and their entries of many lost epochs, void ones too, must not commit together in one.
     voids_entries: bool,
-    /// The next cut tells the slots' readers of the cold start.
+    /// The next cut lists the cold start, for the sake of backups.
     lists_start: bool,
     roll_call: RollCall,
     watermark: Watermark,
@@ -126,7 +126,7 @@ impl Leader {
             digests: Digests::new(&history.digests),
             recovery: recovers.then(|| Recovery::new(topology, calls_roll)),
             voids_entries: is_cold && may_have_entries || topology.has_just_recovered,
-            lists_start: is_cold && !state.topology.slots.is_empty(),
+            lists_start: is_cold && epoch > Epoch(0),
             roll_call: RollCall::default(),
             watermark: Watermark::new(&state.topology, config.router_timeout),
             assignment: PartitionAssignment::new(&state.topology, epoch, last_leader, config),

@@ -114,10 +114,7 @@ fn unseals(next: &Topology, current: &Topology) -> bool {
 
 /// Brings [`Topology::cold_starts`] up to date, once `next` has been stamped.
 pub fn list_starts(next: &mut Topology, current: &Topology, is_cold: bool) {
-    let start = is_cold.then_some(next.timeline);
-    let is_unread = |start: &Timeline| next.slots.values().any(|slot| slot.after < start.since);
-    let all = current.cold_starts.iter().copied().chain(start);
-    next.cold_starts = all.filter(is_unread).collect();
+    next.cold_starts = current.cold_starts.iter().copied().chain(is_cold.then_some(next.timeline)).collect();
     next.cold_starts.drain(..next.cold_starts.len().saturating_sub(limits::SHORT_LIST));
 }
 

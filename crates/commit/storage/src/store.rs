@@ -100,6 +100,8 @@ pub struct Store<E: Engine> {
     pub holds: Holds<E>,
     pub log: ChangeLog,
     pub row_log: RowLog,
+    /// The keys that the row log follows, and that are not held.
+    logged_without_rows: KeySet,
     owner: Owner,
     applied: Epoch,
     is_amid_epoch: bool,
@@ -158,6 +160,7 @@ impl<E: Engine> Store<E> {
             gaps,
             log,
             row_log: RowLog::default(),
+            logged_without_rows: KeySet::default(),
             holds: Holds::new(config.clone()),
             commits: 0,
             rows_written: 0,
@@ -189,6 +192,7 @@ impl<E: Engine> Store<E> {
         self.gaps = Gaps::new(Record::Gaps.read(&[], &rows)?.unwrap_or_default());
         self.log = ChangeLog::load(&rows)?;
         self.row_log = RowLog::load(&rows)?;
+        self.logged_without_rows = self.row_log.logged().without(&self.held);
         self.topology_version = Record::TopologyVersion.read(&[], &rows)?;
         let of_format_7 =
             CutId { timeline: Timeline::default().in_era(self.era()), epoch: self.applied, digest: 0 };
@@ -236,7 +240,7 @@ impl<E: Engine> Store<E> {
         }
         (self.held, self.replicas, self.held_since, self.topology_version) = Default::default();
         (self.gaps, self.log, self.row_log, self.ahead, self.is_amid_epoch) = Default::default();
-        (self.attaching, self.unsettled) = Default::default();
+        (self.attaching, self.unsettled, self.logged_without_rows) = Default::default();
         self.holds.unload();
         (self.applied, self.oldest) = Default::default();
         self.empty_ranges.forget_all();

@@ -141,21 +141,6 @@ fn has_most(nodes: &BTreeSet<NodeId>, range: &RangeSpec) -> bool {
 }
 
 impl Database {
-    /// Those of `keys` that no replica holds, of those that answer. Only another attachment can mend them.
-    pub async fn lost_among(&self, keys: &KeySet) -> KeySet {
-        let (topology, timeout) = (self.topology(), timing::STALL + 2 * self.distance());
-        let ranges = topology.ranges.pieces().iter().filter(|(range, _)| keys.overlaps(range));
-        let lost = ranges.map(async |(range, spec)| {
-            let ask = |node| self.probe(node, Epoch(0), Question::Holds(range.clone()), timeout);
-            let findings = join_all(spec.all_replicas().map(ask)).await.into_iter().flatten();
-            let held =
-                findings.filter_map(|it| if let Finding::Durable(held) = it { Some(held) } else { None });
-            let held = held.reduce(|some, others| [some, others].concat());
-            held.map(|held| keys.within(Some(range.clone())).without(&KeySet::from_iter(held)))
-        });
-        join_all(lost).await.iter().flatten().flat_map(KeySet::ranges).cloned().collect()
-    }
-
     /// Waits until the `keys` that were attached by `epoch` would outlast the loss of any machine. False if they must be attached again.
     /// After an error it may be asked once more.
     pub async fn is_attached_safely(&self, keys: &KeyRange, epoch: Epoch) -> Result<bool> {

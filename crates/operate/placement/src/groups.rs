@@ -7,7 +7,7 @@ use crate::node::Steps;
 use crate::sites::{add_on, crowding, recruit, recruit_in_zone};
 use crate::survey::Survey;
 use crate::{Config, stand_ins};
-use protocol::{BUCKETS, HashSet, NodeId, NodeSpec, RangeMap, Role, Topology};
+use protocol::{BUCKETS, ClusterVersion, HashSet, NodeId, NodeSpec, RangeMap, Removal, Role, Topology};
 
 pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &mut Steps) {
     stand_ins::review(topology, survey, steps);
@@ -96,7 +96,13 @@ impl Planner<'_> {
             for node in
                 self.topology.nodes_in(role).filter(|node| !is_needed && is_drained(node)).collect::<Vec<_>>()
             {
-                self.topology.nodes.remove(&node);
+                let machine = self.topology.nodes.remove(&node).expect("it has been listed").machine;
+                // `scale` must still know of the machine when it leaves the cluster's file.
+                if self.topology.cluster_version >= ClusterVersion::V10
+                    && self.topology.nodes.values().all(|spec| spec.machine != machine)
+                {
+                    self.topology.removals.entry(machine).or_insert(Removal::Begun);
+                }
                 self.steps.count("nodes_removed");
             }
         }

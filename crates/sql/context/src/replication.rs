@@ -1,8 +1,10 @@
 //! Logical replication slots, for the `publisher` and for the SQL functions that manage them.
 //!
 //! A logical slot is one of the topology's [`Slot`]s, whose state says how far its consumer has confirmed. So any
-//! gateway can go on where another stopped. Which session uses a slot is recorded nowhere: whoever wants one asks
-//! all gateways. That only spares two consumers a muddle. If both got in, each would still be sent a correct stream.
+//! gateway can go on where another stopped. Whoever wants a slot asks all gateways whether it is in use. If one is
+//! silent, the asker takes the slot over, and records that in its state.
+//!
+//! Invariant: a consumer is sent nothing that was committed after another took its slot over.
 //!
 //! Invariant: a slot keeps the log from its confirmed position on, and from the first row of every bulk load into its
 //! database that was under way there, since a load's rows are committed long before the transaction that makes them visible.
@@ -16,7 +18,7 @@ use std::time::Duration;
 
 use catalog::{Oid, corrupt, denied};
 use futures_util::future::select;
-use protocol::{AttemptId, Epoch, KeyRange, Node, Slot, SlotScope};
+use protocol::{AttemptId, ClusterVersion, Epoch, KeyRange, Node, Slot, SlotScope};
 use serde::{Deserialize, Serialize};
 use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
@@ -67,6 +69,9 @@ pub struct SlotState {
     pub is_temporary: bool,
     /// The LSN before which the consumer has everything. `None` until the slot is ready.
     confirmed: Option<u64>,
+    /// Drawn by the last session that took the slot while a gateway was silent. From version 11 on, it is stored after the rest.
+    #[serde(skip)]
+    takeover: Option<u64>,
 }
 
 /// A logical slot, as it was when it was looked up.
@@ -82,7 +87,7 @@ pub struct LogicalSlot {
 impl LogicalSlot {
     /// `None` for a slot of another kind.
     pub fn from_topology(name: &str, slot: &Slot) -> Option<LogicalSlot> {
-        let (name, state) = (name.strip_prefix(PREFIX)?.into(), postcard::from_bytes(&slot.state).ok()?);
+        let (name, state) = (name.strip_prefix(PREFIX)?.into(), decode(&slot.state)?);
         Some(LogicalSlot { name, id: slot.id, kept_after: slot.after, state })
     }
 
@@ -100,7 +105,14 @@ impl LogicalSlot {
 }
 
 fn encode(state: &SlotState) -> bytes::Bytes {
-    postcard::to_stdvec(state).expect("a slot's state can be serialized").into()
+    let mut bytes = postcard::to_stdvec(state).expect("a slot's state can be serialized");
+    bytes.extend(state.takeover.into_iter().flat_map(u64::to_le_bytes));
+    bytes.into()
+}
+
+fn decode(bytes: &[u8]) -> Option<SlotState> {
+    let (state, rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some(SlotState { takeover: rest.try_into().ok().map(u64::from_le_bytes), ..state })
 }
 
 fn join_names<'a>(names: impl Iterator<Item = &'a String>) -> String {
@@ -143,6 +155,13 @@ impl HeldSlot<'_> {
         if let Some(used) = self.context.activity.slots.borrow_mut().get_mut(&self.slot.name) {
             *used = Some((sent.0, flushed.0));
         }
+    }
+
+    /// Fails if another session has taken the slot over by now.
+    pub async fn ensure_is_held(&self) -> Outcome<()> {
+        let (known, slots) = (&self.slot, self.context.services.logical_slots().await?);
+        let slot = slots.iter().find(|slot| slot.id == known.id).ok_or_else(|| no_slot(&known.name))?;
+        if slot.state.takeover == known.state.takeover { Ok(()) } else { Err(taken_over(&known.name).into()) }
     }
 
     /// Records which publications the consumer asks for.
@@ -189,7 +208,7 @@ impl Services {
     async fn edit_slot(&self, known: &LogicalSlot, edit: impl Fn(&mut Slot, &mut SlotState)) -> Outcome<()> {
         let edit_own = |slots: &mut BTreeMap<String, Slot>| {
             for slot in slots.values_mut().filter(|slot| slot.id == known.id) {
-                let mut state = postcard::from_bytes(&slot.state).unwrap_or_else(|_| known.state.clone());
+                let mut state = decode(&slot.state).unwrap_or_else(|| known.state.clone());
                 edit(slot, &mut state);
                 slot.state = encode(&state);
             }
@@ -312,8 +331,8 @@ impl Context {
         let (database, catalog) =
             (self.database, services.catalog(&services.database.begin_internal(), self.database).await?);
         let publications = join_names(catalog.publications().map(|it| &it.name));
-        let state =
-            SlotState { publications, database, plugin: plugin.into(), is_temporary: true, confirmed: None };
+        let (confirmed, takeover) = (None, None);
+        let state = SlotState { publications, database, plugin: plugin.into(), is_temporary: true, confirmed, takeover };
         let scope = SlotScope { database, wants_all_tables: plugin == TEST_DECODING };
         services
             .database
@@ -343,15 +362,24 @@ impl Context {
     /// Takes a slot of this session's database, in order to read or advance it.
     pub async fn hold_slot(&self, name: &str) -> Outcome<HeldSlot<'_>> {
         let mut mark = self.mark_slot(name);
-        self.await_other_users(name, false).await?;
-        let slot = self.services.find_slot(name).await?;
-        if slot.state.database != self.database {
+        // Whoever has taken it over before this look has its mark by the time of the survey.
+        let last_takeover = self.services.find_slot(name).await?.state.takeover;
+        let have_all_answered = self.await_other_users(name, false).await?;
+        let mut slot = self.services.find_slot(name).await?;
+        if slot.state.takeover != last_takeover {
+            return Err(taken_over(name).into());
+        } else if slot.state.database != self.database {
             let message = format!("replication slot \"{name}\" was not created in this database");
             return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
         }
         // If it was not ours already, its session has ended and it is about to be reaped.
         if slot.state.is_temporary && !mark.is_kept {
             return Err(no_slot(name).into());
+        }
+        if !have_all_answered && self.services.database.cluster_version() >= ClusterVersion::V11 {
+            let takeover = Some(self.services.host.random());
+            self.services.edit_slot(&slot, |_, state| state.takeover = takeover).await?;
+            slot.state.takeover = takeover;
         }
         mark.is_kept = true;
         self.audit_slot("consume", name);
@@ -407,13 +435,14 @@ impl Context {
         self.services.slot_released.raise();
     }
 
-    async fn await_other_users(&self, name: &str, waits: bool) -> Result<()> {
+    /// Returns whether every gateway has answered.
+    async fn await_other_users(&self, name: &str, waits: bool) -> Result<bool> {
         let database = &self.services.database;
         let mut give_up_at = None;
         loop {
-            let (uses, _) = self.services.slots_in_use().await;
+            let (uses, is_complete) = self.services.slots_in_use().await;
             let is_rival = |used: &SlotUse| used.slot == name && used.process_id != self.process_id;
-            let Some(rival) = uses.into_iter().find(is_rival) else { return Ok(()) };
+            let Some(rival) = uses.into_iter().find(is_rival) else { return Ok(is_complete) };
             if !waits && database.now() >= *give_up_at.get_or_insert(database.now() + HANDOVER_TIME) {
                 let message = format!("replication slot \"{name}\" is active for PID {}", rival.process_id);
                 return Err(Error::new(code::OBJECT_IN_USE, message));
@@ -440,6 +469,10 @@ impl Services {
             self.database.sleep(POLL).await;
         }
     }
+}
+
+fn taken_over(name: &str) -> Error {
+    Error::new(code::OBJECT_IN_USE, format!("replication slot \"{name}\" has been taken over by another session"))
 }
 
 fn no_slot(name: &str) -> Error {

@@ -4,8 +4,7 @@
 //! it in many small transactions, under a lease. They are hidden because only the client's uncommitted catalog
 //! names their storage, so they appear all at once with its commit, or never.
 //!
-//! Very many are sorted in a [spool], and reach storage as [files]. The rest of such a load is committed as rows if the
-//! spool's disk fills up, or a row is too long for a block.
+//! Very many are sorted in a [spool], and reach storage as [files]. One function chooses that [route].
 //!
 //! Invariant: storage is staged by one statement, which also gave it its id. So a rollback to any savepoint
 //! either keeps all of its rows or forgets the storage. Only a spill changes it later.
@@ -14,6 +13,7 @@ mod buffer;
 mod files;
 mod loss;
 mod pipeline;
+mod route;
 mod seen;
 mod spool;
 mod steps;
@@ -30,7 +30,7 @@ use context::services::leases::{Lease, Purpose};
 use context::{Context, pace};
 use executor::{change_list, duplicate_in_new_index, duplicate_key};
 use planner::plan::Layout;
-use protocol::{ClusterVersion, Epoch, Key, TableId, limits};
+use protocol::{Epoch, Key, TableId, limits};
 use transaction::runs::Record;
 use transaction::{Reading, Transaction};
 use types::Value;
@@ -41,6 +41,7 @@ use self::files::Builder;
 pub use self::files::keys_of;
 pub use self::loss::{LONGEST_REPEATED, age, explain_loss};
 use self::pipeline::{Fault, Pipeline};
+use self::route::{Moment, Route};
 use self::spool::{Merge, Spool};
 pub use self::steps::StagedSteps;
 
@@ -48,12 +49,6 @@ pub use self::steps::StagedSteps;
 const ROWS_BETWEEN_STEPS: u64 = 16;
 /// The buffer takes one of these at most. The rest is for its growth, the commits in flight and the filter of keys.
 const SHARES_OF_MEMORY: usize = 8;
-
-/// A load has at least 256 files, and each store's stream waits while it takes some in. So a spool that ends with
-/// less than this many times the least for files is committed as rows after all…
-const BUFFERS_WORTH_FILES: usize = 6;
-/// …for which each row counts this much more.
-const BYTES_OF_A_ROWS_WORK: usize = 256;
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
@@ -78,6 +73,8 @@ pub struct Stage<'a> {
     pipeline: Option<Pipeline<'a>>,
     /// The rows that are to become files. While it is there, no batch of rows has been sent.
     spool: Option<Spool>,
+    /// Readers of the row log take no batch from now on for new rows.
+    is_settled: bool,
     scratch: Vec<u8>,
 }
 
@@ -103,6 +100,7 @@ impl<'a> Stage<'a> {
             unwatched_bytes: 0,
             pipeline: None,
             spool: None,
+            is_settled: false,
             scratch: Vec::new(),
         }
     }
@@ -185,9 +183,11 @@ impl<'a> Stage<'a> {
         .await
     }
 
-    /// Returns an epoch that has every batch of the rows so far, and none of those that are pushed afterwards.
+    /// Returns an epoch that has every batch of the rows so far, and none of those that are pushed afterwards. Rows that
+    /// are in the spool will be in no batch, and are known by their places.
     pub async fn settle(&mut self) -> Outcome<Epoch> {
         self.send_all_but(0).await?;
+        self.is_settled = true;
         let settled = self.pipeline.as_mut().expect("something has been staged").settle().await;
         settled.map_err(|fault| self.explain(fault))
     }
@@ -220,15 +220,7 @@ impl<'a> Stage<'a> {
     /// The same, and it is for the caller to end the lease.
     pub async fn finish_leased(mut self) -> Outcome<Rc<Lease>> {
         self.send_all_but(0).await?;
-        let least = self.context.services.bulk.least_bytes_for_files;
-        let is_small = |spool: &mut Spool| {
-            spool.bytes() + self.rows as usize * BYTES_OF_A_ROWS_WORK
-                < least.saturating_mul(BUFFERS_WORTH_FILES)
-        };
-        match self.spool.take_if(is_small) {
-            Some(spool) => Box::pin(self.send_as_rows(spool)).await.map_err(|fault| self.explain(fault))?,
-            None => self.attach_spooled().await?,
-        }
+        self.take_route(Moment::End).await?;
         let pipeline = self.pipeline.take().expect("something has been staged");
         pipeline.finish(self.transaction).await.map_err(|fault| self.explain(fault))
     }
@@ -239,19 +231,24 @@ impl<'a> Stage<'a> {
         self.buffer.into_rows()
     }
 
-    /// Whether the rows in the buffer may become files.
-    fn may_spool(&self) -> bool {
-        self.buffer.longest_bytes <= self.context.services.bulk.stride.batch_bytes
-    }
-
-    /// Ends the spool, if there is one.
-    async fn attach_spooled(&mut self) -> Outcome<()> {
-        let Some((spool, pipeline)) = self.spool.take().zip(self.pipeline.as_mut()) else { return Ok(()) };
-        let attached = Box::pin(Builder::new(self.context, pipeline, spool).run()).await;
-        attached.map_err(|fault| self.explain(fault))
+    /// Begins or ends the spool, as the route says.
+    async fn take_route(&mut self, moment: Moment) -> Outcome<()> {
+        let route = self.route(moment);
+        let pipeline = self.pipeline.as_mut().expect("something is being staged");
+        let ended = match (route, self.spool.take()) {
+            (Route::Spool, spool) => {
+                self.spool = spool.or_else(|| Some(Spool::new(self.context)).filter(|it| !it.is_full()));
+                Ok(())
+            }
+            (_, None) => Ok(()),
+            (Route::Files, Some(spool)) => Box::pin(Builder::new(self.context, pipeline, spool).run()).await,
+            (Route::Batches, Some(spool)) => Box::pin(self.send_as_rows(spool)).await,
+        };
+        ended.map_err(|fault| self.explain(fault))
     }
 
     async fn send_as_rows(&mut self, spool: Spool) -> Result<(), Fault> {
+        assert!(!self.is_settled, "new rows of {} would pass for copies", self.layout.table.name);
         let (services, pipeline) =
             (&*self.context.services, self.pipeline.as_mut().expect("a spool has one"));
         for runs in spool.runs {
@@ -274,6 +271,7 @@ impl<'a> Stage<'a> {
     /// Spools the buffer or starts to commit batches, until no more than `kept_bytes` are left in the buffer.
     async fn send_all_but(&mut self, kept_bytes: usize) -> Outcome<()> {
         let services = &*self.context.services;
+        let moment = if self.pipeline.is_none() { Moment::Beginning } else { Moment::Midway };
         if self.pipeline.is_none() {
             let storages = self.layout.indexes[self.indexes.clone()].iter().map(|index| index.storage.0);
             let is_temporary = self.context.catalog().is_temporary(self.layout.table.schema);
@@ -284,16 +282,8 @@ impl<'a> Stage<'a> {
             let lease =
                 services.lease(storages.collect(), self.context.catalog().wraparound, purpose).await?;
             self.pipeline = Some(Pipeline::new(services, lease, self.frees_room));
-            // Full disks refuse files.
-            let takes_files = !self.frees_room
-                && services.database.cluster_version() >= ClusterVersion::V10
-                && services.host.file_packer().is_some();
-            let is_worth_it = self.buffer.bytes() >= services.bulk.least_bytes_for_files && self.may_spool();
-            self.spool = (takes_files && is_worth_it).then(|| Spool::new(self.context));
         }
-        if self.spool.as_ref().is_some_and(|spool| spool.is_full() || !self.may_spool()) {
-            self.attach_spooled().await?;
-        }
+        self.take_route(moment).await?;
         let kept_bytes = if self.spool.is_some() { 0 } else { kept_bytes };
         self.unwatched_bytes +=
             self.buffer.bytes().saturating_sub(kept_bytes).max(services.stride().batch_bytes);

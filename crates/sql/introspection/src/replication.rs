@@ -108,16 +108,20 @@ impl CatalogView<'_> {
     pub(super) async fn pg_replication_slots(&self, rows: &mut Rows<'_>, time_left: Duration) -> Outcome<()> {
         let services = &self.context.services;
         let slots = services.within(time_left, async { Ok(services.database.slots().await?) }).await?;
-        let (uses, _) = services.slots_in_use().await;
+        let (uses, have_all_answered) = services.slots_in_use().await;
+        if !have_all_answered && !slots.is_empty() {
+            self.context.warn(types::code::WARNING, "a gateway did not answer, so a slot may be active there");
+        }
         for (name, slot) in slots {
             let logical = LogicalSlot::from_topology(&name, &slot);
             let name = logical.as_ref().map_or(name, |logical| logical.name.clone());
             let used = uses.iter().find(|used| logical.is_some() && used.slot == name);
+            let is_known = have_all_answered || used.is_some() || logical.is_none();
             let flushed = used.and_then(|used| used.progress).map(|(_, flushed)| Lsn(flushed));
             let confirmed = logical.as_ref().and_then(LogicalSlot::confirmed).max(flushed);
             let is_lost = services.has_lost_log_after(confirmed.map_or(slot.after, epoch_before)).await;
             row!(rows; slot_name: name, slot_type: "physical", temporary: false, two_phase: false,
-                active: used.is_some(), active_pid: used.map(|used| used.process_id), confirmed_flush_lsn: confirmed,
+                active: is_known.then_some(used.is_some()), active_pid: used.map(|used| used.process_id), confirmed_flush_lsn: confirmed,
                 restart_lsn: (!is_lost).then(|| lsn_after(slot.after)), wal_status: if is_lost { "lost" } else { "reserved" });
             if let Some(LogicalSlot { state, .. }) = logical {
                 row!(rows + slot_type: "logical", plugin: state.plugin, temporary: state.is_temporary,

@@ -34,7 +34,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(10);
 /// One stream, from one slot.
 pub struct Sender<'a> {
     context: &'a Context,
-    slot: HeldSlot<'a>,
+    slot: Rc<HeldSlot<'a>>,
     output: Box<dyn Output + 'a>,
     link: Link<'a>,
     /// Transactions that committed before this are not sent.
@@ -64,7 +64,7 @@ impl<'a> Sender<'a> {
         let start = start.position.max(confirmed);
         Ok(Sender {
             context,
-            slot,
+            slot: slot.into(),
             output,
             link: Link::open(context, client, start),
             start,
@@ -113,6 +113,8 @@ impl<'a> Sender<'a> {
         loop {
             let present = self.persist(async || Ok(database.begin_internal().snapshot().await?)).await?;
             self.present = (present, self.link.clock());
+            let slot = self.slot.clone();
+            self.persist(async || slot.ensure_is_held().await).await?;
             while reader.position() < present {
                 let begin = |_| Gathered::new(&*context.services.host);
                 let next = async || Ok(reader.next_into(present, begin).await?);

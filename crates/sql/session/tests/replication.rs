@@ -676,6 +676,26 @@ fn a_consumer_that_is_too_far_behind_is_told_so() {
 }
 
 #[test]
+fn a_consumer_whose_slot_is_taken_over_is_sent_no_later_commit() {
+    let mut world = World::new();
+    let mut writer = world.set_up("CREATE TABLE t (id int PRIMARY KEY)");
+    run_all(&mut world, &mut writer, &["SELECT pg_create_logical_replication_slot('s', 'test_decoding')"]);
+    let (mut first, mut transcript) =
+        (world.connect_for_replication(), Transcript::consuming_until("FFFFFFFF/0".parse().unwrap()));
+    let mut stream = Box::pin(first.session.replicate("START_REPLICATION SLOT s LOGICAL 0/0", &mut transcript));
+    world.cluster.block_on(select(&mut stream, Box::pin(writer.wait(1000))));
+    assert!(consume(&mut world).unwrap_err().starts_with("55006"));
+    world.silence_gateways();
+    assert_eq!(consume(&mut world), Ok(Vec::new()));
+    run_all(&mut world, &mut writer, &["INSERT INTO t VALUES (1)"]);
+    let ended = world.cluster.block_on(select(stream, Box::pin(writer.wait(5000))));
+    assert!(matches!(&ended, futures_util::future::Either::Left((Err(error), _)) if error.code == "55006"));
+    drop(ended);
+    assert!(transcript.lines.iter().all(|line| !line.contains("INSERT")), "{:?}", transcript.lines);
+    assert_eq!(consume(&mut world).unwrap(), ["BEGIN", "t: INSERT: id:1", "COMMIT"]);
+}
+
+#[test]
 fn a_temporary_slot_goes_with_its_session() {
     let mut world = World::new();
     let (mut owner, mut other) = (world.connect(), world.connect());

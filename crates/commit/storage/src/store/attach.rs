@@ -21,7 +21,7 @@ pub struct Unsettled {
     /// They had no rows, so they stay held.
     were_empty: KeySet,
     /// The others are recorded as not held, since their old rows are gone.
-    pub replaced: KeySet,
+    pub(super) replaced: KeySet,
 }
 
 /// What an epoch attaches, until the engine has taken it in.

@@ -85,6 +85,7 @@ impl<E: Engine> Store<E> {
         gaps.push(Gap { keys, from: LogPosition::start_of(first_missed), through: present });
         self.set_gaps(gaps);
         self.settle_attached();
+        self.stop_logging(&self.row_log.logged().clone());
         self.set_held(KeySet::default());
         for replica in &mut self.replicas {
             replica.digest = (present <= replica.since).then_some(0);

@@ -9,16 +9,30 @@ use protocol::message::row_log::{LogPage, ReadLog};
 use protocol::{Changes, Epoch, Key, KeySet, limits};
 
 impl<E: Engine> Store<E> {
-    /// Only rows that are held are right. A range that is being copied is logged once all of it is there.
-    /// Damage to a few keys must not end the logging of their range, since each replica may have some.
-    /// Nor must a crash amid an attachment, since nothing changes its keys before it is begun again.
+    /// A range that is being copied is logged once all of it is there. Keys that are logged stay so when their rows are
+    /// missing, as after damage or a file that has not come, since every replica may be missing them.
     pub(super) fn review_logged_keys(&mut self) {
         if self.row_log.is_wanted() {
             let ranges = self.replicas.iter().map(|replica| replica.keys.clone());
             let whole: KeySet = ranges.filter(|keys| self.held.covers(keys)).collect();
-            let known = self.held.union(&self.unsettled.replaced);
-            let keys = whole.union(&self.row_log.logged().intersection(&known));
+            let keys = whole.union(&self.row_log.logged().intersection(&self.assigned()));
             self.row_log.follow(keys, self.applied, &mut self.index);
+        }
+        self.logged_without_rows = self.row_log.logged().without(&self.held);
+    }
+
+    /// Ends the log of `keys` with the epoch that has been applied.
+    pub(super) fn stop_logging(&mut self, keys: &KeySet) {
+        self.row_log.follow(self.row_log.logged().without(keys), self.applied, &mut self.index);
+        self.logged_without_rows = self.logged_without_rows.without(keys);
+    }
+
+    /// A change is logged with the row that it finds, and only rows that are held are right.
+    fn stop_logging_where_rows_are_needed(&mut self, changes: &Changes) {
+        if !self.logged_without_rows.is_empty() {
+            let taken = changes.iter().filter(|change| self.row_log.takes(change));
+            let needed = taken.filter_map(|change| self.logged_without_rows.around(change.key).cloned());
+            self.stop_logging(&needed.collect());
         }
     }
 
@@ -27,6 +41,7 @@ impl<E: Engine> Store<E> {
     /// A deletion is a few bytes, however long its row, so nothing bounds the rows that an epoch finds. They are
     /// therefore committed in parts, ahead of the epoch. Nobody reads the log beyond what has been applied.
     pub(super) fn log_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<usize> {
+        self.stop_logging_where_rows_are_needed(changes);
         let logged = changes.iter().filter(|change| self.row_log.takes(change)).take(limits::KEYS_PER_TURN);
         let uncached = logged.filter(|change| !self.index.knows(change.key));
         self.engine.prefetch(uncached.map(|change| change.key));

@@ -4,9 +4,10 @@ use crate::stocked;
 use crate::world::Write::{Add, Delete, Put};
 use crate::world::{World, Write, row, table_key};
 use bytes::Bytes;
-use protocol::message::probe::{FilePiece, Finding, Probe, Question};
+use protocol::message::probe::{FilePiece, Finding, LogPosition, Probe, Question};
+use protocol::message::row_log::{ReadLog, Tables};
 use protocol::message::read::{Hold, Scan};
-use protocol::{Attachment, Epoch, FileId, Key, KeyRange, Message};
+use protocol::{Attachment, Epoch, FileId, Key, KeyRange, KeySet, Message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::ops::Range;
@@ -114,6 +115,32 @@ fn earlier_epochs_do_not_see_the_table_that_is_borrowed_for_a_file_which_has_not
     assert!(world.metric(0, "storage_borrowed_bytes_total") > 0);
     assert_eq!(scan_now(&mut world, 0), model(&world));
     assert_eq!(scan(&mut world, 0, earlier), before);
+}
+
+/// The changes of `key` in the row log of `node` at `epoch`, if it has the log of that key there.
+fn logged(world: &mut World, node: u64, key: &Key, epoch: Epoch) -> Option<usize> {
+    let (keys, from) = (KeySet::from_iter([KeyRange::only(key.clone())]), LogPosition::start_of(epoch));
+    let question = Question::RowLog(ReadLog { keys, tables: Tables::All, from, wants_old_rows: true });
+    let Some(Finding::RowLog(page)) = world.probe(node, epoch, question) else { panic!("no page") };
+    (!page.keys.is_empty()).then(|| page.changes.iter().flat_map(|(_, changes)| changes.iter()).count())
+}
+
+#[test]
+fn keys_whose_file_has_not_come_are_logged_until_a_change_needs_their_rows() {
+    let ((mut world, _), file, key) = (stocked(), File::of(0..40, 2), table_key(2));
+    world.add_slot();
+    world.run_millis(100);
+    file.send(&mut world, &[1, 2]);
+    world.starved.extend([1, 2]);
+    file.attach(&mut world, &[]);
+    world.run_millis(500);
+    let quiet = world.commit([(1, Put(7))]);
+    let changed = world.commit_to_table([(2, Add(1))]);
+    world.run_millis(100);
+    assert_eq!([quiet, changed].map(|epoch| logged(&mut world, 0, &key, epoch)), [Some(0), None]);
+    world.starved.clear();
+    world.run_millis(5000);
+    assert_eq!(logged(&mut world, 0, &key, changed), Some(2), "a peer has the change, and the row that it found");
 }
 
 #[test]

@@ -32,8 +32,9 @@ pub fn finish_copies(draft: &mut Draft, topology: &Topology, survey: &Survey) {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });
-            } else if keeper.is_some_and(|keeper| !survey.is_dead(keeper)) {
-                // Until the joiner is a replica, the journals keep all that the keeper has yet to replay.
+            } else if keeper.is_some_and(|it| !survey.is_dead(it) || piece.spec.replicas.iter().any(is_safe)) {
+                // The journals keep what a range's second best replica has yet to replay. So while only keepers have the
+                // end of the row log, one joiner serves the rows, and the others only have them.
             } else if is_safe(&join.node) && join.replaces.is_none_or(may_replace)
                 || join.replaces.is_some_and(beats_the_dead)
             {
@@ -85,7 +86,7 @@ fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Strand
     };
     let is_optional = |join: &Join| join.replaces.is_none_or(|node| stays(&node) || can_wait(join, node));
     let has_enough = sound.count() >= REPLICAS;
-    if has_enough && piece.may_need_log_of(leaver) {
+    if piece.safe.iter().filter(|node| stays(node)).count() >= REPLICAS && piece.may_need_log_of(leaver) {
         return Ok(());
     } else if piece.spec.joining.is_empty() && has_enough {
         draft.edit(index, "replicas_dropped", |piece| piece.spec.replicas.retain(|node| *node != leaver));

@@ -234,11 +234,13 @@ fn silent_replicas_stay_in_their_range_while_no_other_has_the_row_log() {
     assert_eq!(replicas(&fleet), old, "they may be back soon");
     fleet.run(120);
     let (kept, new): (Vec<_>, Vec<_>) = replicas(&fleet).into_iter().partition(|node| old.contains(node));
-    assert_eq!((kept, new.len()), (old.clone(), 3), "the rows are repaired all the same");
+    assert_eq!((kept, new.len()), (old.clone(), 1), "one serves the rows, and two would let the journals go on");
+    assert_eq!(fleet.topology().ranges.get(&keys.start).1.joining.len(), 2, "the rows have three copies all the same");
     for is_slot_dropped in [false, true] {
         fleet.edit(|topology| topology.slots.retain(|_, _| !is_slot_dropped));
         fleet.run(30);
         assert_eq!(replicas(&fleet).iter().any(|node| old.contains(node)), !is_slot_dropped);
+        assert_eq!(replicas(&fleet).len(), if is_slot_dropped { 3 } else { 4 });
     }
 }
 
@@ -376,6 +378,8 @@ fn storage_is_started_on_another_machine_if_no_other_has_any() {
     fleet.run(30);
     fleet.settle(20);
     assert!(!uses(&fleet, "m2") && placement::is_settled(fleet.topology(), |_| true));
+    let is_known = fleet.topology().nodes.values().any(|it| it.machine == "m2");
+    assert!(is_known || fleet.topology().removals.contains_key("m2"), "`scale` could not refuse its key");
     let addresses: BTreeSet<_> =
         fleet.topology().nodes.values().filter(|it| it.machine == "m3").map(|it| &it.address).collect();
     assert_eq!(addresses.len(), fleet.topology().nodes.values().filter(|it| it.machine == "m3").count());

@@ -292,6 +292,12 @@ impl World {
         }
     }
 
+    /// The gateways of later connections get no answer from those so far.
+    pub fn silence_gateways(&mut self) {
+        self.engines = Engines::default();
+        self.silent_gateways.borrow_mut().push(NodeId::default());
+    }
+
     /// A connection to a gateway of its own.
     pub fn connect(&mut self) -> Connection {
         self.connect_as("ledgerline")
