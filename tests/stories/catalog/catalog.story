@@ -181,3 +181,11 @@ SELECT table_name::text, column_name::text, is_updatable::text FROM information_
 SELECT prorettype::regtype::text, typname::text FROM pg_proc JOIN pg_type t ON t.oid = prorettype WHERE proname = 'bases';
 --> prorettype:text | typname:text
 --> sights.base | base
+
+=== a_fractional_cost_is_shown_as_a_real
+-- Fixed (S4): the gateway panicked while it printed these, so no dump of the database could be made.
+CREATE FUNCTION cheap() RETURNS SETOF int LANGUAGE sql COST 0.1 ROWS 2.3 AS 'SELECT 1';
+--> CREATE FUNCTION
+SELECT procost, prorows, procost = 0.1::real AS is_real FROM pg_proc WHERE proname = 'cheap';
+--> procost:float4 | prorows:float4 | is_real:bool
+--> 0.1 | 2.3 | t

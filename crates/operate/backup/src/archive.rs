@@ -9,6 +9,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::ops::Range;
@@ -64,6 +65,14 @@ pub struct Store<'a> {
     pub(crate) format: Cell<u16>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Entry {
+    File,
+    Folder,
+    /// A symbolic one, whatever it leads to.
+    Link,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct FailedRequest(pub String);
@@ -77,6 +86,17 @@ impl fmt::Display for Archive {
 /// A bucket whose address is mistyped, such as `s3:/bucket`, must not become a folder on this machine.
 fn is_directory(location: &str) -> bool {
     !location.contains("://") && !location.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("s3:"))
+}
+
+fn in_directory(directory: &File, name: &str) -> String {
+    format!("/proc/self/fd/{}/{name}", directory.as_raw_fd())
+}
+
+/// A loss of power must not take a new backup's folder, once older ones have been deleted for it.
+fn create_durably(folder: &std::path::Path) -> std::io::Result<()> {
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    std::fs::create_dir_all(folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 impl Archive {
@@ -111,8 +131,7 @@ impl Archive {
 
     pub fn create(&self) -> Result<Store<'_>> {
         if self.is_local() {
-            std::fs::create_dir_all(&self.location)
-                .with_context(|| format!("cannot create {}", self.location))?;
+            create_durably(self.location.as_ref()).with_context(|| format!("cannot create {self}"))?;
         }
         self.open()
     }
@@ -124,7 +143,7 @@ impl Archive {
                     std::io::ErrorKind::NotFound => FailedRequest(format!("there is no directory {self}")),
                     _ => FailedRequest(format!("cannot open {self}: {error}")),
                 })?;
-                let handle = format!("proc/self/fd/{}", directory.as_raw_fd());
+                let handle = in_directory(&directory, "");
                 let files: Arc<dyn ObjectStore> =
                     Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), handle));
                 (files.clone(), files, Some(Arc::new(directory)))
@@ -158,6 +177,8 @@ impl Archive {
         // The library's own limit is for a whole request, however well its bytes are moving.
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
+            // Not every store can delete several objects by one request.
+            .with_disable_bulk_delete(true)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
         let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint).unwrap_or_default();
         anyhow::ensure!(
@@ -260,8 +281,21 @@ impl Store<'_> {
         put.map_err(|error| self.failure("write", name, error))
     }
 
+    fn removed(&self, name: &str, outcome: std::io::Result<()>) -> Result<()> {
+        match outcome {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(FailedRequest(format!("cannot delete {}: {error}", self.path(name))).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// It is no error if there is no such file.
     pub async fn delete(&self, name: &str) -> Result<()> {
+        // The library cannot name what an interrupted write has left.
+        if let Some(directory) = &self.directory {
+            return self.removed(name, std::fs::remove_file(in_directory(directory, name)));
+        }
         match self.objects.delete(&name.into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => deleted.map_err(|error| self.failure("delete", name, error)),
@@ -287,6 +321,15 @@ impl Store<'_> {
              other's files, and two clusters could both take commits. Use a store that supports them",
             self.archive
         );
+        Ok(())
+    }
+
+    /// Fails unless it takes a small file just now.
+    pub(crate) async fn ensure_has_room(&self) -> Result<()> {
+        const NAME: &str = "trial";
+        self.put(NAME, vec![0; 64 << 10]).await?;
+        // A store may keep all that it has been given.
+        _ = self.delete(NAME).await;
         Ok(())
     }
 
@@ -339,17 +382,33 @@ impl Store<'_> {
         Ok(files)
     }
 
-    /// The names of the folders at the top, in order.
-    pub(crate) async fn folders(&self) -> Result<Vec<String>> {
+    /// What is at the top, in the order of the names.
+    pub(crate) async fn entries(&self) -> Result<BTreeMap<String, Entry>> {
+        if let Some(directory) = &self.directory {
+            let entry = |found: std::io::Result<std::fs::DirEntry>| {
+                let (name, kind) = found.and_then(|it| Ok((it.file_name(), it.file_type()?)))?;
+                let entry = match () {
+                    () if kind.is_symlink() => Entry::Link,
+                    () if kind.is_dir() => Entry::Folder,
+                    () => Entry::File,
+                };
+                Ok((name.to_string_lossy().into_owned(), entry))
+            };
+            let all: std::io::Result<_> =
+                std::fs::read_dir(in_directory(directory, "")).and_then(|all| all.map(entry).collect());
+            return Ok(all.map_err(|error| FailedRequest(format!("cannot list {}: {error}", self.archive)))?);
+        }
         let top =
             self.objects.list_with_delimiter(None).await.map_err(|error| self.failure("list", "", error))?;
-        let mut names = Vec::from_iter(top.common_prefixes.into_iter().map(String::from));
-        names.sort();
-        Ok(names)
+        let folders = top.common_prefixes.into_iter().map(|name| (name.into(), Entry::Folder));
+        Ok(folders.chain(top.objects.into_iter().map(|file| (file.location.into(), Entry::File))).collect())
     }
 
-    /// Deletes every file below `folder`.
+    /// Deletes every file below `folder`. It follows no symbolic link, as the library's listing would.
     pub async fn clear(&self, folder: &str) -> Result<()> {
+        if let Some(directory) = &self.directory {
+            return self.removed(folder, std::fs::remove_dir_all(in_directory(directory, folder)));
+        }
         let files = self.objects.list(Some(&Path::from(folder))).map_ok(|file| file.location);
         let cleared = self.objects.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await;
         cleared.map_err(|error| self.failure("clear", folder, error))

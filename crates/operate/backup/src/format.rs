@@ -5,6 +5,7 @@
 //! beginning.json        the snapshot that is being copied
 //! EPOCH/BUCKET-PART     a few megabytes of one bucket's rows, in order
 //! EPOCH/BUCKET.index    that bucket's parts, with their checksums
+//! EPOCH.origin          the last start of the whole cluster before that snapshot
 //! EPOCH.outcome         that this snapshot is the backup's, or else which has taken its place
 //! manifest.json         the checksum of every index
 //! EPOCH.stream/AFTER    a segment: the changes of some epochs after AFTER, and what time it was at them
@@ -18,8 +19,8 @@
 //! EPOCH.starts/TIMELINE that the segments follow this start of the whole cluster
 //! ```
 //!
-//! Invariant: a file is written only once all that it names is durable. So a bucket that has its index is done, and a
-//! backup that has its manifest is whole. Each segment begins where the one before it ends.
+//! Invariant: a file is written only once all that it names is durable. So a backup that has its manifest was
+//! whole when it got that. Each segment begins where the one before it ends.
 //!
 //! A segment of no epochs is the *seal*. It takes the name of the next segment, so nothing can be added after it.
 //!
@@ -30,6 +31,7 @@
 //! message. `tests/backups` holds a backup of each release, which a test restores.
 
 mod envelope;
+mod history;
 mod switch;
 mod v7;
 
@@ -39,19 +41,22 @@ use crate::archive::{FailedRequest, Store};
 use crate::share::position_of;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use protocol::codec;
 use protocol::format::FORMAT_VERSION;
-use protocol::{BUCKETS, Epoch, Key, Timeline, Topology};
+use protocol::{BUCKETS, Epoch, Key, Topology};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-const ID: &str = "id.json";
+pub(crate) const ID: &str = "id.json";
 pub(crate) const BEGINNING: &str = "beginning.json";
 pub(crate) const MANIFEST: &str = "manifest.json";
 pub(crate) const SUPERSEDED: &str = "another run has started this backup afresh";
+pub(crate) const READS_AT_ONCE: usize = 16;
 /// That of release 0.3. The backups of 0.1 and 0.2 have another layout, which `legacy` reads.
 const OLDEST_FORMAT: u16 = 6;
 /// That of release 0.4.0. A standby is upgraded before its primary, which must still be able to read the seal and the heir.
@@ -114,6 +119,14 @@ pub struct Manifest {
     pub bytes: u64,
     /// The checksum of each bucket's index.
     pub(crate) indexes: Vec<u64>,
+}
+
+/// A bucket whose index and parts are all there.
+pub(crate) struct StoredBucket {
+    /// That of its index.
+    checksum: u64,
+    rows: u64,
+    bytes: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -225,14 +238,6 @@ impl Beginning {
 
     fn outcome_name(&self) -> String {
         format!("{}.outcome", self.epoch().0)
-    }
-
-    fn start_name(&self, start: &Timeline) -> String {
-        format!("{}/{}-{}", self.starts_folder(), start.since.0, start.nonce)
-    }
-
-    fn starts_folder(&self) -> String {
-        format!("{}.starts", self.epoch().0)
     }
 
     fn reach_name(&self) -> String {
@@ -361,40 +366,6 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Fails unless the epochs up to `stored` are of the history that `topology` is. Notes that for those up to `through`,
-    /// which are about to be stored.
-    pub(crate) async fn keep_to_history(
-        &self,
-        beginning: &Beginning,
-        topology: &Topology,
-        stored: Epoch,
-        through: Epoch,
-    ) -> Result<()> {
-        const FORKED: &str = "the cluster has gone back to an earlier moment, and this backup is of the history that it left. \
-            It can be restored up to where it ends. Release it with --stop, and begin a new backup elsewhere";
-        let Some(slot) = beginning.slot.as_ref().and_then(|name| topology.slots.get(name)) else {
-            return Ok(());
-        };
-        let is_open = |since: Epoch| slot.after.max(beginning.epoch()) < since && since <= through;
-        let mut names = Vec::new();
-        for start in topology.cold_starts.iter().filter(|it| is_open(it.since)) {
-            let name = beginning.start_name(start);
-            if start.since > stored {
-                self.settle(&name, &start.since).await?;
-            } else {
-                ensure!(self.unsealed::<Epoch>(&name).await?.is_some(), FORKED);
-            }
-            names.push(name);
-        }
-        if stored == through && topology.cold_starts.len() < protocol::limits::SHORT_LIST {
-            for (name, _) in self.list(&beginning.starts_folder()).await? {
-                let since = name.rsplit(['/', '-']).nth(1).and_then(|it| it.parse().ok()).map(Epoch);
-                ensure!(names.contains(&name) || !since.is_some_and(is_open), FORKED);
-            }
-        }
-        Ok(())
-    }
-
     /// Makes `new` the first beginning, or the one after `abandoned`. Returns false, and changes nothing, if another
     /// run has begun first, or has finished the one that was to be abandoned.
     pub(crate) async fn put_beginning(&self, new: &Beginning, abandoned: Option<&Beginning>) -> Result<bool> {
@@ -417,18 +388,45 @@ impl Store<'_> {
         Ok(manifest)
     }
 
-    /// Every bucket must have its index. Whoever does this writes the same bytes.
+    /// For each bucket, what it has, or else a complaint about a file that it lacks. It reads no rows.
+    pub(crate) async fn survey(
+        &self,
+        beginning: &Beginning,
+        buckets: impl Iterator<Item = u8>,
+    ) -> Result<Vec<Result<StoredBucket, String>>> {
+        // The indexes come first, since each is written after its parts.
+        let read = async |name: String| anyhow::Ok((self.get(&name).await?, name));
+        let indexes = stream::iter(buckets).map(|bucket| read(beginning.index_name(bucket)));
+        let indexes: Vec<_> = indexes.buffered(READS_AT_ONCE).try_collect().await?;
+        let sizes = HashMap::<_, _>::from_iter(self.list(&beginning.rows_folder()).await?);
+        let judge = |(index, name): (Option<Bytes>, String)| {
+            let index = index.ok_or_else(|| self.missing(&name))?;
+            let mut bucket = StoredBucket { checksum: xxh3_64(&index), rows: 0, bytes: 0 };
+            for part in self.parts_in(&name, &index).map_err(|error| error.to_string())? {
+                if *sizes.get(&part.name).ok_or_else(|| self.missing(&part.name))? != part.bytes {
+                    return Err(self.damaged(&part.name));
+                }
+                (bucket.rows, bucket.bytes) = (bucket.rows + part.rows, bucket.bytes + part.bytes);
+            }
+            Ok(bucket)
+        };
+        Ok(indexes.into_iter().map(judge).collect())
+    }
+
+    /// A complaint about the first file of rows that the backup lacks.
+    pub(crate) async fn first_gap(&self, beginning: &Beginning) -> Result<Option<String>> {
+        Ok(self.survey(beginning, 0..=u8::MAX).await?.into_iter().find_map(Result::err))
+    }
+
+    /// Fails unless every bucket has all of its files. Whoever does this writes the same bytes.
     pub(crate) async fn put_manifest(&self, beginning: &Beginning) -> Result<Manifest> {
         // For its label, which has the cluster's version at the snapshot.
         self.beginning().await?;
         let mut manifest = Manifest { beginning: beginning.clone(), rows: 0, bytes: 0, indexes: Vec::new() };
-        for name in (0..=u8::MAX).map(|bucket| beginning.index_name(bucket)) {
-            let index = self.get(&name).await?.with_context(|| self.missing(&name))?;
-            for part in self.parts_in(&name, &index)? {
-                manifest.rows += part.rows;
-                manifest.bytes += part.bytes;
-            }
-            manifest.indexes.push(xxh3_64(&index));
+        for bucket in self.survey(beginning, 0..=u8::MAX).await? {
+            let StoredBucket { checksum, rows, bytes } = bucket.map_err(anyhow::Error::msg)?;
+            (manifest.rows, manifest.bytes) = (manifest.rows + rows, manifest.bytes + bytes);
+            manifest.indexes.push(checksum);
         }
         let outcome = self.settle(&beginning.outcome_name(), &Outcome::Whole).await?;
         ensure!(outcome == Outcome::Whole, SUPERSEDED);

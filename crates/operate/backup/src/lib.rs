@@ -32,12 +32,12 @@ pub use format::{Beginning, Manifest, Mark, Rows};
 pub use legacy::{LegacyBackup, Release};
 pub use lookout::Lookout;
 pub use restore::{Batch, Filler, Filling, HoldsData, awaits_closing, generate, restore};
-pub use series::Series;
+pub use series::{Deleted, Series};
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};
 pub use standby::{Promotion, promote, stand_by};
 pub use switch::{demote, stop_following, undo_demotion};
-pub use take::{begin, mark, take};
+pub use take::{SnapshotLost, begin, begin_again, is_replaced, mark, take};
 
 use indicatif::{ProgressBar, ProgressStyle};
 

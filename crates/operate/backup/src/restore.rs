@@ -341,6 +341,23 @@ impl Marker {
             .and_then(Marker::from_row))
     }
 
+    /// Fails unless the cluster can commit. It changes nothing.
+    pub async fn write_again(self, database: &Database) -> Result<()> {
+        // This commit needs no room, and the last of the backup's will.
+        let topology = crate::switch::fresh_topology(database).await?;
+        if let Some(machines) = topology.ranges.pieces().iter().find_map(|(keys, _)| topology.machines_too_full_for(&keys.start)) {
+            bail!(transaction::Error::DisksFull(machines.join(", ").into()));
+        }
+        let write = async || {
+            let transaction = database.begin(Isolation::Snapshot);
+            if Marker::read(&transaction).await? == Some(self) {
+                transaction.put(Key::unfinished_restore(), self.to_row())?;
+            }
+            transaction.commit().await.map(drop)
+        };
+        persist(database, write).await
+    }
+
     pub async fn close_cluster(self, database: &Database) -> Result<()> {
         self.close_spans(database, &Span::buckets()).await
     }

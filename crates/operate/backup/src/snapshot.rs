@@ -7,7 +7,7 @@
 //! that a transaction would have read at that snapshot.
 
 use crate::archive::{Archive, Store};
-use crate::format::{Change, Manifest, Mark, Part, Rows, Segment, changes_in};
+use crate::format::{Change, Manifest, Mark, Part, READS_AT_ONCE, Rows, Segment, changes_in};
 use crate::restore::Source;
 use crate::share::{Share, bucket_at, position_of};
 use anyhow::{Result, bail, ensure};
@@ -22,7 +22,6 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
-const READS_AT_ONCE: usize = 16;
 /// The stream is folded for as many buckets at a time as have about this much of it, and for one at least.
 const FOLD_BYTES: u64 = 1 << 30;
 /// A time is refused if the nearest snapshot may hold commits from this much later.

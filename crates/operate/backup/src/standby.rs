@@ -208,6 +208,8 @@ pub fn promote(cluster: &Cluster, archive: &Archive, promotion: Promotion) -> Re
                 let check =
                     async { store.check_files(&store.files_of(beginning, rest).await?, Share::ALL).await };
                 check.await.context("the backup has not been sealed")?;
+                let commit = marker.write_again(database).await;
+                commit.context("this cluster cannot commit, so the backup has not been sealed")?;
             }
             if promotion == Promotion::Proven {
                 claim(&store, beginning, cluster.topology.cluster, ANSWER_WAIT).await?;

@@ -165,6 +165,7 @@ pub fn demote(cluster: &Cluster, archive: &Archive) -> Result<Epoch> {
         let beginning = store.manifest().await?.beginning;
         ensure!(beginning.cluster == cluster.topology.cluster, "{archive} is a backup of another cluster");
         store.ensure_writes_once(BEGINNING).await?;
+        store.ensure_has_room().await.context("the backup cannot catch up, so nothing has been stopped")?;
         let warn_at = Cell::new(Some(database.now() + timing::IDLE_TIMEOUT));
         let wait_for_follower = async || {
             database.sleep(LOOK_INTERVAL).await;

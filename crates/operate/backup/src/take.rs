@@ -1,6 +1,6 @@
 //! Takes a full backup.
 //!
-//! Invariant: every part is read at one snapshot, taken after the backup first began. So the backup has
+//! Invariant: every part is read at one snapshot of one history, taken after the backup first began. So the backup has
 //! every commit acknowledged before then, and no part of any transaction without the rest.
 //!
 //! Where a part ends depends only on the rows. So two runs that copy the same bucket write the same files.
@@ -9,6 +9,7 @@ use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, TableScan, persist};
 use crate::format::{BEGINNING, Beginning, Manifest, Mark, Rows, SUPERSEDED};
 use crate::share::{Share, bucket_at};
+use crate::switch::fresh_topology;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use jiff::Timestamp;
@@ -17,6 +18,8 @@ use std::time::Duration;
 use transaction::{Database, Error, Isolation, Reading};
 
 const PART_BYTES: usize = 4 << 20;
+/// A new snapshot must be later than the one that it replaces. It waits for so many epochs at most, or about a minute.
+const LONGEST_WAIT_EPOCHS: u64 = 60_000;
 /// How often one machine looks whether the others have done their share.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -24,6 +27,34 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub fn begin(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: bool) -> Result<Beginning> {
     let beginning = choose_beginning(cluster, archive, share, is_continuous)?;
     runtime::block_on(async { archive.open()?.ensure_writes_once(BEGINNING).await }).map(|()| beginning)
+}
+
+/// The copy cannot be finished at its snapshot, so the backup has to [start over](begin_again).
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster no longer has the backup's snapshot")]
+pub struct SnapshotLost;
+
+/// Whether another run has given `beginning` up for a later snapshot.
+pub fn is_replaced(archive: &Archive, beginning: &Beginning) -> bool {
+    let found = runtime::block_on(async { archive.open()?.beginning().await });
+    matches!(found, Ok(Some((found, _))) if found.cluster == beginning.cluster && found.epoch() > beginning.epoch())
+}
+
+/// Gives up a snapshot that is [lost](SnapshotLost) for a new one, unless another part has done so.
+pub fn begin_again(cluster: &Cluster, archive: &Archive, lost: &Beginning) -> Result<Beginning> {
+    cluster.visit(async |database| {
+        let store = archive.open()?;
+        let (found, is_whole) = store.beginning().await?.with_context(|| store.missing(BEGINNING))?;
+        if found != *lost {
+            return Ok(found);
+        } else if is_whole {
+            return store.first_gap(lost).await?.map_or(Ok(found), |gap| Err(anyhow::Error::msg(gap)));
+        }
+        match begin_afresh(database, &store, lost.slot.is_some(), Some(found)).await? {
+            Some(beginning) => Ok(beginning),
+            None => Ok(store.beginning().await?.with_context(|| store.missing(BEGINNING))?.0),
+        }
+    })
 }
 
 fn choose_beginning(
@@ -47,18 +78,13 @@ fn choose_beginning(
                 ensure!(is_ours(beginning), "{archive} holds part of a backup of another cluster");
                 let is_fit = beginning.slot.is_some() || !is_continuous;
                 ensure!(is_fit || !is_whole, "{archive} already holds a backup");
-                if is_fit && (*is_whole || is_readable(database, beginning).await?) {
+                if is_fit && (*is_whole || can_resume(database, &store, beginning).await?) {
                     return Ok(beginning.clone());
                 }
             }
             if share.is_first() {
                 let abandoned = found.map(|(beginning, _)| beginning);
-                let slot = match is_continuous {
-                    true => Some(slot_name(archive, store.id().await?, abandoned.as_ref())),
-                    false => None,
-                };
-                let cluster = cluster.topology.cluster;
-                if let Some(beginning) = begin_afresh(database, &store, cluster, slot, abandoned).await? {
+                if let Some(beginning) = begin_afresh(database, &store, is_continuous, abandoned).await? {
                     warn_of_other_slots(database, archive, &beginning);
                     return Ok(beginning);
                 }
@@ -99,10 +125,13 @@ fn warn_of_other_slots(database: &Database, archive: &Archive, own: &Beginning) 
 async fn begin_afresh(
     database: &Database,
     store: &Store<'_>,
-    cluster: u64,
-    slot: Option<String>,
+    is_continuous: bool,
     abandoned: Option<Beginning>,
 ) -> Result<Option<Beginning>> {
+    let slot = match is_continuous {
+        true => Some(slot_name(store.archive, store.id().await?, abandoned.as_ref())),
+        false => None,
+    };
     // The slot comes first, so that it keeps all that follows the snapshot.
     if let Some(slot) = &slot {
         persist(database, async || database.create_slot(slot, Bytes::new()).await).await?;
@@ -110,9 +139,13 @@ async fn begin_afresh(
     let begin = async {
         let snapshot = loop {
             let snapshot = persist(database, async || mark(database).await).await?;
-            if abandoned.as_ref().is_none_or(|it| it.epoch() < snapshot.epoch) {
-                break snapshot;
-            }
+            let gap = abandoned.as_ref().and_then(|it| it.epoch().0.checked_sub(snapshot.epoch.0));
+            let Some(gap) = gap else { break snapshot };
+            ensure!(
+                gap < LONGEST_WAIT_EPOCHS,
+                "{} holds part of a backup of a history that the cluster has left. Delete it, or name another place",
+                store.archive
+            );
             database.sleep(POLL_INTERVAL).await;
         };
         let marker = KeyRange::only(Key::unfinished_restore());
@@ -121,8 +154,10 @@ async fn begin_afresh(
             marker.is_none_or(|rows| rows.is_empty()),
             "the cluster is being restored, so it holds only part of its data"
         );
-        let beginning = Beginning { cluster, snapshot, slot: slot.clone() };
-        store.raise_format(database.topology().cluster_version.format());
+        let topology = fresh_topology(database).await?;
+        let beginning = Beginning { cluster: topology.cluster, snapshot, slot: slot.clone() };
+        store.raise_format(topology.cluster_version.format());
+        store.put_origin(&beginning, &topology).await?;
         Ok(store.put_beginning(&beginning, abandoned.as_ref()).await?.then_some(beginning))
     };
     let begun = begin.await;
@@ -155,8 +190,15 @@ pub async fn mark(database: &Database) -> transaction::Result<Mark> {
     Ok(Mark { epoch, asked, answered: Timestamp::now().as_microsecond() })
 }
 
-/// Whether storage still has the snapshot, in every bucket.
-async fn is_readable(database: &Database, beginning: &Beginning) -> Result<bool> {
+pub(crate) async fn is_of_history(database: &Database, store: &Store<'_>, beginning: &Beginning) -> Result<bool> {
+    store.is_of_history(beginning, &*fresh_topology(database).await?).await
+}
+
+/// Whether the snapshot is of this history, and storage seems to have it still. Only the copy can tell that of every key.
+async fn can_resume(database: &Database, store: &Store<'_>, beginning: &Beginning) -> Result<bool> {
+    if !is_of_history(database, store, beginning).await? {
+        return Ok(false);
+    }
     let keys: Vec<_> = (0..=u8::MAX).map(|bucket| keys_of(bucket).start).collect();
     let probe = async || {
         let transaction = database.begin(Isolation::Snapshot);
@@ -176,8 +218,10 @@ pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: 
         return Ok(manifest);
     }
     // A machine that has done its share goes on holding the snapshot, for one that has to be started again.
-    cluster.holding(beginning.epoch(), || {
-        let buckets: Vec<_> = share.positions().map(bucket_at).collect();
+    let outcome = cluster.holding(beginning.epoch(), || {
+        let own = share.positions().map(bucket_at);
+        let stored = runtime::block_on(async { archive.open()?.survey(beginning, own.clone()).await })?;
+        let buckets = Vec::from_iter(own.zip(stored).filter_map(|(bucket, it)| it.is_err().then_some(bucket)));
         let progress = crate::progress("backing up", buckets.len());
         let copy = async |database: &Database, store: &Store, bucket: &u8| {
             copy_bucket(database, store, beginning, *bucket).await
@@ -187,6 +231,10 @@ pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: 
             .context("the backup is unfinished; the same command resumes it")?;
         progress.finish_and_clear();
         runtime::block_on(async { finish(&archive.open()?, beginning).await })
+    });
+    outcome.map_err(|error| match error.downcast_ref() {
+        Some(Error::SnapshotTooOld) => SnapshotLost.into(),
+        _ => error,
     })
 }
 
@@ -218,11 +266,8 @@ async fn copy_bucket(
     beginning: &Beginning,
     bucket: u8,
 ) -> Result<()> {
-    let index = beginning.index_name(bucket);
-    if store.get(&index).await?.is_some() {
-        return Ok(());
-    }
     store.ensure_holds(beginning).await?;
+    ensure!(is_of_history(database, store, beginning).await?, SnapshotLost);
     let name = |number: usize| format!("{}/{bucket:03}-{number:06}", beginning.rows_folder());
     let (mut parts, mut rows, mut bytes) = (Vec::new(), Rows::new(), 0);
     let mut scan = TableScan::new(database, beginning.epoch(), keys_of(bucket)).await?;
@@ -239,5 +284,7 @@ async fn copy_bucket(
     if !rows.is_empty() {
         parts.push(store.put_part(name(parts.len()), &rows).await?);
     }
-    store.put_index(&index, &parts).await
+    // The copy waits through a restart of the cluster, which may have been from old disks.
+    ensure!(is_of_history(database, store, beginning).await?, SnapshotLost);
+    store.put_index(&beginning.index_name(bucket), &parts).await
 }

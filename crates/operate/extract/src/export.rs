@@ -4,7 +4,7 @@
 //! last, so an export that has it is whole. One that fails deletes what it had written.
 
 use crate::columns::Columns;
-use crate::difference::{Side, compare};
+use crate::difference::{Side, changes_beside_rows, compare};
 use crate::schema::{Schema, keys_of, storage_of, stored_catalog};
 use anyhow::{Context, Result, ensure};
 use backup::{Archive, Cluster, Rows, Snapshot, Store, TableScan, persist};
@@ -28,6 +28,8 @@ pub struct Exported {
     pub time: Timestamp,
     /// The number of rows in each table's folder.
     pub rows: BTreeMap<String, u64>,
+    /// What else differs from the backup, if the tables were compared with one.
+    pub other_changes: Vec<String>,
 }
 
 /// Some buckets of one table.
@@ -107,14 +109,22 @@ pub fn export(
         progress.finish_and_clear();
         let mut rows = BTreeMap::new();
         counts.into_iter().flatten().for_each(|(folder, count)| *rows.entry(folder).or_default() += count);
-        let summary = serde_json::json!({
+        let mut summary = serde_json::json!({
             "database": database_name, "time": time.to_string(), "epoch": plan.epoch, "rows": rows,
         });
+        let mut other_changes = Vec::new();
+        if let Some(backup) = missing_from {
+            let [now, before] = [&plan.catalog_rows, &old_catalog_rows].map(|it| Schema::of(database_name, it));
+            let catalogs = [&now?.catalog, &before?.catalog];
+            other_changes =
+                cluster.visit(async |database| changes_beside_rows(database, plan.epoch, backup, catalogs).await)?;
+            summary["other_changes"] = other_changes.clone().into();
+        }
         has_sent_summary = true;
         runtime::block_on(async {
             archive.open()?.put(SUMMARY, serde_json::to_vec_pretty(&summary)?).await
         })?;
-        Ok(Exported { time, rows })
+        Ok(Exported { time, rows, other_changes })
     });
     if outcome.is_err() {
         // The first failure is the one to report.
@@ -241,7 +251,8 @@ async fn write_files(
         let is_old = old_schema.catalog.tables().any(|old| old.oid == table.oid);
         let mut replaced =
             Files::new(store, if is_old { old_schema } else { schema }, job, job.replaced_folder());
-        let storages = [storage_of(table), storage_of(replaced.table)];
+        // A load's rows reach the backup ahead of its commit. They count only where the backup's catalog names them.
+        let storages = (storage_of(table), is_old.then(|| storage_of(replaced.table)));
         let push = async |side, row: &Bytes| match side {
             Side::Cluster => files.push(row).await,
             Side::Backup => replaced.push(row).await,

@@ -7,6 +7,7 @@
 //! Whatever computes an object's SQL does so in a session of the object's owner, which cannot become anybody else's.
 
 mod dependents;
+mod fit;
 mod in_place;
 mod materialized;
 mod partition_key;
@@ -15,13 +16,12 @@ mod unnoticed;
 mod validated;
 
 use crate::own_session::{self, Loader};
-use crate::schema::{Schema, living_catalog};
+use crate::schema::{Schema, described, living_catalog, qualified};
 use anyhow::{Result, anyhow, ensure};
 use backup::Cluster;
-use catalog::{Catalog, Object, Oid, Rules};
+use catalog::{Object, Oid, Rules};
 use std::fmt::{self, Display};
 use transaction::Database;
-use types::quote_identifier;
 
 /// Tells what it does. What cannot be renewed stays as it is, and holds up nothing else.
 pub fn renew_outdated(cluster: &Cluster, tell: impl Fn(String) -> Result<()> + Sync) -> Result<()> {
@@ -123,14 +123,4 @@ impl Renewal<'_> {
             Refusal(anyhow!("{error}. {}", error.detail.as_deref().unwrap_or_default()), Some(error))
         })
     }
-}
-
-/// Its kind and its name.
-fn described(catalog: &Catalog, object: &Object) -> String {
-    let name = if let Object::Routine(routine) = object { &routine.name } else { object.identity().2 };
-    format!("the {} {}", object.kind(), qualified(catalog, object.identity().1, name))
-}
-
-pub fn qualified(catalog: &Catalog, schema: Oid, name: &str) -> String {
-    [catalog.schema_name(schema), name].map(quote_identifier).join(".")
 }

@@ -65,6 +65,10 @@ impl Host for Machine {
     fn random(&self) -> u64 {
         rand::random()
     }
+
+    fn is_surveyed(&self) -> bool {
+        false
+    }
 }
 
 /// Some rows in `COPY`'s text format, or `None` after the last.

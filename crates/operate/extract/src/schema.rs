@@ -134,6 +134,18 @@ impl Schema {
     }
 }
 
+/// Its kind and its name.
+pub fn described(catalog: &Catalog, object: &Object) -> String {
+    let name = if let Object::Routine(routine) = object { &routine.name } else { object.identity().2 };
+    let is_in_schema = !object.is_shared() && !matches!(object, Object::Schema(_) | Object::Publication(_));
+    let name = if is_in_schema { qualified(catalog, object.identity().1, name) } else { quote_identifier(name) };
+    format!("the {} {name}", object.kind())
+}
+
+pub fn qualified(catalog: &Catalog, schema: Oid, name: &str) -> String {
+    [catalog.schema_name(schema), name].map(quote_identifier).join(".")
+}
+
 /// Whether it is a materialized view `WITH NO DATA`. A copy without rows would pass for its query's answer.
 pub fn is_unfilled(table: &Table) -> bool {
     table.materialized.as_ref().is_some_and(|view| !view.is_populated)

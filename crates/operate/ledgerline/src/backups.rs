@@ -1,17 +1,20 @@
-//! `ledgerline backup`, `ledgerline restore` and `ledgerline export`.
+//! `ledgerline restore` and `ledgerline export`, and the way to the cluster that they share with `ledgerline backup`.
 
 pub mod standby;
+mod take;
+
+pub use take::{Backup, backup};
 
 use crate::credentials::Credentials;
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
 use anyhow::{Result, ensure};
-use backup::{Archive, Cluster, LegacyBackup, Series, Share, Snapshot, Until};
+use backup::{Archive, Cluster, LegacyBackup, Share, Snapshot, Until};
 use protocol::Node;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// The cluster, and how hard to work on it.
 #[derive(Clone, clap::Args)]
@@ -21,30 +24,6 @@ struct Target {
     /// More finish sooner, and take more from the cluster's other work [default: a quarter of the cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-}
-
-#[derive(clap::Args)]
-pub struct Backup {
-    #[command(flatten)]
-    target: Target,
-    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_* variables. An unfinished backup there is resumed
-    #[arg(long, value_name = "PATH")]
-    to: String,
-    /// Be part I of N, counted from 0. Run each on another machine, with the same PATH
-    #[arg(long, value_name = "I/N", default_value_t = Share::ALL)]
-    part: Share,
-    /// Go on adding every later commit to the backup, so that it can be restored to any moment. Part 0 does this
-    #[arg(long)]
-    follow: bool,
-    /// With --follow, how often new commits are stored. A disaster loses about this much
-    #[arg(long, value_name = "SECONDS", default_value_t = 1, requires = "follow", value_parser = clap::value_parser!(u16).range(1..))]
-    interval: u16,
-    /// End an earlier --follow for good, so that the cluster keeps no more changes for it
-    #[arg(long, conflicts_with_all = ["follow", "part"])]
-    stop: bool,
-    /// Put the backup in a new folder of PATH, named by the time, and then delete all but the newest N there [default: write to PATH itself]
-    #[arg(long, value_name = "N", conflicts_with_all = ["follow", "part", "stop"])]
-    keep: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -182,47 +161,6 @@ impl Target {
     }
 }
 
-pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup) -> Result<()> {
-    let (started, cluster, archive) = (Instant::now(), target.reach()?, Archive::at(&to));
-    if stop {
-        ensure!(backup::stop_following(&cluster, &archive)?, "the cluster keeps no changes for {archive}");
-        return crate::say(format_args!("The cluster keeps no more changes for {archive}."));
-    }
-    let series = keep.map(|keep| (Series { cluster: &cluster, folder: archive.clone() }, keep));
-    let archive = series.as_ref().map_or(Ok(archive), |(series, _)| series.next())?;
-    let beginning = backup::begin(&cluster, &archive, part, follow)?;
-    let take = {
-        let (cluster, archive, beginning) = (cluster.clone(), archive.clone(), beginning.clone());
-        move || {
-            let manifest = backup::take(&cluster, &archive, &beginning, part)?;
-            let (rows, megabytes, time) = (manifest.rows, manifest.bytes as f64 / 1e6, beginning.time());
-            crate::say(format_args!(
-                "Backed up {rows} rows and index entries ({megabytes:.1} MB, as of {time}) to {archive} in {:.1?}.",
-                started.elapsed()
-            ))
-        }
-    };
-    if !(follow && part.is_first()) {
-        take()?;
-        let deleted = series.map_or(Ok(Vec::new()), |(series, keep)| series.trim(&archive, keep))?;
-        return deleted.iter().try_for_each(|old| crate::say(format_args!("Deleted {old}.")));
-    }
-    // The stream is stored while the full backup is taken, which may last longer than the cluster keeps changes.
-    let interval = Duration::from_secs(interval.into());
-    let follow = move || {
-        let following = backup::Following::default();
-        let end = target.outlast(|cluster, change| {
-            backup::follow(cluster, &archive, &beginning, interval, &following, change)
-        })?;
-        crate::say(format_args!("{archive} has been sealed at {end}, so this cluster takes no more commits."))
-    };
-    let take = async {
-        crate::on_thread(take).await?;
-        crate::say("Later commits are added to it for as long as this runs.")
-    };
-    runtime::block_on(async { tokio::try_join!(take, crate::on_thread(follow)) }).map(drop)
-}
-
 pub fn restore(arguments: Restore) -> Result<()> {
     let Restore { dir, check: _, follow, threads, from, until, part, table, new_name, database, counts } =
         arguments;
@@ -261,8 +199,8 @@ pub fn restore(arguments: Restore) -> Result<()> {
     };
     let load: Load = Box::new(move |cluster| {
         load(cluster)?;
-        // Other parts may still be loading.
-        if part != Share::ALL {
+        // Each part returns once all are loaded, and one is enough for the rest.
+        if !part.is_first() {
             return Ok(());
         }
         // The data is whole in any case.
@@ -270,7 +208,10 @@ pub fn restore(arguments: Restore) -> Result<()> {
             .or_else(|error| crate::say(format_args!("Warning: {error:#}")))
     });
     match target {
-        None => return crate::say(format_args!("Nothing is missing or damaged in {what}.")),
+        None => {
+            let share = if part == Share::ALL { String::new() } else { format!("part {part} of ") };
+            return crate::say(format_args!("Nothing is missing or damaged in {share}{what}."));
+        }
         Some(target) if target.is_machine() => load(&target.reach()?)?,
         Some(target) => target.load_new_cluster(counts, &what, load)?,
     }
@@ -280,10 +221,11 @@ pub fn restore(arguments: Restore) -> Result<()> {
 pub fn export(Export { target, to, database, tables, missing_from }: Export) -> Result<()> {
     let (started, archive) = (Instant::now(), Archive::exactly_at(&to));
     let backup = missing_from.map(|path| Snapshot::open(&Archive::at(&path), None)).transpose()?;
-    let extract::Exported { time, rows } =
+    let extract::Exported { time, rows, other_changes } =
         extract::export(&target.reach()?, &archive, &database, &tables, backup.as_ref())?;
     let tables = rows.keys().filter(|folder| !folder.contains('.')).count();
     rows.iter()
         .try_for_each(|(folder, rows)| crate::say(format_args!("{rows:>12} rows in {archive}/{folder}")))?;
+    other_changes.iter().try_for_each(|change| crate::say(format_args!("Since the backup, {change}.")))?;
     crate::say(format_args!("Exported {tables} tables as of {time} in {:.1?}.", started.elapsed()))
 }

@@ -22,6 +22,8 @@ use crate::stage::keys_of;
 
 /// The most leases that one look for abandoned ones reads.
 const MOST_LEASES: u32 = 4096;
+/// Only its renewals show that a command such as `ledgerline upgrade` is still at work.
+const RENEWALS_THAT_A_COMMAND_MAY_MISS: u32 = 3;
 
 /// Never returns. What fails is tried again once its lease has expired.
 pub async fn reclaim_leases(services: &Services) {
@@ -56,8 +58,10 @@ async fn reclaim_abandoned(services: &Services) -> Outcome<()> {
     };
     let (now, leases) = listed.await?;
     for (key, terms) in leases.iter().filter_map(|(key, row)| Some((key, Terms::decode(row)?))) {
-        let has_missed_renewal = terms.expires < now.after(services.bulk.lease - services.renewal_interval());
-        if terms.expires == leases::UNDATED && !is_held_by_nobody(services, key).await {
+        let renewals = if terms.is_commands { RENEWALS_THAT_A_COMMAND_MAY_MISS } else { 1 };
+        let has_missed_renewal =
+            terms.expires < now.after(services.bulk.lease - renewals * services.renewal_interval());
+        if terms.expires == leases::UNDATED && (terms.is_commands || !is_held_by_nobody(services, key).await) {
             _ = services.aside(async |transaction| services.renew(transaction, key).await).await;
         } else if is_over(&terms, now) {
             _ = reclaim(services, key, is_over).await;
@@ -81,7 +85,7 @@ async fn reclaim(services: &Services, key: &Key, is_over: impl Fn(&Terms, Epoch)
         let terms = Terms::read(transaction, key).await?.filter(|terms| is_over(terms, now));
         let Some(terms) = terms else { return Ok(false) };
         terms.storages.iter().try_for_each(|&storage| retire(transaction, storage))?;
-        mend_lost_files(services, transaction, &terms.storages).await?;
+        attach_nothing(services, transaction, &terms.storages)?;
         if let Some(part) = terms.purpose.part() {
             remove_if_unfinished(services, transaction, part).await?;
         }
@@ -93,12 +97,12 @@ async fn reclaim(services: &Services, key: &Key, is_over: impl Fn(&Terms, Epoch)
     Ok(())
 }
 
-/// If all replicas have lost a file of these storages, its range is stuck until something else is attached there.
-async fn mend_lost_files(services: &Services, transaction: &Transaction, storages: &[Oid]) -> Outcome<()> {
+/// If all replicas have missed a file of these storages, its range is stuck until something else is attached there. No
+/// store can be asked whether they have, since the last attachment may commit just before this transaction does.
+fn attach_nothing(services: &Services, transaction: &Transaction, storages: &[Oid]) -> Outcome<()> {
     if services.database.cluster_version() >= ClusterVersion::V10 {
-        let keys = (0..=u8::MAX).flat_map(|bucket| keys_of(storages, bucket).ranges().to_vec());
-        for keys in services.database.lost_among(&keys.collect()).await.ranges() {
-            transaction.delete(Attachment { keys: keys.clone(), file: None }.key())?;
+        for keys in (0..=u8::MAX).flat_map(|bucket| keys_of(storages, bucket).ranges().to_vec()) {
+            transaction.delete(Attachment { keys, file: None }.key())?;
         }
     }
     Ok(())

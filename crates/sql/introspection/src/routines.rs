@@ -99,8 +99,8 @@ impl CatalogView<'_> {
         let defaults = Vec::from_iter(all().filter_map(|it| self.parameter_default(it)));
         row!(rows; oid: routine.oid, proname: routine.name.as_str(), pronamespace: routine.schema,
             proowner: self.owner(routine.oid), prolang: language_oid(language_name(routine)),
-            procost: hints.cost.unwrap_or(USUAL_COST), prokind: kind_letter(routine),
-            prorows: hints.rows.unwrap_or(if routine.returns_set { USUAL_ROWS } else { 0.0 }),
+            procost: f64::from(hints.cost.unwrap_or(USUAL_COST) as f32), prokind: kind_letter(routine),
+            prorows: f64::from(hints.rows.unwrap_or(if routine.returns_set { USUAL_ROWS } else { 0.0 }) as f32),
             prosecdef: routine.security_definer, proleakproof: hints.leakproof, proisstrict: routine.strict,
             proretset: routine.returns_set, provolatile: &volatility_word(routine)[..1],
             proparallel: hints.parallel.as_deref().map_or("u", |word| &word[..1]),

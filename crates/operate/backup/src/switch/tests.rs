@@ -194,6 +194,28 @@ fn a_backup_of_another_history_is_refused() {
     });
 }
 
+#[test]
+fn a_snapshot_is_of_the_histories_that_have_the_same_last_start_before_it() {
+    with_backup(async |database, stream| {
+        let (store, snapshot) = (stream.open().await.unwrap(), stream.beginning.epoch().0);
+        let with = |starts: &[(u64, u32)]| {
+            let starts = starts.iter().map(|&(since, nonce)| protocol::Timeline { term: 2, since: Epoch(since), nonce });
+            Topology { cold_starts: starts.collect(), ..Topology::clone(&database.topology()) }
+        };
+        store.put_origin(stream.beginning, &with(&[(0, 1)])).await.unwrap();
+        let later = (snapshot + 1, 3);
+        for (starts, is_same) in [
+            (&[(0, 1), later][..], true),
+            (&[(0, 1), (snapshot, 2)], false),
+            (&[(0, 1), (snapshot, 2), later], false),
+            (&[(0, 2)], false),
+            (&[later; protocol::limits::SHORT_LIST], false),
+        ] {
+            assert_eq!(store.is_of_history(stream.beginning, &with(starts)).await.unwrap(), is_same, "{starts:?}");
+        }
+    });
+}
+
 /// Runs `promote`'s side of a claim, beside a `primary` that only writes to the archive.
 fn claim_beside(stream: &Stream<'_>, primary: impl AsyncFnOnce(&Store<'_>, u64)) -> Result<()> {
     runtime::block_on(async {

@@ -1,20 +1,23 @@
 //! Renews generated columns, and finds the rows that the upgrade to 0.4.1 left at odds with their table's definition.
 //!
 //! That upgrade renewed a generated column without its rows, and a domain or its function without all that casts to it.
+//!
+//! Invariant: a stored value changes, and a check ceases to be valid, only where the difference between the two rules
+//! explains that. A row may also differ from its expression because a function was replaced, and then it stays as it is.
 
 use super::dependents::{Dependents, parts_with_results};
+use super::fit::Fit;
 use super::validated::{added_again, go_back, origin};
 use super::{Renewal, qualified};
-use crate::schema::{Schema, keys_of, living_catalog, plain};
+use crate::schema::{Schema, plain};
 use anyhow::Result;
-use backup::TableScan;
-use catalog::{ColumnState, FOUNDER, Holder, Object, Rules, Table};
+use catalog::{Catalog, FOUNDER, Holder, Object, Rules, Table};
 use context::misread::differ;
 use planner::bind::Binder;
-use planner::expression::{Expr, Op};
+use planner::expression::Op;
 use planner::plan::Layout;
 use std::rc::Rc;
-use types::{Value, quote_identifier};
+use types::quote_identifier;
 
 pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
     let mut schema = renewal.schema().await?;
@@ -30,7 +33,12 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
         if let Holder::Default(place) = holder
             && table.columns[place].default.iter().any(|sql| schema.misread().part(&object, holder, sql))
         {
-            if let Err(error) = compute_again(renewal, &schema, &table, place, Rules::NEWEST).await? {
+            let mut renewed = Table::clone(&table);
+            renewed.columns[place].default.iter_mut().for_each(|sql| sql.read_by(Rules::NEWEST));
+            let (was, is) = (layout(&schema, catalog, &table)?, layout(&schema, catalog, &renewed.into())?);
+            if Fit::of_rows(renewal.database, &schema, [&was, &is], holder).await?.has_unexplained {
+                tell_of_unexplained(renewal, &schema, &table, place)?;
+            } else if let Err(error) = compute_again(renewal, &schema, &table, place, Rules::NEWEST).await? {
                 renewal.tell(format!("That has failed: {error}"))?;
             }
             continue;
@@ -41,7 +49,7 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
             Binder::new(&schema, &older).reading_of(&Object::Table(older.table(table.oid).clone()), holder)
         };
         if (casts || matches!(holder, Holder::Default(_))) && differ([Ok(is), was()]) {
-            mend(renewal, &schema, &table, holder).await?;
+            mend(renewal, &schema, &older, &table, holder).await?;
             schema = renewal.schema().await?;
             older = schema.by_older_rules();
         }
@@ -50,15 +58,28 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
 }
 
 /// For a part that may have been renewed without its rows.
-async fn mend(renewal: &mut Renewal<'_>, schema: &Schema, table: &Rc<Table>, holder: Holder) -> Result<()> {
+async fn mend(
+    renewal: &mut Renewal<'_>,
+    schema: &Schema,
+    older: &Catalog,
+    table: &Rc<Table>,
+    holder: Holder,
+) -> Result<()> {
     let check = table.checks.iter().find(|check| holder == Holder::Check(check.oid));
-    if check.is_some_and(|check| !check.validated) || all_rows_fit(renewal, schema, table, holder).await? {
+    if check.is_some_and(|check| !check.validated) {
+        return Ok(());
+    }
+    let (was, is) = (layout(schema, older, older.table(table.oid))?, layout(schema, &schema.catalog, table)?);
+    let fit = Fit::of_rows(renewal.database, schema, [&was, &is], holder).await?;
+    if !fit.has_misread {
         return Ok(());
     }
     let described = renewal.describe(qualified(&schema.catalog, table.schema, &table.name));
     if let Some((oid, check)) = check.and_then(|check| origin(&schema.catalog, table, check)) {
         let described = renewal.describe(format_args!("the check {} of {}", check.name, check.holder));
         match renewal.run(FOUNDER, &added_again(oid, false)).await {
+            // Only a session knows such things as the time of day.
+            Ok(()) if renewal.run(check.owner, &check.validation()).await.is_ok() => {}
             Ok(()) => renewal
                 .tell(format!("Old rows break {described}, so it is NOT VALID until you validate it."))?,
             Err(error) => renewal.failures.push(format!("{described}: {error}")),
@@ -66,12 +87,15 @@ async fn mend(renewal: &mut Renewal<'_>, schema: &Schema, table: &Rc<Table>, hol
     } else if restore_old_casts(renewal, schema, table, holder).await? {
         return Ok(());
     } else if let Holder::Default(place) = holder {
+        if fit.has_unexplained {
+            return tell_of_unexplained(renewal, schema, table, place);
+        }
         let Err(error) = compute_again(renewal, schema, table, place, Rules::NEWEST).await? else {
             return Ok(());
         };
         let mut old = Table::clone(table);
         old.columns[place].default.iter_mut().for_each(|sql| sql.read_by(Rules::OfVersion8));
-        if !all_rows_fit(renewal, schema, &Rc::new(old), holder).await?
+        if !all_rows_fit(renewal, schema, &old.into(), holder).await?
             || compute_again(renewal, schema, table, place, Rules::OfVersion8).await?.is_err()
         {
             renewal.failures.push(format!("a generated column of {described}: {error}"));
@@ -135,54 +159,21 @@ async fn compute_again(
     Ok(renewal.run(schema.catalog.owner(table.oid), &statement).await)
 }
 
-/// It reads the rows as they are stored, in no session and so with nobody's rights.
-async fn all_rows_fit(
-    renewal: &Renewal<'_>,
-    schema: &Schema,
-    table: &Rc<Table>,
-    holder: Holder,
-) -> Result<bool> {
-    let layout = Binder::new(schema, &schema.catalog).layout(table).map_err(plain)?;
-    let epoch = living_catalog(renewal.database).await?.0.epoch;
-    for bucket in (0..=u8::MAX).filter(|_| table.partitioning.is_none()) {
-        let mut scan = TableScan::new(renewal.database, epoch, keys_of(table, bucket.into())).await?;
-        while let Some(page) = scan.next_page().await? {
-            for (_, stored) in page {
-                if !fits(schema, &layout, holder, &values_of(table, &stored).map_err(plain)?).unwrap_or(false)
-                {
-                    return Ok(false);
-                }
-            }
-        }
-    }
-    Ok(true)
+fn tell_of_unexplained(renewal: &Renewal<'_>, schema: &Schema, table: &Table, place: usize) -> Result<()> {
+    let name = qualified(&schema.catalog, table.schema, &table.name);
+    let column = quote_identifier(&table.columns[place].name);
+    let described = renewal.describe(format_args!("the generated column {column} of {name}"));
+    renewal.tell(format!(
+        "Note that {described} keeps its values, which an older release may have misread. \
+         Some are not what its expression gives by either release, so they cannot be computed again."
+    ))
 }
 
-fn values_of<'a>(table: &'a Table, mut stored: &'a [u8]) -> types::Result<Vec<Value>> {
-    let value = |column: &'a catalog::Column| {
-        let cell = column.take_cell(&mut stored)?;
-        if column.state == ColumnState::Visible { Value::from_cell(cell, column.ty) } else { Ok(Value::Null) }
-    };
-    table.columns.iter().map(value).collect()
+async fn all_rows_fit(renewal: &Renewal<'_>, schema: &Schema, table: &Rc<Table>, holder: Holder) -> Result<bool> {
+    let layout = layout(schema, &schema.catalog, table)?;
+    Ok(!Fit::of_rows(renewal.database, schema, [&layout, &layout], holder).await?.has_unexplained)
 }
 
-fn fits(schema: &Schema, layout: &Layout, holder: Holder, row: &[Value]) -> types::Result<bool> {
-    let (table, compute) = (&layout.table, |expr: &Expr| expr.compute(row, schema));
-    let mut is_fit = true;
-    for (place, value) in layout.generated.iter().filter(|it| holder == Holder::Default(it.0)) {
-        is_fit &= compute(value)?.is_identical(&row[*place]);
-    }
-    for (_, test) in table.checks.iter().zip(&layout.checks).filter(|it| holder == Holder::Check(it.0.oid)) {
-        is_fit &= compute(test)? != Value::from(false);
-    }
-    for (_, index) in table.indexes.iter().zip(&layout.indexes).filter(|it| holder == Holder::Index(it.0.oid))
-    {
-        for condition in &index.predicate {
-            if compute(condition)? != Value::from(true) {
-                return Ok(true);
-            }
-        }
-        index.keys.iter().try_for_each(|key| compute(key).map(drop))?;
-    }
-    Ok(is_fit)
+fn layout(schema: &Schema, catalog: &Catalog, table: &Rc<Table>) -> Result<Rc<Layout>> {
+    Binder::new(schema, catalog).layout(table).map_err(plain)
 }

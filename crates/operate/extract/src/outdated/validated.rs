@@ -20,7 +20,7 @@ pub struct Constraint {
     kind: &'static str,
     pub holder: String,
     pub name: String,
-    owner: Oid,
+    pub owner: Oid,
     was_validated: bool,
     /// An earlier run may have been interrupted before it had validated this.
     is_renewed: bool,
@@ -89,7 +89,9 @@ async fn carry_out(outdated: Outdated, renewal: &mut Renewal<'_>) -> Result<()> 
     // A check that uses a domain or a function ceases to be valid before that is renewed.
     let (mut checks, mut to_validate, mut is_any_left) = (Vec::from_iter(checks), Vec::new(), false);
     checks.sort_by_key(|(_, check)| check.kind == "DOMAIN");
-    for (oid, Constraint { kind, holder, name, owner, was_validated, is_renewed }) in checks {
+    for (oid, check) in checks {
+        let validation = check.validation();
+        let Constraint { kind, holder, name, owner, was_validated, is_renewed } = check;
         let described = renewal.describe(format_args!("the check {name} of {holder}"));
         if is_renewed {
             renewal.tell(format!("Note that {described} is NOT VALID until you validate it."))?;
@@ -102,7 +104,7 @@ async fn carry_out(outdated: Outdated, renewal: &mut Renewal<'_>) -> Result<()> 
             renewal.failures.push(format!("{described}: {error}"));
             is_any_left = true;
         } else if was_validated {
-            to_validate.push((described, owner, format!("ALTER {kind} {holder} VALIDATE CONSTRAINT {name}")));
+            to_validate.push((described, owner, validation));
         } else {
             renewal.tell("It is NOT VALID until you validate it.".into())?;
         }
@@ -269,6 +271,10 @@ impl Outdated {
 }
 
 impl Constraint {
+    pub fn validation(&self) -> String {
+        format!("ALTER {} {} VALIDATE CONSTRAINT {}", self.kind, self.holder, self.name)
+    }
+
     /// `of` is its table or its domain.
     fn new(catalog: &Catalog, of: Oid, check: &Check) -> Constraint {
         let object = catalog.get(of).expect("the check was found in it");

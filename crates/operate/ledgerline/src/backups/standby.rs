@@ -76,7 +76,7 @@ impl Target {
         let (mut way_in, mut cluster) = (self.way_in(), self.reach()?);
         loop {
             let change = async {
-                while self.way_in() == way_in {
+                while self.way_in().is_none_or(|now| Some(now) == way_in) {
                     tokio::time::sleep(timing::RENEWAL_INTERVAL).await;
                 }
                 anyhow::anyhow!("the cluster's addresses or this machine's credentials have changed")
@@ -100,9 +100,11 @@ impl Target {
         }
     }
 
-    /// An address of the cluster, and the files of our credentials.
+    /// An address of the cluster, and the files of our credentials. `None` while those do not work together.
     fn way_in(&self) -> Option<(String, Option<runtime::Pem>)> {
         let site = self.directory.running().ok()?.site;
-        Some((site.route().locate("127.0.0.1:1"), site.credentials.and_then(|it| it.pem().ok())))
+        let pem = site.credentials.as_ref().map(|it| it.pem()).transpose().ok()?;
+        let works = |pem| runtime::Tls::new(pem).is_ok_and(|tls| tls.flaw.is_none());
+        pem.as_ref().is_none_or(works).then(|| (site.route().locate("127.0.0.1:1"), pem))
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use catalog::{LEASES, Oid, OidWraparound, corrupt};
 use protocol::row::{self, Cell};
-use protocol::{Epoch, Key};
+use protocol::{ClusterVersion, Epoch, Key};
 use serde::{Deserialize, Serialize};
 use transaction::{Reading, Transaction};
 use types::{Error, code};
@@ -71,6 +71,8 @@ pub struct Terms {
     pub expires: Epoch,
     pub storages: Vec<Oid>,
     pub purpose: Purpose,
+    /// Its holder is no gateway, so no survey shows whether it is still held. From version 11 on, a byte after the purpose says so.
+    pub is_commands: bool,
 }
 
 /// What a lease is for.
@@ -113,7 +115,8 @@ impl Purpose {
 
 impl Terms {
     fn encode(&self) -> Bytes {
-        let purpose = postcard::to_stdvec(&self.purpose).expect("oids can be serialized");
+        let mut purpose = postcard::to_stdvec(&self.purpose).expect("oids can be serialized");
+        purpose.extend(self.is_commands.then_some(1));
         let storages = self.storages.iter().map(|&storage| Cell::integer(storage.into()));
         row::from_cells(
             [Cell::integer(self.began.0 as i64), Cell::integer(self.expires.0 as i64), Cell::Bytes(&purpose)]
@@ -129,7 +132,8 @@ impl Terms {
         let expires = Epoch(number(cells.next()?)? as u64);
         let Ok(Cell::Bytes(purpose)) = cells.next()? else { return None };
         let storages = cells.map(|cell| Some(number(cell)? as Oid)).collect::<Option<_>>()?;
-        Some(Terms { began, expires, storages, purpose: postcard::from_bytes(purpose).ok()? })
+        let (purpose, rest) = postcard::take_from_bytes(purpose).ok()?;
+        Some(Terms { began, expires, storages, purpose, is_commands: !rest.is_empty() })
     }
 
     pub async fn read(transaction: &Transaction, key: &Key) -> Outcome<Option<Terms>> {
@@ -199,7 +203,7 @@ impl Services {
             if now >= expires || present_wraparound(transaction).await? != wraparound {
                 return Err(expired());
             }
-            let terms = Terms { began: now, expires, storages: storages.clone(), purpose };
+            let terms = Terms { began: now, expires, storages: storages.clone(), purpose, is_commands: self.is_command() };
             transaction.put(key.clone(), terms.encode())?;
             Ok(now)
         };
@@ -211,9 +215,13 @@ impl Services {
     pub async fn lease_part(&self, transaction: &Transaction, purpose: Purpose) -> Outcome<Rc<Lease>> {
         let part = purpose.part().expect("a lease on storage is not taken in the client's transaction");
         let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
-        let terms = Terms { began, expires: UNDATED, storages: Vec::new(), purpose };
+        let terms = Terms { began, expires: UNDATED, storages: Vec::new(), purpose, is_commands: self.is_command() };
         transaction.put(key.clone(), terms.encode())?;
         Ok(self.hold(key, began, Vec::new()))
+    }
+
+    fn is_command(&self) -> bool {
+        !self.host.is_surveyed() && self.database.cluster_version() >= ClusterVersion::V11
     }
 
     fn hold(&self, key: Key, began: Epoch, storages: Vec<Oid>) -> Rc<Lease> {

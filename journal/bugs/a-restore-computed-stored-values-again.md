@@ -1,0 +1,14 @@
+# A restore computed stored values again
+
+Found by the tester of the operator's tools, a model. It is in 0.5.0. Class S1, and S5 for the check.
+
+**How it showed.** A generated column had a case-insensitive pattern, and called a function that had since been replaced. `restore` and `upgrade` gave all old rows the new function's values. A valid check that used `now()` came back `NOT VALID`.
+
+**Cause.** The search for rows that an older release had misread took any row for one that differed from its expression. It also computes outside of a session, where it is the year 2000.
+
+**Fix.** One pass, `Fit::of_rows`, computes each row by both releases' rules. A column is computed again only if some row fits the older rules alone, and no row fits neither. That holds for a column that still has the older rules too.
+A check that seems broken is validated in a session of its owner, before it is left `NOT VALID`.
+
+**What is left.** A table with both misread rows and rows of a replaced function keeps all its values, and the command names it. A rewrite cannot change only some rows.
+
+**Tests.** `backup/a_restore_keeps_the_stored_values_of_a_generated_column.py` and `backup/a_restore_keeps_a_valid_check_valid.py`.
