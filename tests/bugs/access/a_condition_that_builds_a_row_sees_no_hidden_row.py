@@ -16,7 +16,6 @@ Suggested fix: count a row's constructor as safe only if none of its fields is a
 It showed in 6 of 6 runs. 0.4.1 has it too.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the failing part is a division by zero.
 """
-# Expected to fail until its bug is fixed.
 import string
 
 from rig import *

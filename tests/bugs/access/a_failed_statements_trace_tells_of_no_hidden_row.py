@@ -15,7 +15,6 @@ Suggested fix: take an unknown table for a hidden one, and judge or discard the 
 It showed in 4 runs of 4. 0.4.1 withholds no trace at all.
 The control: with CONTROL=1 no temporary table is made. It holds.
 """
-# Expected to fail until its bug is fixed.
 import re
 
 from rig import *

@@ -12,7 +12,6 @@ Suggested fix: unless the role is a superuser, ask the gateways for the roles of
 It showed in 6 of 6 runs. 0.4.1 has it too.
 The control: it holds on PostgreSQL (ON_POSTGRES=1).
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server(gateways=1, journals=1, checkers=1) as running:

@@ -15,7 +15,6 @@ Suggested fix: match handlers by the failure's SQLSTATE and pass the failure its
 It showed in 6 of 6 runs. 0.4.1 has it too.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the routine has no handler.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 CODE = f"GIFT-{random.randrange(10 ** 8):08}"

@@ -17,7 +17,6 @@ Suggested fix: for a scan that hides rows, or lies below a barrier, print the ac
 It showed in 6 of 6 runs. 0.4.1 has it too.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where `code` has no index and so there is no contest.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 ASKED = range(100, 200)

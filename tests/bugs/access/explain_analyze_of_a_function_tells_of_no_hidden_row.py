@@ -14,7 +14,6 @@ Suggested fix: leave round trips out if the plan calls a user's routine, or judg
 It showed in 3 runs of 3. 0.4.1 has it too.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the function's query is explained directly.
 """
-# Expected to fail until its bug is fixed.
 import re
 
 from rig import *

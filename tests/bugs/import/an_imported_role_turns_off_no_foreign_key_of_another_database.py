@@ -14,7 +14,6 @@ Suggested fix: give those settings `IN DATABASE` the target, or leave them out a
 It showed in 4 runs of 4. 0.4.1 refuses this setting.
 The control: with CONTROL=1 the source's role has no such default. It holds.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with postgres() as source, cluster(gateways=1, journals=1, checkers=1) as running:

@@ -482,3 +482,33 @@ DROP OWNED BY portal, keeper;
 --> DROP OWNED
 DROP ROLE auditor, portal, keeper;
 --> DROP ROLE
+
+=== no_condition_on_records_is_tested_before_a_policy
+-- Fixed (S3): a row's constructor, and the comparison of arrays of rows, passed for conditions that cannot fail.
+CREATE USER portal; CREATE TABLE agents (name text); CREATE TABLE payouts (id int PRIMARY KEY, agent text, amount int);
+  INSERT INTO payouts VALUES (1, 'other', 900); ALTER TABLE payouts ENABLE ROW LEVEL SECURITY;
+  CREATE POLICY own ON payouts USING (agent IN (SELECT name FROM agents)); GRANT SELECT ON payouts, agents TO portal;
+--> ok
+[b] \connect user=portal
+[b] SELECT id FROM payouts WHERE amount <= 700 OR ARRAY[ROW(id)] = ARRAY[ROW(agent)];
+--> id:int4
+[b] SELECT id FROM payouts WHERE amount <= 700 OR ROW(ROW(id)) IS DISTINCT FROM ROW(ROW(agent));
+--> id:int4
+
+=== a_lock_timeout_in_a_definers_routine_quotes_no_key
+-- Fixed (S3): a handler for another error made the timeout an error while the routine's owner could still read the key.
+CREATE USER buyer; CREATE TABLE vouchers (code text PRIMARY KEY, holder text); INSERT INTO vouchers VALUES ('GIFT');
+--> ok
+CREATE FUNCTION reserve() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
+  DECLARE detail text;
+  BEGIN UPDATE vouchers SET holder = 'sold'; RETURN true;
+  EXCEPTION WHEN lock_not_available THEN GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL; RETURN detail LIKE '%GIFT%'; END $$;
+--> CREATE FUNCTION
+BEGIN; SELECT FROM vouchers FOR UPDATE;
+--> ok
+[b] \connect user=buyer
+[b] SET lock_timeout = 20;
+--> SET
+[b] SELECT reserve() AS is_quoted;
+--> is_quoted:bool
+--> f

@@ -393,6 +393,7 @@ fn report(node: &impl Node, of_visitor: &SharedMetrics, security: &crate::Securi
     let mut report = node.report();
     report.metrics.extend_from_slice(&of_visitor.lock().expect("a panic ends the process"));
     report.metrics.extend(metrics::of_process());
+    report.metrics.extend(security.own_metric().map(|name| (name, 1)));
     report.metrics.extend(security.seconds_left().map(|it| (Report::CERTIFICATE_TIME_LEFT.to_owned(), it)));
     report.metrics.push((Report::STALLS.to_owned(), crate::stalls::count()));
     report

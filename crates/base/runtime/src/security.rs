@@ -1,21 +1,23 @@
 //! TLS between nodes, and for clients. A peer is trusted if the cluster's authority has certified it under
 //! [`Security::NODE_NAME`], and has not revoked that.
 
+mod authorities;
+mod names;
 mod renewal;
 mod revocation;
 mod screened;
 
-use self::revocation::Verifier;
+use self::authorities::{Authorities, Verifier};
 use self::screened::Screened;
 use crate::transport::Stream;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{WebPkiServerVerifier, verify_server_name};
+use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate};
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
 use sha2::{Digest, Sha256, Sha384, Sha512};
 use std::io;
 use std::sync::Arc;
@@ -62,8 +64,10 @@ pub struct Tls {
     pub channel_binding: Option<Vec<u8>>,
     /// Why a peer with the same authorities would refuse this node.
     pub flaw: Option<rustls::Error>,
-    /// The earliest [`expiry`] in its chain.
+    /// The earliest [`expiry`] in its chain, or else that of the authority behind it.
     expiry: Option<u64>,
+    /// The common name in its certificate.
+    name: Option<String>,
 }
 
 /// The date, but never one before 1976. Our certificates begin in 1975, and a clock that has lost its battery in 1970.
@@ -87,20 +91,18 @@ impl Tls {
     pub fn new(pem: &Pem) -> Result<Tls, Error> {
         let chain: Vec<CertificateDer> = sections(&pem.chain)?;
         let (own, intermediates) = chain.split_first().ok_or("the node has no certificate")?;
-        let revocations = Revocations::from_pem(&pem.revoked)?.with_hosts(&pem.removed_hosts, own);
-        let authorities = sections::<CertificateDer>(&pem.authorities)?;
-        let (roots, provider) = (roots(&authorities, &revocations)?, provider());
-        let client_roots = self::roots(&sections(&pem.client_authorities)?, &revocations)?;
+        let listed = Revocations::from_pem(&pem.revoked)?;
+        let revocations = listed.clone().with_hosts(&pem.removed_hosts, own);
+        let (authorities, provider) = (sections::<CertificateDer>(&pem.authorities)?, provider());
+        let of_nodes = Authorities::new(&revocations.spare(&authorities))?.ok_or("no authority is trusted")?;
+        let of_clients = Authorities::new(&listed.spare(&sections(&pem.client_authorities)?))?;
         let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())?;
-        let verifier = Arc::new(Verifier {
-            callees: WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?,
-            callers: WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?,
-            revocations,
-        });
+        let verifier = Arc::new(Verifier { authorities: of_nodes, revocations, is_mandatory: true });
         let as_callee = verifier.verify_server_cert(own, intermediates, &node_name(), &[], Calendar::now());
         let flaw = as_callee.and(verifier.verify_client_cert(own, intermediates, Calendar::now())).err();
-        let channel_binding = channel_binding(own);
-        let expiry = chain.iter().filter_map(|it| expiry(it)).min();
+        let (channel_binding, name) = (channel_binding(own), common_name(own));
+        let issuers = authorities.iter().filter(|it| chain.iter().any(|link| names::names_as_issuer(link, it)));
+        let expiry = chain.iter().filter_map(|it| expiry(it)).chain(issuers.filter_map(|it| expiry(it)).max()).min();
         let to_peers = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .dangerous()
@@ -112,17 +114,15 @@ impl Tls {
             .clone()
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let from_clients = if client_roots.is_empty() {
-            server.with_no_client_auth().with_single_cert(chain, key)?
-        } else {
-            let callers = WebPkiClientVerifier::builder_with_provider(client_roots, provider);
-            let clients =
-                Verifier { callers: callers.allow_unauthenticated().build()?, ..(*verifier).clone() };
+        let from_clients = if let Some(authorities) = of_clients {
+            let clients = Verifier { authorities, revocations: listed, is_mandatory: false };
             let mut config =
                 server.with_client_cert_verifier(Arc::new(clients)).with_single_cert(chain, key)?;
             // A resumed session would outlast its certificate.
             (config.session_storage, config.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
             config
+        } else {
+            server.with_no_client_auth().with_single_cert(chain, key)?
         };
         Ok(Tls {
             to_peers: Arc::new(to_peers).into(),
@@ -133,6 +133,7 @@ impl Tls {
             channel_binding,
             flaw,
             expiry,
+            name,
         })
     }
 }
@@ -156,6 +157,16 @@ impl Security {
         Some(self.certificates.as_ref()?.current().expiry?.saturating_sub(Calendar::now().as_secs()))
     }
 
+    /// The metric that a process reports if its certificate would be refused with the key of `host`.
+    pub fn metric_for(host: &str) -> String {
+        format!("certificate_name{{host={}}}", serde_json::Value::from(host))
+    }
+
+    pub(crate) fn own_metric(&self) -> Option<String> {
+        let name = self.certificates.as_ref()?.current().name.clone()?;
+        Some(Security::metric_for(name.strip_prefix(Security::NAME_PREFIX).unwrap_or(&name)))
+    }
+
     pub(crate) async fn as_caller(&self, socket: Stream) -> io::Result<Stream> {
         let Some(certificates) = &self.certificates else { return Ok(socket) };
         let tls = certificates.current();
@@ -175,12 +186,6 @@ impl Security {
     }
 }
 
-fn roots(authorities: &[CertificateDer], revocations: &Revocations) -> Result<Arc<RootCertStore>, Error> {
-    let mut roots = RootCertStore::empty();
-    revocations.spare(authorities).into_iter().try_for_each(|authority| roots.add(authority.clone()))?;
-    Ok(Arc::new(roots))
-}
-
 /// The common name in the certificate that a client of [`Tls::from_clients`] has shown. Empty if that has none, or several.
 pub fn certified_name(connection: &rustls::ServerConnection) -> Option<String> {
     Some(common_name(connection.peer_certificates()?.first()?).unwrap_or_default())
@@ -196,8 +201,16 @@ fn node_name() -> ServerName<'static> {
     ServerName::try_from(Security::NODE_NAME).expect("a valid host name")
 }
 
+/// Each section by itself. The library passes over one that does not begin its line, as where a file that lacks its last
+/// newline has been added to, or has a byte order mark.
+fn pieces(text: &str) -> impl Iterator<Item = String> {
+    const BEGINNING: &str = "-----BEGIN";
+    text.split(BEGINNING).skip(1).map(|rest| format!("{BEGINNING}{rest}"))
+}
+
 fn sections<T: PemObject>(text: &str) -> Result<Vec<T>, Error> {
-    Ok(T::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
+    let all = pieces(text).flat_map(|piece| Vec::from_iter(T::pem_slice_iter(piece.as_bytes())));
+    Ok(all.collect::<Result<_, _>>()?)
 }
 
 /// In seconds since 1970.

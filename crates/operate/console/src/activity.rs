@@ -107,7 +107,7 @@ impl Activity {
         own.max_by(|one, other| one.1.total_cmp(&other.1)).map(|(cause, _)| cause)
     }
 
-    pub fn summary(&self) -> Summary {
+    pub fn summary(&self, may_see_keys: bool) -> Summary {
         let unlabelled =
             |rates: &Rates| rates.clone().into_iter().filter(|(name, _)| !name.contains('{')).collect();
         let rows = labelled(&self.recent, "gateway_row_contentions_total{row=");
@@ -126,10 +126,12 @@ impl Activity {
             rates: self.nodes.iter().map(|(node, reading)| (node.0, unlabelled(&reading.rates))).collect(),
             waits_ms: stages.map(|(stage, _, mean_ms)| (stage, mean_ms)).collect(),
             hottest_rows: top(
-                rows.map(|(row, contentions_per_s)| HotRow {
-                    no_delta: self.cause_of(&row),
-                    row,
-                    contentions_per_s,
+                rows.map(|(mut row, contentions_per_s)| {
+                    let no_delta = self.cause_of(&row);
+                    if !may_see_keys {
+                        crate::keys::leave_out(&mut row);
+                    }
+                    HotRow { row, contentions_per_s, no_delta }
                 }),
                 |row| row.contentions_per_s,
             ),

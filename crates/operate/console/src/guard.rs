@@ -33,6 +33,7 @@ pub trait Accounts {
 
 pub struct Account {
     pub groups: Vec<String>,
+    pub is_superuser: bool,
     /// Takes a password.
     pub accepts: Box<dyn Fn(&str) -> bool>,
 }
@@ -53,9 +54,16 @@ pub enum Refusal {
 #[derive(PartialEq, Eq)]
 pub enum Visitor {
     /// Has no name in a cluster without credentials.
-    Operator(Option<String>),
-    /// Has the token for metrics, and so is shown nothing of any row.
+    Operator { name: Option<String>, is_superuser: bool },
+    /// Has the token for metrics.
     Scraper,
+}
+
+impl Visitor {
+    /// The key of a row may be a customer's address, and only a superuser may read every table.
+    pub fn may_see_keys(&self) -> bool {
+        matches!(self, Visitor::Operator { is_superuser: true, .. })
+    }
 }
 
 impl Guard {
@@ -91,7 +99,7 @@ impl Guard {
         let reason = "the console was given a wrong password, or a user who may not see it";
         let refusal = (!is_right).then(|| client.refuse(Some(&user), INVALID_PASSWORD, reason));
         failures.hold_back(&attempt, is_right, tokio::time::sleep).await;
-        refusal.map_or(Ok(Visitor::Operator(Some(user))), Err)
+        refusal.map_or(Ok(Visitor::Operator { name: Some(user), is_superuser: account.is_superuser }), Err)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod activity;
 mod guard;
+mod keys;
 mod losses;
 mod metrics;
 mod monitor;

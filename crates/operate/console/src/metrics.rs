@@ -1,17 +1,14 @@
 //! The whole cluster's page for Prometheus: every node's own metrics, and what only an onlooker can tell.
 
 use crate::warnings::{slow_disks, standby_lag};
-use crate::{Monitor, Process};
+use crate::{Monitor, Process, keys};
 use protocol::{NodeId, Report, Role, Standing, Topology};
 use runtime::Exposition;
 use std::collections::BTreeSet;
 
-/// Its label holds the key of a row, which may be a customer's address.
-const HOT_ROWS: &str = "gateway_row_contention";
-
 impl Monitor {
     /// A node that does not answer shows only as not answering and not ready.
-    pub(crate) fn metrics(&self, may_see_data: bool) -> String {
+    pub(crate) fn metrics(&self, may_see_keys: bool) -> String {
         let status = self.status();
         let (state, silent, mut page) = (self.0.borrow(), Report::default(), Exposition::default());
         page.add(&Vec::new(), "cluster_healthy", status.healthy.into());
@@ -38,7 +35,7 @@ impl Monitor {
             ];
             let report = state.report(process.node);
             page.add_report(&labels, report.unwrap_or(&silent), |name| {
-                may_see_data || !name.starts_with(HOT_ROWS)
+                may_see_keys || !keys::is_in_metric(name)
             });
             page.add(&labels, "answering", report.is_some().into());
             page.add(&labels, "needed", (!process.is_spare(&state.topology)).into());

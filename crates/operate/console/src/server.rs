@@ -126,7 +126,7 @@ impl Console {
             Ok(visitor) => {
                 is_let_in.set(true);
                 // As in SQL, a user logs in once for a connection.
-                if let Visitor::Operator(Some(user)) = &visitor
+                if let Visitor::Operator { name: Some(user), .. } = &visitor
                     && logged_in.replace(Some(user.clone())).as_ref() != Some(user)
                 {
                     let client = client.address.to_string();
@@ -157,7 +157,7 @@ impl Console {
     }
 
     async fn admit(&self, request: &Request<Incoming>, client: &Client) -> Result<Visitor, Refusal> {
-        let Some(guard) = &self.guard else { return Ok(Visitor::Operator(None)) };
+        let Some(guard) = &self.guard else { return Ok(Visitor::Operator { name: None, is_superuser: true }) };
         // A browser first asks without a password, which is not worth a line in the log.
         let offered = request.headers().get(header::AUTHORIZATION).ok_or(Refusal::Stranger)?;
         guard.admit(offered.as_bytes(), request.uri().path(), client, &self.failures).await
@@ -183,15 +183,16 @@ impl Console {
             self.monitor.hear_afresh().await;
         }
         self.monitor.hear_everyone().await;
+        let may_see_keys = visitor.may_see_keys();
         match path {
             "/" => ok("text/html", include_str!("../page/index.html").into()),
             "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
             "/console.js" => ok("text/javascript", include_str!("../page/console.js").into()),
             "/metrics" => {
-                ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(visitor != Visitor::Scraper).into())
+                ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(may_see_keys).into())
             }
             "/overview.json" => {
-                let (status, activity) = (self.monitor.status(), self.activity.borrow().summary());
+                let (status, activity) = (self.monitor.status_with(may_see_keys), self.activity.borrow().summary(may_see_keys));
                 ok(
                     "application/json",
                     serde_json::json!({ "status": status, "activity": activity }).to_string().into(),

@@ -103,6 +103,10 @@ impl Serialize for Condition {
 
 impl Monitor {
     pub fn status(&self) -> Status {
+        self.status_with(true)
+    }
+
+    pub(crate) fn status_with(&self, may_see_keys: bool) -> Status {
         let state = self.0.borrow();
         let topology = &state.topology;
         let mut processes: BTreeMap<_, _> =
@@ -145,9 +149,13 @@ impl Monitor {
         problems.extend(unwell.values().map(|alike| describe(alike)));
         problems.extend(processes.values().filter(|it| !it.is_spare(topology)).filter_map(crashing));
         let single_points = single_points(topology, |node| processes.get(&node).is_some_and(|it| it.ready));
-        let processes: Vec<_> = processes.into_values().collect();
+        let mut processes: Vec<_> = processes.into_values().collect();
         let epoch = processes.iter().filter_map(|process| process.epoch).max();
-        let sessions = Sessions::of(topology.nodes_in(Role::Gateway).filter_map(|node| state.report(node)));
+        let mut sessions = Sessions::of(topology.nodes_in(Role::Gateway).filter_map(|node| state.report(node)));
+        if !may_see_keys {
+            processes.iter_mut().for_each(|it| it.metrics.retain(|name, _| !crate::keys::is_in_metric(name)));
+            sessions.blockers.iter_mut().for_each(|it| crate::keys::leave_out(&mut it.wait.lock));
+        }
         Status {
             healthy: problems.is_empty(),
             problems,

@@ -150,8 +150,11 @@ impl Accounts {
                 accounts.remarks.push(format!("This is not carried over: {grant}."));
             }
         }
-        let settings = "SELECT pg_get_userbyid(setrole), unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase = 0";
-        for [role, setting] in
+        let settings = "SELECT pg_get_userbyid(setrole), setting, split_part(setting, '=', 1) LIKE '%.%'
+                OR lower(split_part(setting, '=', 1)) IN (SELECT lower(name) FROM pg_settings WHERE context = 'user')
+            FROM pg_db_role_setting, unnest(setconfig) setting WHERE setdatabase = 0";
+        let only_here = format!("IN DATABASE {} ", identifier(&sql::value(target, "SELECT current_database()").await?));
+        for [role, setting, is_anybodys] in
             sql::rows(source, settings).await?.into_iter().filter(|it| own.contains(&it[0]))
         {
             let (name, value) = setting.split_once('=').unwrap_or_default();
@@ -159,8 +162,9 @@ impl Accounts {
                 "search_path" => sql::list(schemas_of(value).map(|schema| literal(&schema))),
                 _ => literal(value),
             };
-            let name = identifier(name);
-            accounts.alter(&role, &format!("SET {name} = {value}"), &format!("RESET {name}"));
+            // A setting that only a superuser may change is a right, as that which turns off foreign keys is.
+            let (name, scope) = (identifier(name), if is_anybodys == "t" { "" } else { &only_here });
+            accounts.alter(&role, &format!("{scope}SET {name} = {value}"), &format!("{scope}RESET {name}"));
         }
         Ok(accounts)
     }
@@ -220,7 +224,7 @@ impl Mending<'_> {
             // The target lacks many of PostgreSQL's settings.
             let is_setting =
                 |verb| statement.starts_with(&format!("ALTER ROLE {} {verb} ", identifier(role)));
-            match is_setting("SET") || is_setting("RESET") {
+            match ["SET", "RESET", "IN DATABASE"].into_iter().any(is_setting) {
                 true => self.attempt(statement).await?,
                 false => self.require(statement).await?,
             }

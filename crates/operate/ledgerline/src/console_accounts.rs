@@ -139,6 +139,7 @@ impl Accounts for ConsoleAccounts {
             let verifier = verifier.unwrap_or_else(|| self.first.decoy(user));
             Some(Account {
                 groups: groups.map(|group| group.name.clone()).collect(),
+                is_superuser: role.is_some_and(|role| role.superuser),
                 accepts: Box::new(move |password| verifier.accepts(password)),
             })
         })

@@ -17,18 +17,22 @@ const PARTING_TIME: Duration = Duration::from_secs(3);
 /// From the end of a removal until open connections have been closed too.
 pub const TAKES_EFFECT_IN: Duration = PARTING_TIME.saturating_add(Duration::from_secs(3));
 
-/// Brings `next` in line with the cluster file. A removal is done once `is_settled`: nothing else is left to wait for.
-pub fn note(next: &mut Topology, machines: &[Machine], is_settled: bool) {
+/// Brings `next` in line with the cluster file. A removal is done once that host `may_be_refused`.
+pub fn note(next: &mut Topology, machines: &[Machine], may_be_refused: impl Fn(&str) -> bool) {
     if next.cluster_version < ClusterVersion::V10 {
         return;
     }
     let is_listed = |host: &str| machines.iter().any(|machine| machine.host == host);
     next.removals.retain(|host, _| !is_listed(host));
-    if is_settled {
-        next.removals.values_mut().for_each(|removal| *removal = Removal::Done);
-    }
+    next.removals.iter_mut().filter(|(host, _)| may_be_refused(host)).for_each(|(_, it)| *it = Removal::Done);
     let leaving = next.nodes.values().filter(|spec| !is_listed(&spec.machine));
     next.removals.extend(leaving.map(|spec| (spec.machine.clone(), Removal::Begun)));
+}
+
+/// A machine that is in the cluster, and whose certificate has the name of `host`. To refuse that name would lock it out.
+pub fn sharer_of(host: &str, monitor: &Monitor) -> Option<String> {
+    let metric = runtime::Security::metric_for(host);
+    monitor.status().processes.into_iter().find(|it| it.metrics.contains_key(&metric)).map(|it| it.machine)
 }
 
 fn list(topology: &Topology) -> String {

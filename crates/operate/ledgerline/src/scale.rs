@@ -67,6 +67,13 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
                         "This cluster refuses the removed machines' keys. `ledgerline certificates --revoke` also replaces the passwords that they knew."
                     );
                 }
+                for host in monitor.topology().removals.keys() {
+                    if let Some(sharer) = removals::sharer_of(host, monitor) {
+                        eprintln!(
+                            "The key of {host} still works, since {sharer} uses it. Give each machine a key of its own, and run this again."
+                        );
+                    }
+                }
                 Ok(())
             }
             (Place::Loopback(_), Some(_)) => {
@@ -90,7 +97,7 @@ async fn note_removals(
     loop {
         let current = monitor.topology();
         let mut next = Topology::clone(&current);
-        removals::note(&mut next, &file.machines, is_settled);
+        removals::note(&mut next, &file.machines, |host| is_settled && removals::sharer_of(host, monitor).is_none());
         if next.removals == current.removals {
             return Ok(has_proposed);
         }

@@ -48,6 +48,11 @@ pub trait Host {
         Box::pin(async { Survey::default() })
     }
 
+    /// False for a command that runs sessions in its own process.
+    fn is_surveyed(&self) -> bool {
+        true
+    }
+
     /// The same, but the survey is incomplete unless it has covered the gateways of this version of the topology.
     fn survey_as_of(&self, question: &Question, _topology_version: u64) -> LocalBoxFuture<'static, Survey> {
         self.survey(question)

@@ -1,12 +1,38 @@
 //! Errors as a client gets them, with no value that its role may not read.
 
-use catalog::Table;
+use catalog::{Object, Oid, Privileges, Table};
 use types::{Error, code};
 
 use crate::context::Context;
 use crate::failure::{Failure, describe};
 use crate::settings::READ_COMMITTED;
 use crate::table_locks;
+
+impl Context {
+    /// Whether the client may be told something that depends on the rows of the object `oid`, however it was reached: under
+    /// a policy, or by a view, a routine, a trigger or a foreign key. Every diagnostic of ours asks this.
+    ///
+    /// What the catalog lacks counts as hidden. So does what only the owner of the running routine may read.
+    pub fn may_be_told_of(&self, oid: Oid) -> bool {
+        let (catalog, identity) = (self.catalog(), self.settings().identity);
+        let is_shown_to = |role: Oid| {
+            let shows_all = |&oid: &Oid| {
+                self.is_true(&catalog, |catalog| {
+                    matches!(catalog.get(oid), Some(Object::Table(table))
+                        if catalog.privileges(role, oid).contains(Privileges::SELECT)
+                            && catalog.privileges(role, table.schema).contains(Privileges::USAGE)
+                            && catalog.policies_for(role, table).is_none())
+                })
+            };
+            match catalog.get(oid) {
+                Some(Object::Table(table)) => shows_all(&oid) || table.ancestors.iter().any(shows_all),
+                Some(_) => true,
+                None => oid < catalog::FIRST_OID || catalog.is_superuser(role),
+            }
+        };
+        is_shown_to(identity.current) && (!identity.is_borrowed || is_shown_to(identity.session))
+    }
+}
 
 impl Failure {
     /// What to tell the client.
@@ -71,7 +97,7 @@ impl Failure {
         if let Cause::LockNotAvailable(_) = cause {
             error.message = format!("{cause} in relation \"{}\"", table.name);
         }
-        let detail = match key.filter(|_| context.may_read_all_of(table.oid)) {
+        let detail = match key.filter(|_| context.may_be_told_of(table.oid)) {
             Some(key) => format!("Key {key} of table \"{}\".", table.name),
             None => format!("A row of table \"{}\".", table.name),
         };

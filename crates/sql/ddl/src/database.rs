@@ -199,6 +199,9 @@ impl Editor<'_> {
                 .lock(&[catalog_store::door_key(oid)], LockMode::Write, self.context.lock_wait())
                 .await?;
             self.require_unused(oid, &drop.dbname).await?;
+        } else if !before.is_superuser(actor) {
+            let inside = self.context.sessions(None).await.into_iter().filter(|it| it.database == oid);
+            self.context.require_right_to_stop(&Vec::from_iter(inside.map(|it| it.role))).await?;
         }
         let contents = catalog_store::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);

@@ -104,8 +104,10 @@ pub async fn foresee(
 fn answer(execution: &Execution, options: Options, milliseconds: Option<f64>) -> Vec<String> {
     let (program, profile) =
         (execution.program, execution.profile.as_ref().map(|it| it.take()).unwrap_or_default());
-    let printer =
-        |profile, hides_rows| Printer { program, profile, options, subplans: Vec::new(), hides_rows };
+    let context = execution.context;
+    // The routines and triggers that it has run have used tables too.
+    let shows_trips = execution.transaction.used_tables().iter().all(|(table, _)| context.may_be_told_of(table.0));
+    let printer = |profile, hides_rows| Printer { context, program, profile, options, subplans: Vec::new(), hides_rows, shows_trips };
     let mut rehearsal = printer(Profile::default(), false);
     rehearsal.describe();
     let description = Description { milliseconds, ..printer(profile, rehearsal.hides_rows).describe() };
@@ -113,12 +115,15 @@ fn answer(execution: &Execution, options: Options, milliseconds: Option<f64>) ->
 }
 
 struct Printer<'a> {
+    context: &'a Context,
     program: &'a Program,
     profile: Profile,
     options: Options,
     subplans: Vec<(usize, &'a Plan)>,
     /// A policy or a barrier view hides rows. Only what lies above them, in the main plan, may then be counted.
     hides_rows: bool,
+    /// No round trip can have been for a row that the client may not see.
+    shows_trips: bool,
 }
 
 /// Whether hidden rows may come out of it. A policy that is volatile or has a subquery may be tested only further up.
@@ -168,7 +173,7 @@ impl<'a> Printer<'a> {
         }
         if let Some(measures) = self.profile.operators.get(&std::ptr::from_ref(plan)) {
             item.actual = Some((measures.rows, measures.loops));
-            item.counts.extend((!self.hides_rows).then_some(("Round Trips", measures.round_trips)));
+            item.counts.extend((self.shows_trips && !self.hides_rows).then_some(("Round Trips", measures.round_trips)));
             item.milliseconds = self.options.shows_times.then_some(measures.micros as f64 / 1000.0);
         }
         if may_give_hidden_rows(plan) {
@@ -271,6 +276,8 @@ impl<'a> Printer<'a> {
     fn scan(&mut self, scan: &'a Scan, item: &mut Item) -> String {
         let (table, paths) = (&scan.layout.table, scan.rivals.as_ref().map_or(&[][..], |it| &it.paths));
         let winner = match self.profile.scans.get(&std::ptr::from_ref(scan)) {
+            // The indexes compete by all of their entries. So it shows the one that the rules have chosen.
+            _ if scan.hides_rows || !self.context.may_be_told_of(table.oid) => None,
             Some(measures) if measures.loops == 0 || measures.path.is_some() => measures.path,
             _ => scan.rivals.as_ref().map(|it| it.favourite.get()),
         };

@@ -327,6 +327,7 @@ fn write_field(field: &Field, environment: &dyn Environment, out: &mut Vec<u8>) 
 /// The shortest text that reads back exactly, with an exponent if the number is very large or small.
 pub(crate) fn float_text(number: f64, ty: Type) -> String {
     let single = ty == Type::FLOAT4;
+    let number = if single { f64::from(number as f32) } else { number };
     let shortest = if single { format!("{:e}", number as f32) } else { format!("{number:e}") };
     let Some((digits, _)) = shortest.split_once('e') else { return shortest.replace("inf", "Infinity") };
     // PostgreSQL rounds the last digit to even, and takes no text that lies halfway between two floats.

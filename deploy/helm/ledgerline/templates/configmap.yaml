@@ -13,7 +13,9 @@ data:
   prepare.sh: |
     set -eu
     umask 077
-    for name in authority.pem password metrics-token revoked.pem; do cp "/secret/$name" /credentials; done
+    for name in authority.pem password metrics-token; do cp "/secret/$name" /credentials; done
+    # That volume follows the Secret while the pod runs.
+    ln -sf /revocations/revoked.pem /credentials
     [ ! -e /secret/client-authority.pem ] || cp /secret/client-authority.pem /credentials
     cp "/secret/$HOST.pem" /credentials/node.pem
     cp "/secret/$HOST.key" /credentials/node.key

@@ -19,6 +19,10 @@ metadata:
   labels: {{- include "ledgerline.selector" . | nindent 4 }}
 spec:
   type: {{ .Values.serviceType }}
+  {{- if and .Values.hostRules (has .Values.serviceType (list "LoadBalancer" "NodePort")) }}
+  # Otherwise the host rules would see a node's address in place of the client's.
+  externalTrafficPolicy: Local
+  {{- end }}
   selector: {{- include "ledgerline.selector" . | nindent 4 }}
   ports:
     - {name: sql, port: 5432, targetPort: sql}

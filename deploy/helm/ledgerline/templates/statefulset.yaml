@@ -76,6 +76,7 @@ spec:
             - {name: data, mountPath: /var/lib/ledgerline}
             - {name: config, mountPath: /etc/ledgerline}
             - {name: credentials, mountPath: /credentials}
+            - {name: revocations, mountPath: /revocations}
             - {name: secret, mountPath: /secret}
       containers:
         - name: ledgerline
@@ -128,6 +129,7 @@ spec:
             - {name: data, mountPath: /var/lib/ledgerline}
             - {name: config, mountPath: /etc/ledgerline}
             - {name: credentials, mountPath: /credentials}
+            - {name: revocations, mountPath: /revocations}
             - {name: spill, mountPath: /var/tmp}
             {{- if $.Values.backupVolumeClaim }}
             - {name: backups, mountPath: /backups}
@@ -139,6 +141,10 @@ spec:
         - name: secret
           secret:
             secretName: {{ $.Values.credentialsSecret | default $.Release.Name }}
+        - name: revocations
+          secret:
+            secretName: {{ $.Values.credentialsSecret | default $.Release.Name }}
+            items: [{key: revoked.pem, path: revoked.pem}]
         - {name: credentials, emptyDir: {medium: Memory}}
         - {name: spill, emptyDir: {}}
         {{- with $.Values.backupVolumeClaim }}

@@ -3,7 +3,7 @@
 //! Invariant: files that do not work together, such as a new key beside the old certificate, never replace any that do.
 //! Their revocations count all the same.
 
-use super::{Error, Pem, Revocations, Tls};
+use super::{Error, Pem, Revocations, Tls, pieces};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -76,10 +76,8 @@ impl Known {
 
     /// Adds to the old files each new list that can be read.
     fn add_revocations(&mut self) -> Result<(), Error> {
-        const BEGINNING: &str = "-----BEGIN";
         let mut pem = self.pem.clone();
-        for rest in (self.read_revoked)().split(BEGINNING).skip(1) {
-            let list = format!("{BEGINNING}{rest}");
+        for list in pieces(&(self.read_revoked)()) {
             if !pem.revoked.contains(&list) && Revocations::from_pem(&list).is_ok() {
                 pem.revoked = format!("{}\n{list}", pem.revoked);
             }

@@ -6,14 +6,11 @@
 //! A list comes from the same directory as the authorities, and can only take trust away. So it counts whoever has
 //! signed it, even an authority that is no longer trusted.
 
+use super::names::{Name, names_as_issuer};
 use super::{Error, Security, common_name, sections};
-use rustls::client::WebPkiServerVerifier;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
-use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use rustls::CertificateError;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 /// A serial number this long is random or a hash, as ours are, so no two authorities share it. That lets a new
@@ -23,7 +20,7 @@ const UNIQUE_SERIAL_BYTES: usize = 16;
 #[derive(Clone, Debug, Default)]
 pub struct Revocations {
     /// Each that is listed, with the names of the authorities that list it.
-    serials: BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>,
+    serials: BTreeMap<Vec<u8>, BTreeSet<Name>>,
     /// The common names of removed machines.
     names: BTreeSet<String>,
 }
@@ -39,7 +36,7 @@ impl Revocations {
                     .serials
                     .entry(revoked.raw_serial().into())
                     .or_default()
-                    .insert(list.issuer().as_raw().into());
+                    .insert(Name::of(list.issuer()));
             }
         }
         Ok(revocations)
@@ -64,7 +61,7 @@ impl Revocations {
         };
         let serial = certificate.raw_serial();
         self.serials.get(serial).is_some_and(|issuers| {
-            serial.len() >= UNIQUE_SERIAL_BYTES || issuers.contains(certificate.issuer().as_raw())
+            serial.len() >= UNIQUE_SERIAL_BYTES || issuers.contains(&Name::of(certificate.issuer()))
         })
     }
 
@@ -91,7 +88,7 @@ impl Revocations {
     }
 
     /// The `intermediates` that may still vouch for `own`. A chain may also hold some that it does not depend on.
-    fn screen<'a>(
+    pub(super) fn screen<'a>(
         &self,
         own: &CertificateDer,
         intermediates: &[CertificateDer<'a>],
@@ -101,80 +98,4 @@ impl Revocations {
         }
         Ok(intermediates.iter().filter(|it| !self.covers(it)).cloned().collect())
     }
-}
-
-pub(super) fn names_as_issuer(certificate: &[u8], issuer: &[u8]) -> bool {
-    matches!([certificate, issuer].map(parse_x509_certificate), [Ok(it), Ok(issuer)] if it.1.issuer() == issuer.1.subject())
-}
-
-/// The library's verifiers, which get to see only what has not been revoked.
-#[derive(Clone, Debug)]
-pub struct Verifier {
-    pub callees: Arc<WebPkiServerVerifier>,
-    pub callers: Arc<dyn ClientCertVerifier>,
-    pub revocations: Revocations,
-}
-
-/// The part of both traits that has nothing to do with revocation.
-macro_rules! leave_signatures_to {
-    ($inner:ident) => {
-        leave_signatures_to!($inner, verify_tls12_signature);
-        leave_signatures_to!($inner, verify_tls13_signature);
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            self.$inner.supported_verify_schemes()
-        }
-    };
-    ($inner:ident, $verify:ident) => {
-        fn $verify(
-            &self,
-            message: &[u8],
-            certificate: &CertificateDer,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            self.$inner.$verify(message, certificate, signature)
-        }
-    };
-}
-
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
-        &self,
-        own: &CertificateDer,
-        intermediates: &[CertificateDer],
-        name: &ServerName,
-        ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        self.callees.verify_server_cert(
-            own,
-            &self.revocations.screen(own, intermediates)?,
-            name,
-            ocsp_response,
-            now,
-        )
-    }
-
-    leave_signatures_to!(callees);
-}
-
-impl ClientCertVerifier for Verifier {
-    fn verify_client_cert(
-        &self,
-        own: &CertificateDer,
-        intermediates: &[CertificateDer],
-        now: UnixTime,
-    ) -> Result<ClientCertVerified, rustls::Error> {
-        self.callers.verify_client_cert(own, &self.revocations.screen(own, intermediates)?, now)
-    }
-
-    fn client_auth_mandatory(&self) -> bool {
-        self.callers.client_auth_mandatory()
-    }
-
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.callers.root_hint_subjects()
-    }
-
-    leave_signatures_to!(callers);
 }

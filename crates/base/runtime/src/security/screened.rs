@@ -3,7 +3,7 @@
 //! Invariant: nothing is read or written by a verdict that is over a second old.
 
 use super::Certificates;
-use super::revocation::names_as_issuer;
+use super::names::names_as_issuer;
 use crate::transport::{Stream, Transport};
 use rustls::pki_types::CertificateDer;
 use std::io;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use catalog::{SIGNAL_BACKEND, denied};
+use catalog::{Oid, SIGNAL_BACKEND, denied};
 use types::code;
 
 use super::Listed;
@@ -25,25 +25,34 @@ impl Listed {
     }
 }
 
+impl Context {
+    /// Fails unless this session may stop those of all these roles.
+    pub async fn require_right_to_stop(&self, targets: &[Oid]) -> Outcome<()> {
+        // The transaction's own catalog may be older than the other session's role.
+        let (services, actor) = (&self.services, self.role());
+        let roles = services.aside(async |transaction| services.catalog(transaction, self.database).await).await?;
+        for &target in targets {
+            if roles.is_superuser(target) && !roles.is_superuser(actor) {
+                return Err(denied("must be a superuser to stop a superuser's session").into());
+            }
+            if !roles.acts_as(actor, target) && !roles.acts_as(actor, SIGNAL_BACKEND) {
+                return Err(
+                    denied("must be a member of the session's role, or of pg_signal_backend, to stop it").into()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
 /// False, with a warning, if there is no such session or it is still there after `timeout`.
 pub async fn stop(context: &Context, process_id: i32, how: Stop, timeout: Duration) -> Outcome<bool> {
     let Some(target) = context.sessions(Some(process_id)).await.pop() else {
         context.warn(code::WARNING, &format!("PID {process_id} is not a PostgreSQL backend process"));
         return Ok(false);
     };
-    // The transaction's own catalog may be older than the other session's role.
+    context.require_right_to_stop(&[target.role]).await?;
     let services = &context.services;
-    let roles =
-        services.aside(async |transaction| services.catalog(transaction, context.database).await).await?;
-    let actor = context.role();
-    if roles.is_superuser(target.role) && !roles.is_superuser(actor) {
-        return Err(denied("must be a superuser to stop a superuser's session").into());
-    }
-    if !roles.acts_as(actor, target.role) && !roles.acts_as(actor, SIGNAL_BACKEND) {
-        return Err(
-            denied("must be a member of the session's role, or of pg_signal_backend, to stop it").into()
-        );
-    }
     if context.survey(Question::Stop(target.key, how)).await.is_empty() {
         return Ok(false);
     }

@@ -73,8 +73,8 @@ pub(super) fn rows<'a>(
     conjuncts: impl IntoIterator<Item = &'a Expr>,
 ) -> f64 {
     let can_be_tried = |conjunct: &&Expr| {
-        // The choice of a plan would tell what it makes of hidden rows.
-        (!scan.hides_rows || conjunct.is_leakproof())
+        // The sample has the hidden rows too, and the choice of a plan would tell which conditions they meet.
+        !scan.hides_rows
             && conjunct.volatility() == Volatility::Immutable
             && !conjunct.reads(|slot| !scan.slots().contains(&slot))
     };

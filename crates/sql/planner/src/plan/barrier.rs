@@ -14,14 +14,17 @@ impl Expr {
     /// Whether no part of it can fail or have an effect. Even one that reads no column could tell that a row has got so far.
     pub(crate) fn is_leakproof(&self) -> bool {
         !self.any(&mut |part| {
+            // A record may be nested too deeply, or have fields that cannot be compared with another's.
+            let has_no_record = !part.arguments.iter().any(|it| it.ty.element_or_self().is_record());
             let is_safe = match &part.op {
                 Op::Constant(_) | Op::Parameter(_) | Op::Array => {
                     part.arguments.iter().all(|it| it.ty.element().is_none())
                 }
                 Op::Slot(_) | Op::And | Op::Or | Op::Not | Op::IsNull | Op::Coalesce | Op::Collate(_) => true,
-                Op::CompareRows(_) | Op::Record(_) => true,
-                Op::Compare(_) | Op::IsDistinct => part.arguments[0].ty != Type::RECORD,
-                Op::Quantified { test, .. } => matches!(**test, Op::Compare(_)),
+                // Its rows are constructed, and so are judged by the next line.
+                Op::CompareRows(_) => part.arguments.iter().all(|it| matches!(it.op, Op::Record(_) | Op::Constant(_))),
+                Op::Record(_) | Op::Compare(_) | Op::IsDistinct => has_no_record,
+                Op::Quantified { test, .. } => has_no_record && matches!(**test, Op::Compare(_)),
                 _ => part.is_noop_cast(),
             };
             !is_safe

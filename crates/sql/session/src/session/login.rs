@@ -39,7 +39,8 @@ impl Claim {
     /// The names of the user's role, and of all that it is a member of.
     pub fn groups(&self) -> Vec<String> {
         let groups = self.catalog.role_named(&self.user).map(|role| self.catalog.all_memberships(role.oid));
-        groups.into_iter().flatten().filter_map(|oid| Some(self.catalog.role(oid)?.name.clone())).collect()
+        // As in PostgreSQL, `+public` in a host rule matches nobody.
+        groups.into_iter().flatten().filter(|&oid| oid != EVERYONE).filter_map(|oid| Some(self.catalog.role(oid)?.name.clone())).collect()
     }
 }
 

@@ -4,7 +4,6 @@
 
 use std::fmt::Write;
 
-use catalog::{Catalog, Object, Oid, Privileges};
 use transaction::Trace;
 use types::{Error, code};
 
@@ -36,8 +35,7 @@ impl Session {
         if events.is_empty() {
             return;
         }
-        let (catalog, role) = (self.context.catalog(), self.context.settings().identity.current);
-        if tables.iter().any(|table| hides_rows(&catalog, role, table.0)) {
+        if !tables.iter().all(|table| self.context.may_be_told_of(table.0)) {
             let message =
                 "trace withheld, since the transaction has used a table that this role cannot read in full";
             return client.notice("NOTICE", &Error::new(code::SUCCESSFUL_COMPLETION, message));
@@ -48,17 +46,4 @@ impl Session {
         }
         client.notice("NOTICE", &Error::new(code::SUCCESSFUL_COMPLETION, text));
     }
-}
-
-/// It does not matter how the table was reached: under a policy, or by a view, a routine, a trigger or a foreign key.
-fn hides_rows(catalog: &Catalog, role: Oid, oid: Oid) -> bool {
-    let shows_all = |&oid: &Oid| match catalog.get(oid) {
-        Some(Object::Table(table)) => {
-            catalog.privileges(role, oid).contains(Privileges::SELECT)
-                && catalog.privileges(role, table.schema).contains(Privileges::USAGE)
-                && catalog.policies_for(role, table).is_none()
-        }
-        _ => false,
-    };
-    matches!(catalog.get(oid), Some(Object::Table(table)) if !shows_all(&oid) && !table.ancestors.iter().any(shows_all))
 }
