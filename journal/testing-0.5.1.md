@@ -1,0 +1,41 @@
+# Testing 0.5.1
+
+Each tester had the code, the promises and the known bugs, and none of the developers' logs. A *wave* is the testers who worked at the same time.
+
+## The first wave, on 0.5.0
+
+Three testers worked for about 45 minutes each, on cores that they shared with five developers' builds.
+
+| tester of | S1 | S3 | S2 | S4 | S5 | what they found |
+|---|--:|--:|--:|--:|--:|---|
+| Faults, with a record | 0 | 0 | 2 | 0 | 0 | [A slot had two consumers, or was dropped while in use](bugs/a-slot-had-two-consumers.md) |
+| The operator's tools | 0 | 0 | 0 | 3 | 3 | [A fractional cost](bugs/a-fractional-cost-spoilt-every-dump.md), [`demote` and `promote` with full disks](bugs/a-switch-stopped-the-primary-in-vain.md), [an upgrade's lease](bugs/the-gateways-reclaimed-an-upgrades-work.md), [a follower's certificates](bugs/a-follower-dropped-its-working-certificates.md), and an import of an index whose function calls another |
+| Transactions and connectors | 2 | 0 | 2 | 0 | 1 | Parameters that kept an old type or a dead oid, a lookup that did not count its view as read, a routine's stale catalog, and 0A000 behind a new column |
+
+### The recorded runs
+
+None lost a commit or gave a wrong answer. `--slowness` stretches the limits of time, for shared cores.
+
+| course | seed | seconds | verdict |
+|---|--:|--:|---|
+| `spares`, `zones` with the model | 9102, 9121 | 120, 150 | Held |
+| Loads of 640,000 rows through files beside a slot, with 24 faults | 3 | 170 | Held, on cores of its own |
+| Kills, freezes and old disks of stores | 1 | 60 | Held |
+| `gaps` | 9106 | 180 | On cores of its own. Reads at one gateway took up to 22.8 s while the wide `DELETE` never ended. Commits stopped for 1.79 s after a router's kill, and a store took 43 s to catch up |
+| `damage` | 9101 | 200 | Reads took up to 18.8 s, and four had no answer. The wide `DELETE` never ended |
+| `outages` | 9104 | 150 | Reads took 13.7 s or more, and commits stopped for 3 s |
+| `large` | 9105 | 100 | Two lone statements got 40001 |
+| A crowd at hot rows | 9130 | 110 | 22 writes had no answer after 45 s, and reads took 2.18 s |
+| `faults`, with wall clocks that jump by up to 55 hours | 9120 | 100 | 13 late reads |
+| `links`, and overlapping blackouts, with the model | 9103, 9110 | 100, 130 | Each reported one wrong answer, which is the judge's mistake. At READ COMMITTED an `UPDATE` changed no row while a rival deleted that row and put another at its key, as in PostgreSQL. The judge sees only that the key always had a row |
+| Rolling restarts beside about 20 old snapshots | 2 | 160 | Right answers, but `restart` had reached only process 7 of 25 after 180 s, on cores of its own |
+| `tiers` | 9122 | 130 | No verdict. The tester ended it while an emptied store of 25 MB and 2,700 ranges was still copying after 3 minutes. Alone, the same took 19 s |
+
+Four more runs did not start, through the tester's own mistakes. The late answers have not been traced. Those beside the wide `DELETE` look like the known stall, and for the others a busy machine is only a guess.
+
+### Seen, and not traced
+
+- Two paused backups got "snapshot too old" after a rolling restart. A panic in `foreign.rs` had a line number that fits 0.4.0. A few imports and upgrades of the stories' odder schemas failed or differed.
+- An import dropped a superuser's explicit grants, and did not name the role.
+- The recall of a sequence's blocks by `setval` seems to trust wall clocks to within 60 s.
+- A caught error of DDL was not serialized, and `test_decoding` prints a domain's base type.
