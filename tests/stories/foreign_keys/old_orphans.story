@@ -99,3 +99,41 @@ SELECT convalidated FROM pg_constraint WHERE conrelid = 'copied'::regclass;
 --[postgres18]> t
 --[postgres18]> t
 --[postgres18]> t
+
+=== an_orphan_is_checked_after_its_transaction_has_rewritten_the_table
+-- Fixed (S2): the update passed, where PostgreSQL takes the rewritten row for the transaction's own.
+CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE items (id int NOT NULL, order_id int, n int, price int);
+  INSERT INTO items VALUES (1, 99, 0, 5); ALTER TABLE items ADD FOREIGN KEY (order_id) REFERENCES orders NOT VALID;
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+--> ALTER TABLE
+BEGIN; ALTER TABLE items ALTER price TYPE numeric;
+--> BEGIN
+--> ALTER TABLE
+UPDATE items SET n = 1;
+--> ERROR 23503
+ROLLBACK; BEGIN; ALTER TABLE items ALTER price TYPE bigint;
+--> ROLLBACK
+--> BEGIN
+--> ALTER TABLE
+UPDATE items SET n = n + 1;
+--> ERROR 23503
+ROLLBACK; BEGIN; ALTER TABLE items ADD luck float8 DEFAULT random();
+--> ROLLBACK
+--> BEGIN
+--> ALTER TABLE
+UPDATE items SET n = 1;
+--> ERROR 23503
+ROLLBACK; BEGIN; ALTER TABLE items ADD PRIMARY KEY (id);
+--> ROLLBACK
+--> BEGIN
+--> ALTER TABLE
+UPDATE items SET n = 1;
+--> UPDATE 1
+COMMIT;
+--> COMMIT
+ALTER TABLE items ALTER price TYPE numeric;
+--> ALTER TABLE
+UPDATE items SET n = 2;
+--> UPDATE 1

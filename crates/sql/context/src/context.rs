@@ -158,6 +158,10 @@ pub struct Staged {
     pub former_storage: BTreeSet<(Oid, Oid)>,
     /// It has made a change that others would notice, and of which they know nothing yet.
     pub has_redefined: bool,
+    /// It has written without [enforcing](Context::enforces) some foreign key, and so may have made orphans.
+    pub(crate) has_skipped_keys: bool,
+    /// The tables of which PostgreSQL would by now have written every row anew.
+    pub renewed_tables: BTreeSet<Oid>,
     /// The objects and indexes that it has created.
     pub own_objects: BTreeSet<Oid>,
     pub(crate) authors: rights::Authors,
@@ -183,6 +187,8 @@ impl Vacant for Staged {
         own_storage: Vec::new(),
         former_storage: BTreeSet::new(),
         has_redefined: false,
+        has_skipped_keys: false,
+        renewed_tables: BTreeSet::new(),
         own_incarnations: BTreeSet::new(),
         own_objects: BTreeSet::new(),
         authors: rights::Authors::NONE,
@@ -489,6 +495,23 @@ impl Context {
     pub fn check_effect(&self) -> Result<()> {
         let what = "a side effect or SKIP LOCKED in a cursor whose rows must be made before they are fetched";
         if self.is_ahead_of_client.get() { Err(Error::unsupported(what)) } else { Ok(()) }
+    }
+
+    /// Whether writes to `table` are subject to its end of `key`. Every route of a write asks here.
+    #[inline]
+    pub fn enforces(&self, table: &catalog::Table, key: &ForeignKey, side: Side) -> bool {
+        let is_off = self.settings().is_replica
+            || self.state.borrow().catalog.is_key_end_off(table, key, side == Side::Parent);
+        if is_off {
+            self.state.borrow_mut().staged.has_skipped_keys = true;
+        }
+        !is_off
+    }
+
+    /// Whether the transaction may have made orphans, by writing with a key turned off.
+    #[inline]
+    pub fn has_skipped_keys(&self) -> bool {
+        self.state.borrow().staged.has_skipped_keys
     }
 
     pub fn is_deferred(&self, key: &ForeignKey) -> bool {

@@ -11,7 +11,7 @@ use context::failure::Outcome;
 use parser::{Name, ast, refuse, required, syntax_error, unpack, unsupported};
 use planner::expression::Expr;
 use planner::plan::Layout;
-use types::{Error, Result, Value, code};
+use types::{Error, Result, Type, Value, code};
 
 use super::Editor;
 use super::constraint::{add_check, check_key_types};
@@ -35,6 +35,15 @@ struct Alteration {
 impl Alteration {
     fn retyped(&self) -> impl Iterator<Item = usize> {
         self.values.keys().copied().filter(|&place| place < self.old.width())
+    }
+
+    /// There, integers of different sizes are stored differently.
+    fn renews_rows_in_postgresql(&self, new: &Table) -> bool {
+        let is_resized = |place: usize| {
+            let (was, is) = (self.old.table.columns[place].ty, new.columns[place].ty);
+            was != is && [Type::INT4, Type::INT8].contains(&is)
+        };
+        !self.recomputed.is_empty() || self.retyped().any(is_resized)
     }
 }
 
@@ -160,6 +169,9 @@ impl Editor<'_> {
         }
         self.review_foreign_keys(&alteration)?;
         let needs_rewrite = self.needs_rewrite(&alteration)?;
+        if alteration.renews_rows_in_postgresql(self.catalog.table(oid)) {
+            self.context.state.borrow_mut().staged.renewed_tables.insert(oid);
+        }
         self.old_rows_values.insert(oid, alteration.values);
         if !needs_rewrite {
             return Ok(());
@@ -194,6 +206,7 @@ impl Editor<'_> {
                 };
                 if retyped.iter().any(joins) {
                     check_key_types(child, key, self.catalog.table(key.parent))?;
+                    self.key_switches.remade_keys.insert(key.oid);
                 }
                 // A validation that is under way has passed some rows by their old values.
                 if key.validity != Validity::NotValid && alteration.recomputed.iter().any(joins) {
@@ -270,7 +283,8 @@ impl Editor<'_> {
                 {
                     return Err(super::task::unfinished(&command.name));
                 }
-                if table.checks.iter().any(|check| check.oid == constraint && check.validated) {
+                if table.checks.iter().any(|check| check.oid == constraint && check.validated)
+ || table.foreign_keys.iter().any(|key| key.oid == constraint && key.validity == Validity::Valid) {
                     return Ok(());
                 }
                 if !self.online {
@@ -438,7 +452,7 @@ impl Editor<'_> {
     }
 
     /// Fails if an index of the column at `place` could not have been made for the type `ty`. Its dump would not restore.
-    fn check_operator_classes(&self, table: &Table, place: usize, ty: types::Type) -> Result<()> {
+    fn check_operator_classes(&self, table: &Table, place: usize, ty: Type) -> Result<()> {
         for index in &table.indexes {
             for key in index.keys.iter().filter(|key| key.source == catalog::KeySource::Column(place)) {
                 let class = |ty| self.catalog.operator_class(index.method, ty, key.operator_class.as_deref());

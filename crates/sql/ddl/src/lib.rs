@@ -20,6 +20,7 @@ mod drop;
 mod exclusion;
 mod extension;
 mod implicit_casts;
+mod key_switches;
 mod like;
 mod materialized;
 mod namesakes;
@@ -131,6 +132,7 @@ struct Editor<'a> {
     /// What the statement has had to own.
     subjects: std::cell::RefCell<Vec<Oid>>,
     idle_turn: overtaken::IdleTurn,
+    key_switches: key_switches::KeySwitches,
     has_published: bool,
 }
 
@@ -384,6 +386,7 @@ impl<'a> Editor<'a> {
             grant_objects: BTreeSet::new(),
             subjects: Default::default(),
             idle_turn: overtaken::IdleTurn::Kept,
+            key_switches: Default::default(),
             has_published: false,
         }
     }
@@ -416,10 +419,12 @@ impl<'a> Editor<'a> {
                 self.require_idle(table, "DROP TABLE")?;
             } else if self.truncated.contains_key(&table.oid) {
                 self.require_idle(table, "TRUNCATE")?;
+                self.context.state.borrow_mut().staged.renewed_tables.insert(table.oid);
             }
         }
         self.conform_partitions(&before)?;
         self.authorize_partitions()?;
+        self.enforce_later_keys(&before)?;
         self.require_whole_families_published()?;
         self.carry_rows_over(&before)?;
         self.settle_sql(&before)?;

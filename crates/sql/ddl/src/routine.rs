@@ -393,6 +393,7 @@ fn set_setting(routine: &mut Routine, set: &ast::VariableSetStmt, context: &Cont
         VarSetCurrent => context.show(&set.name)?,
         _ => return Ok(()),
     };
+    context.check_may_set(&set.name, &context.catalog())?;
     Settings::clone(&context.settings()).set(&set.name, &value)?;
     routine.settings.push((set.name.clone(), value));
     Ok(())

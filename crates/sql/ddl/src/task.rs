@@ -16,7 +16,7 @@ use context::survey::Work;
 use context::{Context, ShownProgress, Side, pace};
 use executor::{
     Batches, Excluder, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
-    copy_old_rows, duplicate_in_new_index, key_of_child, unique_violation, verify,
+    copy_old_rows, duplicate_in_new_index, key_of_child, require_parents_at, unique_violation, verify,
 };
 use futures_util::future::try_join_all;
 use parser::ast;
@@ -58,7 +58,7 @@ pub enum Task {
         constraint: Oid,
         /// If it fails, the constraint goes.
         is_new: bool,
-        /// For a key that is not valid and whose parent loses partitions: that table as it was. Old orphans do not count.
+        /// For a key whose parent loses partitions: that table as it was. Old orphans do not count.
         former_parent: Option<Rc<Layout>>,
     },
     NotNull {
@@ -236,10 +236,10 @@ impl Task {
             Task::Validate { constraint, ref former_parent, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
             {
-                let validation = match is_upheld {
-                    true => Validation::of_upheld(key),
-                    false => Validation::new(key, false).sparing_orphans_of(former_parent.clone()),
-                };
+                if is_upheld {
+                    return self.validate_upheld_key(context, transaction, &layout, key).await;
+                }
+                let validation = Validation::new(key, false).sparing_orphans_of(former_parent.clone());
                 validate_keys(context, transaction, &layout, vec![validation]).await
             }
             _ => {
@@ -250,6 +250,32 @@ impl Task {
                 Ok(())
             }
         }
+    }
+
+    /// Reads the rows as they are now, since a writer may have turned `key` off and left orphans after the snapshot.
+    async fn validate_upheld_key(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        layout: &Layout,
+        key: &ForeignKey,
+    ) -> Outcome<()> {
+        let storages = |catalog: &Catalog| {
+            let members = catalog.get(key.parent).map(|_| catalog.family(key.parent)).unwrap_or_default();
+            Vec::from_iter(members.iter().map(|member| member.indexes[0].storage))
+        };
+        // It only keeps its snapshot readable. The rows are read with the transaction's own writes.
+        let present = context.services.database.begin_internal();
+        // The commit would fail too. But first, new children would seem to have no parents.
+        if storages(&*own_catalog(context, &present).await?) != storages(&context.catalog()) {
+            return Err(transaction::Error::SchemaChanged.into());
+        }
+        let reading = Reading::Earlier(present.snapshot().await?);
+        let mut reader = self.reader(layout, reading);
+        while let Some(rows) = reader.next(transaction, layout).await? {
+            require_parents_at(context, transaction, (&layout.table, key), &rows, reading).await?;
+        }
+        Ok(())
     }
 
     /// After the change has committed, a transaction for each batch. These need not require the rows
@@ -693,8 +719,9 @@ pub async fn check_loaded_rows(
         .table
         .foreign_keys
         .iter()
-        .map(|key| Validation::new(key, context.is_deferred(key)).locking(wait));
-    if keys.len() == 0 { Ok(()) } else { validate_keys(context, transaction, &layout, keys.collect()).await }
+        .filter(|key| context.enforces(&layout.table, key, Side::Child));
+    let keys = Vec::from_iter(keys.map(|key| Validation::new(key, context.is_deferred(key)).locking(wait)));
+    if keys.is_empty() { Ok(()) } else { validate_keys(context, transaction, &layout, keys).await }
 }
 
 async fn validate_keys(

@@ -241,6 +241,7 @@ impl Renumbering<'_> {
                 .iter_mut()
                 .flat_map(|key| [&mut key.oid, &mut key.parent, &mut key.parent_index]),
         );
+        self.oids(table.options.later_key_ends.iter_mut().map(|end| &mut end.key));
         let of_triggers =
             table.triggers.iter_mut().flat_map(|trigger| [&mut trigger.oid, &mut trigger.function]);
         self.oids(of_triggers.filter(|oid| **oid != catalog::Trigger::UPDATES_VECTOR));

@@ -197,19 +197,8 @@ impl Editor<'_> {
     /// `ENABLE TRIGGER` and `DISABLE TRIGGER`.
     pub(super) fn switch_triggers(&mut self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<()> {
         use ast::AlterTableType::*;
-        // In PostgreSQL, ALL includes the triggers that enforce foreign keys.
-        let has_keys =
-            !table.foreign_keys.is_empty() || self.catalog.references_to(table.oid).next().is_some();
-        match command.subtype() {
-            AtDisableTrigAll if has_keys => {
-                self.require_superuser("disable foreign keys")?;
-                let is_upgraded =
-                    self.context.services.database.cluster_version() >= protocol::ClusterVersion::V10;
-                refuse([(!is_upgraded, "disabling foreign keys before `ledgerline upgrade`")])?;
-                self.switch_foreign_keys(table, true);
-            }
-            AtEnableTrigAll => self.switch_foreign_keys(table, false),
-            _ => {}
+        if let AtDisableTrigAll | AtEnableTrigAll = command.subtype() {
+            self.switch_foreign_keys(table, command.subtype() == AtDisableTrigAll)?;
         }
         let places = match command.subtype() {
             AtEnableTrig | AtDisableTrig => place_of_trigger(table, &command.name).map(|it| it..it + 1)?,
@@ -223,17 +212,6 @@ impl Editor<'_> {
             }
         }
         Ok(())
-    }
-
-    fn switch_foreign_keys(&mut self, table: &mut Table, are_ignored: bool) {
-        table.options.ignores_foreign_keys = are_ignored;
-        let members = self.catalog.family(table.oid).into_iter().filter(|_| self.only != Some(table.oid));
-        let changed =
-            members.filter(|it| it.oid != table.oid && it.options.ignores_foreign_keys != are_ignored);
-        for mut partition in Vec::from_iter(changed.map(|it| Table::clone(it))) {
-            partition.options.ignores_foreign_keys = are_ignored;
-            self.catalog.put(partition);
-        }
     }
 
     /// Enables or disables the copies that the partitions of `table` have of its `trigger`.

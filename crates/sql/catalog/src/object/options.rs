@@ -1,4 +1,4 @@
-//! Options that change nothing here, but for [one](super::Rules::SETTING). They are kept for the system's tables, and so for dumps.
+//! Options, few of which change anything here. The rest are kept for the system's tables, and so for dumps.
 
 use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,10 @@ pub struct Options {
     /// A check says `NO INHERIT`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_not_inherited: bool,
-    /// After `DISABLE TRIGGER ALL`, a table's changes are not checked against any foreign key, and cause no cascade.
+    /// After `DISABLE TRIGGER ALL`, a table's changes are not checked against its foreign keys, and cause no cascade.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ignores_foreign_keys: bool,
+    /// The exceptions to that, which the table has gained since. Only from cluster version 11 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub later_key_ends: Vec<super::KeyEnd>,
 }

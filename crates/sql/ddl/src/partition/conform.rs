@@ -74,8 +74,8 @@ impl Editor<'_> {
         }
         if !known.is_subset(&kept) {
             for (child, key) in self.catalog.references_to(parent.oid) {
-                let may_have_orphans = key.validity == Validity::NotValid
-                    && table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));
+                let may_have_orphans =
+                    table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));
                 let former =
                     || Binder::new(self.context, before).layout_for_statement(before.table(key.parent));
                 let former_parent = may_have_orphans.then(former).transpose()?;

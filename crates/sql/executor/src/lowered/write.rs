@@ -89,6 +89,7 @@ impl<'a> Writer<'a> {
         // Only the operators lock keys and tables, and look at a row again after a wait.
         let plan = program.short_write.as_deref().filter(|plan| {
             context.settings().lowers
+                && !context.has_skipped_keys()
                 && !table_locks::is_due(context, plan.layout().table.oid)
                 && transaction.isolation() != Isolation::ReadCommitted
                 && transaction.first_run().is_none()

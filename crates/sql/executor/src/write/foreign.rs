@@ -10,9 +10,9 @@
 
 mod circle;
 mod copied;
-mod declared;
 mod inserted;
 mod loaded;
+mod moves;
 mod orphans;
 mod padded;
 mod replaced;
@@ -22,7 +22,7 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Event, ForeignKey, ReferentialAction, Table, Validity};
+use catalog::{Catalog, DeclaredKey, Event, ForeignKey, ReferentialAction, Table, Validity};
 use context::failure::{Failure, Outcome, show};
 use context::report::without_hidden_values;
 use context::{Context, Obligation, PackedKeys, Side, table_locks};
@@ -38,9 +38,10 @@ use types::{Error, Type, Value, code};
 
 pub(super) use self::circle::written_before;
 pub use self::copied::CopiedParents;
-use self::declared::Declared;
 pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
+use self::moves::{moves_of_children, moves_of_parents, seen_by, stored_moves};
+pub use self::orphans::require_parents_at;
 pub use self::padded::key_of_child;
 pub(super) use self::sharing::request_for as request_parent_locks;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
@@ -60,48 +61,15 @@ fn is_mixed(values: &[Value]) -> bool {
     values.iter().any(Value::is_null) && !values.iter().all(Value::is_null)
 }
 
-/// Each row's key before and after, where that changed.
-fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
-    moves_by(changes, move |row| key_of(columns, row))
-}
-
-fn moves_of_children(changes: &Changes, key: &ForeignKey) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
-    moves_by(changes, move |row| key_of_child(key, row))
-}
-
-fn moves_by(
-    changes: &Changes,
-    key_of: impl Fn(&[Value]) -> Vec<Value>,
-) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
-    let keys = changes.rows.iter().filter_map(move |change| match change {
-        Change::Row { old, new } => Some([old, new].map(|row| row.as_deref().map(&key_of))),
-        Change::Add { .. } => None,
-    });
-    keys.filter(|keys| match keys {
-        [Some(old), Some(new)] => !old.iter().zip(new).all(|(old, new)| old.is_identical(new)),
-        _ => true,
-    })
-}
-
-/// The [`moves`] of the parents of `key`. A row that has gone to another partition of their table is not deleted.
-fn moves_of_parents(
-    statement: &Execution<'_>,
-    changes: &Changes,
-    key: &ForeignKey,
-) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
-    moves(changes, &key.parent_columns).map(|[old, new]| {
-        let new = new.or_else(|| statement.key_after_crossing(key, old.as_ref()?));
-        [old, new]
-    })
-}
-
 /// The keys of the rows that were given a new primary key, and so may slip past a validation under way.
-fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<Item = Vec<Value>> {
-    let rows = if let Validity::Validating(_) = key.validity { &changes.rows[..] } else { &[] };
-    rows.iter().filter_map(|change| {
+fn unseen_by_validation(context: &Context, changes: &Changes, key: &ForeignKey) -> Keys {
+    let is_validating = matches!(key.validity, Validity::Validating(_));
+    let rows = if is_validating { seen_by(context, changes, key, Side::Child) } else { &[] };
+    let moved = rows.iter().filter_map(|change| {
         let Change::Row { old: Some(old), new: Some(new) } = change else { return None };
         changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of_child(key, new))
-    })
+    });
+    moved.collect()
 }
 
 /// Where the parents are that the changed rows have come to refer to, by the constraints that are `wanted`.
@@ -112,7 +80,7 @@ pub(super) fn new_parents(
 ) -> types::Result<Vec<Key>> {
     let mut parents = Vec::new();
     for key in changes.layout.table.foreign_keys.iter().filter(|key| wanted(key)) {
-        let keys: Keys = moves_of_children(changes, key).filter_map(|[_, new]| new).collect();
+        let keys: Keys = moves_of_children(context, changes, key).filter_map(|[_, new]| new).collect();
         parents.extend(parents_without_nulls(context, key, keys)?);
     }
     Ok(parents)
@@ -131,7 +99,7 @@ fn retire_parents(
     key: &ForeignKey,
 ) -> Outcome<()> {
     let (mut gone, mut respelled) = (Keys::new(), Keys::new());
-    for [old, new] in moves(changes, &key.parent_columns) {
+    for [old, new] in stored_moves(changes, key) {
         if old == new { respelled.extend(old) } else { gone.extend(old) }
     }
     // Nothing refers to a key with a NULL, and the key beside it may be another row's entry.
@@ -151,8 +119,7 @@ pub(crate) async fn enforce(
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
-    let (catalog, is_replica) = (context.catalog(), context.settings().is_replica);
-    changes.retain(|it| !is_replica && !it.layout.table.options.ignores_foreign_keys);
+    let catalog = context.catalog();
     let (mut done, for_keys) = (0, wait.filter(|_| context.locks_keys()));
     if turns::are_needed(statement, &changes) {
         done = Box::pin(turns::take(statement, &mut changes, wait)).await?;
@@ -174,7 +141,7 @@ pub(crate) async fn enforce(
     for changes in &changes {
         let table = &changes.layout.table;
         if let Some(wait) = for_keys.filter(|_| !table.foreign_keys.is_empty()) {
-            let references = replaced::references(changes, |key| !context.is_deferred(key));
+            let references = replaced::references(context, changes);
             Box::pin(replaced::await_parents(context, transaction, references, wait)).await?;
         }
         if let Some(wait) =
@@ -189,12 +156,12 @@ pub(crate) async fn enforce(
             as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
         {
             let keys: Keys = match side {
-                Side::Child => moves_of_children(changes, key)
+                Side::Child => moves_of_children(context, changes, key)
                     .filter_map(|[_, new]| new)
-                    .chain(unseen_by_validation(changes, key))
-                    .chain(orphans::written_again(transaction, changes, key, &written_before).await?)
+                    .chain(unseen_by_validation(context, changes, key))
+                    .chain(orphans::written_again(statement, changes, key, &written_before).await?)
                     .collect(),
-                Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
+                Side::Parent => moves_of_parents(statement, changes, key).filter_map(|[old, _]| old).collect(),
             };
             if side == Side::Parent {
                 retire_parents(context, transaction, changes, key)?;
@@ -257,7 +224,7 @@ fn leaves_check_pending(statement: &Execution<'_>, changes: &Changes, key: &Fore
     let is_whole =
         |values: &Option<Vec<Value>>| values.as_ref().is_some_and(|it| !it.iter().any(Value::is_null));
     match side {
-        Side::Child => moves_of_children(changes, key).any(|[old, new]| {
+        Side::Child => moves_of_children(statement.context, changes, key).any(|[old, new]| {
             old.is_none() || is_whole(&new) || key.match_full && new.is_some_and(|new| is_mixed(&new))
         }),
         Side::Parent => moves_of_parents(statement, changes, key).any(|[old, new]| {
@@ -337,7 +304,7 @@ async fn keep_out_children(
     if !context.locks_keys() {
         return Ok(());
     }
-    let removed = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
+    let removed = stored_moves(changes, key).filter_map(|[old, _]| old);
     let removed: Keys = removed.filter(|values| !values.iter().any(Value::is_null)).collect();
     if removed.is_empty() {
         return Ok(());
@@ -419,7 +386,7 @@ pub struct Validation<'a> {
     key: &'a ForeignKey,
     /// Batches in which a parent is missing are left for the commit to check.
     is_deferred: bool,
-    /// The parents that have been required one by one. `None` once all of their index is required, or if none need be.
+    /// The parents that have been required one by one. `None` once all of their index is required.
     required: Option<Keys>,
     former_parent: Option<Rc<Layout>>,
     /// Present if the parents are to be locked too.
@@ -437,7 +404,7 @@ enum Protection {
     /// For children whose statement cannot run again, where keys are locked. It queues for each parent, and leaves a change
     /// of one for the commit to find.
     Copied,
-    /// The commit already fails if anything in the parents' index changes, or else [no change matters](Validation::of_upheld).
+    /// The commit already fails if anything in the parents' index changes.
     WholeIndex,
 }
 
@@ -454,11 +421,6 @@ impl Protection {
 impl<'a> Validation<'a> {
     pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
         Validation { key, is_deferred, required: Some(Keys::new()), former_parent: None, wait: None }
-    }
-
-    /// For a key that every writer upholds already. They make no new orphan, so the parents need not be required to stay.
-    pub fn of_upheld(key: &'a ForeignKey) -> Validation<'a> {
-        Validation { required: None, ..Validation::new(key, false) }
     }
 
     /// Passes over the rows that had no parent even before their parents' table lost some partitions.
@@ -558,11 +520,8 @@ async fn verify_with(
     protection: Protection,
 ) -> Outcome<()> {
     let catalog = context.catalog();
-    if let Some(values) =
-        keys.iter().find(|it| is_mixed(it)).filter(|_| key.match_full && side == Side::Child)
-    {
-        let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
-        return Err(violation(context, &catalog, child, key, side, values).with_detail(detail).into());
+    if side == Side::Child {
+        require_unmixed(context, child, key, &keys)?;
     }
     keys.retain(|values| !values.iter().any(Value::is_null));
     if keys.is_empty() {
@@ -606,6 +565,12 @@ async fn verify_with(
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
     Err(violation(context, &catalog, child, key, side, &values).into())
+}
+
+fn require_unmixed(context: &Context, child: &Table, key: &ForeignKey, keys: &Keys) -> types::Result<()> {
+    let Some(values) = keys.iter().find(|it| key.match_full && is_mixed(it)) else { return Ok(()) };
+    let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+    Err(violation(context, &context.catalog(), child, key, Side::Child, values).with_detail(detail))
 }
 
 /// The keys of the rows of those `parents` that have been `found` in another index than the rows' own.
@@ -795,7 +760,7 @@ async fn act(
         lock_rows(transaction, &keys, LockMode::Write, wait).await?;
         catch_up_if_stale(transaction, &keys).await?;
     }
-    let declared = Declared::of(&catalog, child, key);
+    let declared = DeclaredKey::of(&catalog, child, key);
     let (owner, mut operations) = (context.act_as_owner_of(declared.table.oid)?, Vec::new());
     if !declared.table.triggers.is_empty() {
         let layout = Binder::new(context, &catalog).layout_for_statement(declared.table)?;
@@ -831,7 +796,7 @@ async fn act(
             }
             (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()],
             (ReferentialAction::SetDefault, _) => {
-                let (binder, Declared { table, key }) = (Binder::new(context, &catalog), declared);
+                let (binder, DeclaredKey { table, key }) = (Binder::new(context, &catalog), declared);
                 let defaults =
                     key.columns.iter().map(|&place| binder.default_value(table, &table.columns[place]));
                 let program = Program::internal(Plan::default(), defaults.collect::<Result<_, _>>()?, 0);

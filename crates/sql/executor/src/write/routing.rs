@@ -168,6 +168,7 @@ impl Execution<'_> {
             leaf.is_referenced
                 && self.context.catalog().references_to(leaf.table.oid).any(|(_, key)| {
                     key.parent != leaf.table.oid && (acts(key.on_delete) || acts(key.on_update))
+ && self.context.enforces(&leaf.table, key, context::Side::Parent)
                 });
         parser::refuse([(
             has_action,

@@ -42,7 +42,8 @@ structs! {
     v7::Sequence => crate::Sequence {
         oid, schema, name, ty, start, increment, minimum, maximum, cache, cycle, incarnation, first, comment
     } without { owner, is_ordered } with { owned_by: owner, options: Default::default() };
-    v7::Options => crate::Options { parameters, is_unlogged, is_clustered, is_not_inherited } with { ignores_foreign_keys: false };
+    v7::Options => crate::Options { parameters, is_unlogged, is_clustered, is_not_inherited }
+        with { ignores_foreign_keys: false, later_key_ends: Vec::new() };
     v7::Sql => crate::Sql { text, resolution }
         without { former_sources }
         with { known_sources: former_sources.convert()?, is_redraft: false, asked_rules: None };

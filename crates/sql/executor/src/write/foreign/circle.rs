@@ -7,12 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, ForeignKey, Oid, Table, Validity};
+use catalog::{Catalog, ForeignKey, Oid, Table};
 use context::Side;
 use protocol::Key;
 use types::{Result, Value};
 
-use super::{event_for_children, key_of, key_of_child, moves, violation};
+use super::{event_for_children, key_of, key_of_child, moves_of_parents, orphans, stored_moves, violation};
 use crate::{Change, Changes, Execution};
 
 /// The place of a row among all those of a round.
@@ -44,33 +44,33 @@ struct Parents<'a> {
 pub fn written_before(statement: &Execution<'_>, changes: &[Changes]) -> BTreeSet<Key> {
     let (mut keys, mut scratch) = (BTreeSet::new(), Vec::new());
     for changes @ Changes { layout, rows } in changes {
-        let may_have_orphans = layout.table.foreign_keys.iter().any(|it| it.validity == Validity::NotValid);
+        let may_have_orphans = layout.table.foreign_keys.iter().any(|it| orphans::may_exist(statement.context, it));
         if !may_have_orphans && (!layout.is_referenced || layout.table.foreign_keys.is_empty()) {
             continue;
         }
         let acts = |(_, key): (_, &ForeignKey)| {
             event_for_children(key, false).is_some()
-                && moves(changes, &key.parent_columns).any(|[old, new]| old.is_some() && new.is_some())
+                && moves_of_parents(statement, changes, key).any(|[old, new]| old.is_some() && new.is_some())
         };
-        // Where we rewrite a table for a change of schema, PostgreSQL may leave its rows alone.
-        let is_rewritten = || {
-            let staged = &statement.context.state.borrow().staged;
-            staged.own_storage.contains(&layout.table.indexes[0].storage)
-                && !staged.own_objects.contains(&layout.table.oid)
-        };
-        if (may_have_orphans || statement.context.catalog().references_to(layout.table.oid).any(acts))
-            && !is_rewritten()
-        {
-            for change in governor::paced(rows) {
-                if let Change::Row { old: Some(old), new: Some(new) } = change
-                    && statement.transaction.has_written(&layout.row_key(old, &mut scratch))
-                {
-                    keys.insert(layout.row_key(new, &mut scratch));
-                } else if let Change::Add { key, .. } = change
-                    && statement.transaction.has_written(key)
-                {
-                    keys.insert(key.clone());
-                }
+        if !may_have_orphans && !statement.context.catalog().references_to(layout.table.oid).any(acts) {
+            continue;
+        }
+        let staged = &statement.context.state.borrow().staged;
+        let is_all_own = [&staged.own_objects, &staged.renewed_tables].iter().any(|it| it.contains(&layout.table.oid));
+        // Where we rewrite a table, PostgreSQL may leave its rows alone.
+        if !is_all_own && staged.own_storage.contains(&layout.table.indexes[0].storage) {
+            continue;
+        }
+        let is_own = |key: &Key| is_all_own || statement.transaction.has_written(key);
+        for change in governor::paced(rows) {
+            if let Change::Row { old: Some(old), new: Some(new) } = change
+                && is_own(&layout.row_key(old, &mut scratch))
+            {
+                keys.insert(layout.row_key(new, &mut scratch));
+            } else if let Change::Add { key, .. } = change
+                && is_own(key)
+            {
+                keys.insert(key.clone());
             }
         }
     }
@@ -126,7 +126,7 @@ fn checks_of_children<'a>(
     if keys.len() < 2 && own_turns.is_empty() {
         return checks;
     }
-    let all_parents = Vec::from_iter(keys.into_iter().map(|key| Parents::of(key, round, cascaded)));
+    let all_parents = Vec::from_iter(keys.into_iter().map(|key| Parents::of(statement, key, round, cascaded)));
     let mut seen = BTreeSet::new();
     for (_, changes, [row, new]) in in_table(cascaded) {
         let row = row.expect("an action inserts nothing");
@@ -145,7 +145,8 @@ fn checks_of_children<'a>(
                 continue;
             }
             let is_checked = |(_, old): &&(Turn, Option<&[Value]>)| {
-                old.is_none_or(|old| key_of_child(key, old) != values) || written_before.contains(&place)
+                (old.is_none_or(|old| key_of_child(key, old) != values) || written_before.contains(&place))
+ && statement.context.enforces(child, key, Side::Child)
             };
             let as_child = own_turns.get(&place).filter(is_checked).map(|own| (own.0, Side::Child));
             for (turn, side) in (!acts).then_some((parent, Side::Parent)).into_iter().chain(as_child) {
@@ -167,9 +168,10 @@ fn checks_of_children<'a>(
 }
 
 impl<'a> Parents<'a> {
-    fn of(key: &'a ForeignKey, round: &[Changes], cascaded: &[Changes]) -> Parents<'a> {
+    fn of(statement: &Execution<'_>, key: &'a ForeignKey, round: &[Changes], cascaded: &[Changes]) -> Parents<'a> {
         let mut parents = Parents { key, gone: BTreeMap::new(), taken: BTreeSet::new() };
-        for (turn, _, rows) in rows_of(round).filter(|row| row.1.layout.table.oid == key.parent) {
+        let is_seen = |table: &Table| table.oid == key.parent && statement.context.enforces(table, key, Side::Parent);
+        for (turn, _, rows) in rows_of(round).filter(|row| is_seen(&row.1.layout.table)) {
             let [old, new] = rows.map(|row| row.map(|row| key_of(&key.parent_columns, row)));
             let is_kept = |old: &Vec<Value>| {
                 new.as_ref().is_some_and(|new| old.iter().zip(new).all(|(old, new)| old.is_identical(new)))
@@ -180,7 +182,7 @@ impl<'a> Parents<'a> {
             }
         }
         for changes in round.iter().chain(cascaded).filter(|it| it.layout.table.oid == key.parent) {
-            parents.taken.extend(moves(changes, &key.parent_columns).filter_map(|[_, new]| new));
+            parents.taken.extend(stored_moves(changes, key).filter_map(|[_, new]| new));
         }
         parents
     }

@@ -6,7 +6,7 @@ use planner::plan::short_write::ParentIndex;
 use smallvec::SmallVec;
 use transaction::Transaction;
 
-use super::{Protection, find_parents, sharing};
+use super::{Protection, find_parents, seen_by, sharing};
 use crate::write::apply::{Change, Changes, prefetch, write};
 
 /// Writes `changes`, which move no key, and checks the parents of those that are inserts. Keys must not be locked.
@@ -22,7 +22,7 @@ pub(crate) async fn insert_children(
     let (mut shares, mut is_plain) = (SmallVec::<[_; 4]>::new(), true);
     for (key, index) in foreign_keys.iter().zip(indexes) {
         let first = parents.len();
-        for change in &changes.rows {
+        for change in seen_by(context, changes, key, Side::Child) {
             let Change::Row { old: None, new: Some(row) } = change else { continue };
             if key.columns.iter().any(|&place| row[place].is_null()) {
                 is_plain &= !key.match_full;

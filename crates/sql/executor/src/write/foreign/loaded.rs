@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use catalog::{ForeignKey, Table};
 use context::failure::Outcome;
-use context::{Context, PackedKeys};
+use context::{Context, PackedKeys, Side};
 use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 use types::Value;
@@ -43,6 +43,8 @@ impl Parents {
         let keys_of = |rows: Vec<Vec<Value>>, key_of: &dyn Fn(&[Value]) -> Vec<Value>| -> Keys {
             governor::paced(rows).map(|row| key_of(&row)).collect()
         };
+        let is_enforced = context.enforces(child, key, Side::Child);
+        let rows = || is_enforced.then(&rows).into_iter().flatten();
         let mut own = BTreeSet::new();
         if key.parent == child.oid {
             for rows in rows() {

@@ -1,19 +1,44 @@
-//! Old orphans, which a foreign key that is not valid may have.
+//! Old orphans. They are older than their foreign key, or were made while it was turned off.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{ForeignKey, Validity};
-use context::Context;
+use catalog::{ForeignKey, Table, Validity};
+use context::{Context, Side};
 use context::failure::Outcome;
 use planner::plan::Layout;
-use protocol::Key;
+use protocol::{Key, TableId};
 use protocol::row::Columns;
 use transaction::{Reading, Transaction};
 use types::Value;
 
-use super::{Keys, key_of_child, keys_in};
-use crate::{Change, Changes};
+use super::{Keys, key_of_child, keys_in, parent_keys, require_unmixed, seen_by, violation};
+use crate::{Change, Changes, Execution};
+
+/// Whether `key` may have orphans that the transaction could know of. Those that others have left under a valid key do not
+/// count, or every second update of a row would have to read its parents.
+pub fn may_exist(context: &Context, key: &ForeignKey) -> bool {
+    key.validity == Validity::NotValid || context.has_skipped_keys()
+}
+
+/// Fails if one of these `rows` has no parent by this `reading`. Nothing requires the parents to stay.
+pub async fn require_parents_at(
+    context: &Context,
+    transaction: &Transaction,
+    (child, key): (&Table, &ForeignKey),
+    rows: &[Vec<Value>],
+    reading: Reading,
+) -> Outcome<()> {
+    let mut keys: Keys = governor::paced(rows).map(|row| key_of_child(key, row)).collect();
+    require_unmixed(context, child, key, &keys)?;
+    keys.retain(|values| !values.iter().any(Value::is_null));
+    transaction.guard_schema(TableId(key.parent));
+    let found = transaction.get(&parent_keys(context, key, &keys)?, reading).await?;
+    let Some((values, _)) = keys.iter().zip(found).find(|it| it.1.is_none()) else { return Ok(()) };
+    // The error tells that there is no such parent, and a savepoint lets the transaction act on that.
+    transaction.get(&parent_keys(context, key, [values])?, Columns::NONE).await?;
+    Err(violation(context, &context.catalog(), child, key, Side::Child, values).into())
+}
 
 /// Those of the `keys` that may have had a parent when its table had the `former` layout.
 pub async fn with_former_parents(
@@ -38,16 +63,17 @@ pub async fn with_former_parents(
 
 /// The values of `key` in the rows of `changes` that were [written before](super::written_before), if any may be an orphan.
 pub async fn written_again(
-    transaction: &Transaction,
+    statement: &Execution<'_>,
     changes: &Changes,
     key: &ForeignKey,
     written_before: &BTreeSet<Key>,
 ) -> Outcome<Keys> {
     let (mut keys, mut counters, mut scratch) = (Keys::new(), Vec::new(), Vec::new());
-    if key.validity != Validity::NotValid || written_before.is_empty() {
+    let Execution { context, transaction, .. } = *statement;
+    if written_before.is_empty() || !may_exist(context, key) {
         return Ok(keys);
     }
-    for change in governor::paced(&changes.rows) {
+    for change in governor::paced(seen_by(context, changes, key, Side::Child)) {
         match change {
             Change::Row { new: Some(new), .. }
                 if written_before.contains(&changes.layout.row_key(new, &mut scratch)) =>

@@ -20,7 +20,7 @@ use protocol::Key;
 use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key};
 use types::Value;
 
-use super::{Keys, children, key_of_child, parent_keys, violation};
+use super::{Keys, children, key_of_child, parent_keys, seen_by, violation};
 use crate::locking::uncharged_if_many;
 use crate::write::apply::{Change, Changes};
 
@@ -30,12 +30,10 @@ const MOST_RUNS: u32 = 32;
 /// A child's table, its constraint, and the values by which it names its parent.
 type Reference<'a> = (&'a Rc<Table>, &'a ForeignKey, Vec<Value>);
 
-/// The new references of the changed rows by the constraints that are `wanted`, in PostgreSQL's order.
-pub(super) fn references(
-    changes: &Changes,
-    wanted: impl Fn(&ForeignKey) -> bool + Copy,
-) -> impl Iterator<Item = Reference<'_>> {
+/// The new references of the changed rows that are to be checked now, in PostgreSQL's order.
+pub(super) fn references<'a>(context: &'a Context, changes: &'a Changes) -> impl Iterator<Item = Reference<'a>> {
     let table = &changes.layout.table;
+    let wanted = move |key| !context.is_deferred(key) && !seen_by(context, changes, key, Side::Child).is_empty();
     governor::paced(&changes.rows).flat_map(move |change| {
         table.foreign_keys.iter().filter(move |key| wanted(key)).filter_map(move |key| {
             let Change::Row { old, new: Some(new) } = change else { return None };

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 use std::rc::Rc;
 
-use catalog::{Catalog, Event, ForeignKey, Generated, Oid, Table};
+use catalog::{Catalog, DeclaredKey, Event, ForeignKey, Generated, Oid, Table};
 use context::failure::{Failure, Outcome};
 use context::{Side, pace, table_locks};
 use protocol::row::Columns;
@@ -18,8 +18,8 @@ use transaction::{Past, Wait};
 use types::{Value, code};
 
 use super::{
-    Declared, Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, key_of_child,
-    lacks_parent, moves, moves_of_children, parents_acted_on, verify_for, without_hidden_values,
+    Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, key_of_child,
+    lacks_parent, moves_of_children, moves_of_parents, stored_moves, parents_acted_on, verify_for, without_hidden_values,
 };
 use crate::routine::trigger::{Ending, Step};
 use crate::{Change, Changes, Execution};
@@ -67,11 +67,11 @@ type ByParent = BTreeMap<Row, BTreeMap<Row, Row>>;
 /// Whether a trigger could tell when a foreign key acts on `changes` or checks them, or when each write has ended.
 pub fn are_needed(statement: &Execution<'_>, changes: &[Changes]) -> bool {
     let catalog = statement.context.catalog();
-    let has_actions = |it: &Changes| !actions(&catalog, it).is_empty();
+    let has_actions = |it: &Changes| !actions(statement, &catalog, it).is_empty();
     statement.agenda.has_early_rows()
         || statement.agenda.has_steps() && statement.agenda.has_due()
         || !statement.agenda.is_empty() && changes.iter().any(has_actions)
-        || changes.iter().any(|it| may_reach_triggers(&catalog, it))
+        || changes.iter().any(|it| may_reach_triggers(statement, &catalog, it))
 }
 
 /// Takes the actions for `changes`, and adds what those change. Returns how many of them need no more. Once a key is
@@ -120,12 +120,12 @@ pub async fn take(
 }
 
 /// The keys that act on `changes`, each with the table of its children and what happens to those.
-fn actions<'a>(catalog: &'a Catalog, changes: &Changes) -> Vec<(&'a Rc<Table>, &'a ForeignKey, Event)> {
+fn actions<'a>(statement: &Execution<'_>, catalog: &'a Catalog, changes: &Changes) -> Vec<(&'a Rc<Table>, &'a ForeignKey, Event)> {
     let mut actions = Vec::new();
     for (child, key) in catalog.references_to(changes.layout.table.oid) {
         for is_deleted in [true, false] {
             let occurs = |_: &Event| {
-                moves(changes, &key.parent_columns)
+                moves_of_parents(statement, changes, key)
                     .any(|[old, new]| old.is_some() && new.is_none() == is_deleted)
             };
             actions
@@ -136,8 +136,8 @@ fn actions<'a>(catalog: &'a Catalog, changes: &Changes) -> Vec<(&'a Rc<Table>, &
 }
 
 /// Whether the actions for `changes`, or those that they call for in turn, could fire a trigger.
-fn may_reach_triggers(catalog: &Catalog, changes: &Changes) -> bool {
-    let (mut unvisited, mut visited) = (actions(catalog, changes), Vec::new());
+fn may_reach_triggers(statement: &Execution<'_>, catalog: &Catalog, changes: &Changes) -> bool {
+    let (mut unvisited, mut visited) = (actions(statement, catalog, changes), Vec::new());
     while let Some((table, key, event)) = unvisited.pop() {
         governor::work(1 + visited.len());
         let generated = table.visible().filter(|it| it.1.generated == Generated::Stored).map(|it| it.0);
@@ -163,7 +163,7 @@ fn may_reach_triggers(catalog: &Catalog, changes: &Changes) -> bool {
 fn hands_keys_on(statement: &Execution<'_>, catalog: &Catalog, changes: &Changes) -> bool {
     catalog.references_to(changes.layout.table.oid).any(|(_, key)| {
         let mut to_come = parents_acted_on(statement, changes, key);
-        moves(changes, &key.parent_columns).any(|[old, new]| {
+        stored_moves(changes, key).any(|[old, new]| {
             old.and_then(|old| to_come.remove(&old)).is_some()
                 && new.is_some_and(|new| to_come.contains_key(&new))
         })
@@ -208,7 +208,7 @@ impl<'a> Rule<'a> {
             broken.extend(rule.breach(statement, changes, wait).await?.map(|_| rule));
         }
         for key in &table.foreign_keys {
-            let keys = moves_of_children(changes, key).filter_map(|[_, new]| new);
+            let keys = moves_of_children(statement.context, changes, key).filter_map(|[_, new]| new);
             if !(acted_on.contains(&table.oid)
                 || acted_on.contains(&key.parent)
                 || statement.context.is_deferred(key))
@@ -230,10 +230,10 @@ impl<'a> Rule<'a> {
         let Rule { child, key, side } = self;
         let keys = match side {
             _ if statement.context.is_deferred(key) => return Ok(None),
-            Side::Child => moves_of_children(changes, key).filter_map(|[_, new]| new).collect(),
+            Side::Child => moves_of_children(statement.context, changes, key).filter_map(|[_, new]| new).collect(),
             Side::Parent => {
                 let acted_on = parents_acted_on(statement, changes, key);
-                let left = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
+                let left = moves_of_parents(statement, changes, key).filter_map(|[old, _]| old);
                 left.filter(|old| !acted_on.contains_key(old)).collect()
             }
         };
@@ -288,7 +288,7 @@ impl Round {
 
     fn has_watched_rows(&self, statement: &Execution<'_>, catalog: &Catalog) -> bool {
         let fires =
-            |it: &Changes| statement.has_firings(it.layout.table.oid) || may_reach_triggers(catalog, it);
+            |it: &Changes| statement.has_firings(it.layout.table.oid) || may_reach_triggers(statement, catalog, it);
         self.changes.iter().any(fires)
     }
 
@@ -298,7 +298,7 @@ impl Round {
     /// such a row on, the triggers that come after the keys stay on the agenda, for after the last check.
     async fn play(&self, statement: &Execution<'_>, wait: Option<Wait>) -> Outcome<(Round, bool)> {
         let (catalog, mut next) = (statement.context.catalog(), Round::default());
-        let acted_on = self.changes.iter().flat_map(|it| actions(&catalog, it)).map(|(child, ..)| child.oid);
+        let acted_on = self.changes.iter().flat_map(|it| actions(statement, &catalog, it)).map(|(child, ..)| child.oid);
         let acted_on = BTreeSet::from_iter(acted_on);
         // A trigger or an action may yet mend these in time.
         let (mut doubtful, mut is_broken) = (Vec::new(), false);
@@ -323,7 +323,7 @@ impl Round {
         for changes in &self.changes {
             let mut keys: Vec<_> = catalog.references_to(changes.layout.table.oid).collect();
             // PostgreSQL names the triggers of its keys by their oids.
-            keys.sort_by_cached_key(|(table, key)| Declared::of(&catalog, table, key).key.oid);
+            keys.sort_by_cached_key(|(table, key)| DeclaredKey::of(&catalog, table, key).key.oid);
             for &(table, key) in &keys {
                 children.find(statement, table, key, changes, wait).await?;
             }
@@ -426,7 +426,7 @@ impl<'a> Children<'a> {
         changed.into_iter().for_each(|changed| next.add(changed));
         if let Some(event) = event_for_children(key, new.is_none()) {
             let catalog = statement.context.catalog();
-            let Declared { table, key } = Declared::of(&catalog, table, key);
+            let DeclaredKey { table, key } = DeclaredKey::of(&catalog, table, key);
             next.queue.extend(statement.end_again(table.oid, event, &key.columns)?.map(Turn::Statement));
         }
         Ok(())
